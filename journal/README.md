@@ -88,7 +88,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [simulator](simulator.md): one seed drives the real rules through many faults.
 - [testing-the-tests](testing-the-tests.md): planted mistakes, and which test found each.
 - [replaced-tests](replaced-tests.md): each fault test that was replaced, and its review.
-- [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found between its first results and its latest.
+- [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found before its latest results, and [how it changed for ledger 41](replaced-tests-promises.md).
 - [two-drills-at-once](two-drills-at-once.md): CI plays two full-size drills side by side.
 
 ## Bugs

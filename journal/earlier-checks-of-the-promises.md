@@ -1,6 +1,39 @@
 # Earlier checks of the promises
 
-The results of [`bench/promises`](../bench/promises/README.md), newest first. [The list of promises](../docs/promises.md) has the latest results, and the first.
+The results of [`bench/promises`](../bench/promises/README.md), newest first. [The list of promises](../docs/promises.md) has the latest.
+
+## Results at c2151f9
+
+| seed | scenarios | requests | saved orders | faults |
+|---|---|---|---|---|
+| 5201 | 30 of 37 held | 699,848 | 660,574 | 529 |
+| 5202 | 30 of 37 held | 698,465 | 678,378 | 528 |
+
+The two ran at once, on eight processors each. Figures are seed 5201 / seed 5202. Each violation was traced in its record, and none showed a new bug.
+
+| broken | bug | scenario | what the record shows |
+|---|---|---|---|
+| P3 | 71 | `old-backup` | 9 / 27 pairs of grants overlap, each with a grant of the nation whose disks were rolled back by hand |
+| P32 | 70 | `slow-nation`, `satellite-clocks`, `cut-short` | 95 / 34, 19 / 14 and 9 / 16 orders ran, and ended `no_record`. Each one's satellite lost its disk within 10 s, with no whole contact in between |
+| P34, P38 | 32 | `second-restart` | No answer for 19 s, until an operator vouches (both seeds) |
+| P8 | 129 | `crisis` | Seed 5202: 1 of 979 deeds was still pending when its hour was over. It was given 10 ms after the third vote against its giver |
+| P17 | 197 | `new-key` | Seed 5201: a batch of eleven waited 2.0 s just after a cut, for one order's loan. The lender had lacked a quorum during the cut, and its 11 pending deeds were countersigned up to 2.9 s after that ended. The batch was then granted, but for one order that was behind its lane |
+| P94 | none | `odd-fields` | Seed 5201: one order was refused `no_time` for 4 s that a partner held unused. Counted from the record, that partner was below its floor, with room for at most 122 orders of 7 s where it keeps 150. G8 excepts a floor, and the check doesn't know of it |
+| P17 | none | `chaos-of-three` | Seed 5202: one order waited 6.1 s, and was refused `no_pass`. It was sent 0.14 s into a second cut, and got 503 while its nation found out which stations it reached. The check took that for the first cut's catch-up |
+
+All else held. No order ran twice, late or out of turn, and none was lost but by the nation that was rolled back. Under overload, a partner's order was seen missing for at most 3.2 / 3.8 s,
+and a lender heard at most 35 / 37 asks a second. The machine stalled for 35 / 55% of `overload`, and for at most 2% of any other run.
+
+## Results at 6f53b02
+
+Seed 5101 of all 37 scenarios: 677,999 requests, 642,424 saved orders and 529 faults. 31 scenarios held. The machine stalled for 51% of `overload`, and for at most 1% of any other run.
+
+| broken | bug | scenario | what the record shows |
+|---|---|---|---|
+| P3 | 71 | `old-backup` | 22 pairs of grants overlap, each with a grant of the nation whose disks were rolled back by hand |
+| P32 | 70 | `slow-nation`, `cut-short`, `satellite-clocks` | 37, 19 and 1 orders ran, and ended `no_record`. Each one's satellite lost its disk within 9 s |
+| P34, P38 | 32 | `second-restart` | No answer for 19 s, until an operator vouches |
+| P8 | 129 | `lone-vote` | 1 of 236 deeds was still pending when its hour was over. One of its giver's two witnesses had voted against it |
 
 ## Results at ac2ec19
 
@@ -168,3 +201,25 @@ The self-test caught all of its 73 plants.
   that 257 times against P13, and it is bug 106. The two runs above excused such a replica. The check no longer does, so that scenario breaks P13.
 - Seven scenarios are new. At 43124bd, `one-place`, `odd-fields` and `deaf-leaders` show bugs 7, 10 and 16. `mixed-disks` holds there too, so it is no evidence for the fix of bug 3.
   `satellite-clocks`, `slow-nation` and `strangers` were not run there.
+
+## Results at 43124bd
+
+Two full runs (seeds 1 and 2) of 19 scenarios: 976,255 requests, 1,428,317 saved orders and 651 faults. Figures are seed 1 / seed 2.
+To repeat: `make promises`, or `make promises ARGS="chaos --seed 7"`.
+
+| broken | scenario | what the record shows |
+|---|---|---|
+| P2, P14, P30, P33, P34, P39, P43, P54 | `step-downs`; by chance in `second-restart`, `chaos` and `overload` | A leader that steps down with unsigned deeds and is elected again answers 201, but never seals, expires, or passes deeds again. 957 / 1,095 orders never end. Its log ends with `signDeeds` spinning in `publish` |
+| P10, P11, P26, P31, P16, P36 | `slow-clocks`, `slow-stations` | 491 / 264 orders ran twice; 16 / 15 ran, and were reported cancelled or missed; 1,086 / 949 runs were 50 minutes late |
+| P1, P12, P13, P21, P33, P46, P47 | `time-server` | After 4 s with all of a nation's clocks a year ahead, 46 / 46 saved orders are gone, partners' orders don't show, and near deadlines get 422 to the end |
+| P3, P9, P26, P28, P41 | `old-backup` | 59 / 28 pairs of grants overlap, 25 / 24 of them between two nations; 2 / 2 orders ran, and were reported expired |
+| P2, P16, P29, P33, P36 | `fast-clocks` | 866 / 818 valid orders get 422, to the end; 59 / 123 sealed orders never end |
+| P14, P60 | `drain` | After one borrower's orders, a cut-off lender can place nothing on any imager in 14 of 14 hours (both seeds) |
+| P34, P38 | `second-restart`; by chance in `chaos` | No answer for 24 / 19 s, until an operator vouches, though two replicas run |
+| P60 | `revoke` | 5 / 7 orders that fitted the nation's own share were put on a barred partner's gift, and expired when that fell (seed 1 from a second run: a slow disk spoilt the first) |
+| P28 | `satellite-kills`, `kill-all`, `chaos` | 332 / 419 orders end `no_record`, though their windows opened well after the satellite's last start |
+| P29 | `exact-windows`, `flood`, `overload` | "There are not that many free seconds": 18 / 0 times (10 with seed 3) nobody ever used them, and 94 / 18 times only energy or storage was short |
+
+Held wherever they were judged: P4, P5, P6, P15, P17, P18, P22 to P25, P35, P37, P40, P42, P44, P48 to P53, P55 to P59, P63 to P65. P7 held but for one order that
+was reported cancelled and ran (`slow-clocks`). No deed was partial or doubled (P8), though the stuck leader's never arrive. In `year-ahead`, `leaders`,
+`crisis` and `away` everything held. Under overload, no partner's order was seen missing for more than 6.5 s. The 429 after an unknown outcome (P22) was not reached from outside.

@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // The checks of refusals for want of an answer, and of the attempts that follow them.
 
@@ -28,7 +31,7 @@ func checkNamesMissing(f *Facts, v *Finding) {
 				"%v names station %d, which could answer", l, s)
 		}
 		for _, n := range m.Partners {
-			v.expect(f.apart(l.Nation, n, from, to), "%v names nation %d, which could answer", l, n)
+			v.expect(f.apart(l.Nation, n, from, to) && !f.joinedByThird(l.Nation, n, from, to), "%v names nation %d, which could answer", l, n)
 		}
 		for _, n := range m.Unwitnessed {
 			v.expect(!f.hasQuorum(n, func(w int) bool { return !f.apart(n, w, from, to) }), "%v names the witnesses of nation %d, which could answer", l, n)
@@ -45,6 +48,60 @@ func (f *Facts) apart(a, b int, from, to float64) bool {
 	return f.overloaded(from, to) || f.shaken(a, from, to)+f.shaken(b, from, to) > 0 || f.oldLedger(b) ||
 		f.fault(0, to, about(a, "revoke")) != nil || f.fault(0, to, about(b, "revoke")) != nil ||
 		f.fault(from, to, func(x *Fault) bool { return x.severs(a, b) || x.severs(b, a) }) != nil
+}
+
+// joinedByThird says whether a third nation could carry an ask throughout the span, and had had the time to take it over.
+func (f *Facts) joinedByThird(a, b int, from, to float64) bool {
+	if f.fault(from, to, func(x *Fault) bool { return x.From > from && (x.severs(a, b) || x.severs(b, a)) }) != nil {
+		return false
+	}
+	for via := range f.Nations {
+		if !f.apart(a, via, from, to) && !f.apart(via, b, from, to) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkFinalRefusals: a silence gives no final refusal. So no_pass is false if any station had a contact in time, and so is
+// no_time if nobody ever used those seconds. The second is judged only on a nearly empty fleet, where no lender is at its floor.
+func checkFinalRefusals(f *Facts, v *Finding) {
+	f.turnedDown(func(l *Life, t *Try, _ bool) {
+		o, req := t.Order, l.Request
+		if o.State != "refused" || o.Retryable || req.Satellite == nil || f.fault(0, t.Call.Got, does("revoke", "old_ledger", "flood")) != nil {
+			return
+		}
+		inTime := func(p Pass) bool { return p.Cutoff >= f.mission(t.Call.Got+5) && p.End <= req.NotBefore }
+		v.expect(o.Reason != "no_pass" || !slices.ContainsFunc(f.Passes[*req.Satellite], inTime), "%v was refused for good by %v, though a station had a contact in time", l, t.Call)
+		if f.Scenario == "silences" {
+			idle := f.room(l, t).Anyones
+			v.expect(idle == 0, "%v was refused for good by %v, though nobody had t=%d", l, t.Call, idle-missionStart)
+		}
+	})
+}
+
+// checkPromptNo: while no replica has a fault, an order that is refused for a silent lender or its witnesses is told so within
+// 2 s of its sending, or of the silence's beginning if that is later.
+func checkPromptNo(f *Facts, v *Finding) {
+	longest := 0.0
+	for _, l := range f.whole() {
+		t := l.answer()
+		if t == nil || t.Call.Op != "order" || t.Order.Reason != "partner_unreachable" && t.Order.Reason != "witnesses_unreachable" ||
+			f.overloaded(l.sent(), t.Call.Got) || f.fault(l.sent()-5, t.Call.Got, func(x *Fault) bool { return x.Proc.Kind == "replica" || does("cut_link", "one_way")(x) }) != nil {
+			continue
+		}
+		since := l.sent()
+		for _, x := range f.Faults {
+			if x.Do == "cut" && x.From < t.Call.Got {
+				since = max(since, x.From)
+			}
+		}
+		longest = max(longest, t.Call.Got-since)
+		v.expect(t.Call.Got-since <= 2, "%v waited %.2f s for %v", l, t.Call.Got-since, t.Call)
+	}
+	if longest > 0 {
+		v.Figure = fmt.Sprintf("an order that needed a silent lender waited at most %.2f s", longest)
+	}
 }
 
 // checkAttempts: only a retryable refusal is replaced, a higher attempt does replace it, and an older one never comes back.
@@ -88,5 +145,14 @@ var missingPlants = []Plant{
 		rewrite(l, func(o *Order) { o.Retryable, o.Missing.Partners = true, []int{1} })
 	}},
 	{"names_missing", "a silence is final", func(f *Facts) { f.refuse(f.plain(), "station_unreachable") }},
+	{"final_refusals", "no_pass, though a station had a contact", func(f *Facts) {
+		f.refuse(first(f.Lives, func(l *Life) bool { return l.Runs != nil && !l.Unknown && f.room(l, l.answer()).Contact }), "no_pass")
+	}},
+	{"final_refusals", "no_time for idle seconds", func(f *Facts) { f.refuse(f.easy(), "no_time"); f.Scenario = "silences" }},
+	{"prompt_no", "a silent lender keeps a desk waiting", func(f *Facts) {
+		l := first(f.Lives, func(l *Life) bool { return plain(l) && l.Tries[0].Call.Op == "order" })
+		f.refuse(l, "partner_unreachable")
+		l.Tries[0].Call.Got += 3
+	}},
 	{"attempts", "a higher attempt replaces a grant", func(f *Facts) { f.plain().Final.Attempt++ }},
 }

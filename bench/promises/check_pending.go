@@ -77,7 +77,7 @@ func checkWitnesses(f *Facts, v *Finding) {
 				for _, x := range f.Faults {
 					if x.Do == "cut" && x.From < since && l.Got < x.To && !f.hasQuorum(n, func(w int) bool { return !x.severs(n, w) }) {
 						v.expect(d.Pending, "%v shows %v as countersigned, though it was made behind a cut that leaves no quorum", l.Call, d)
-						v.expect(gifts[d.DeedID] || since < x.From+4 || f.shaken(n, x.From-6, l.Got) > 0 || f.overloaded(x.From, l.Got),
+						v.expect(gifts[d.DeedID] || since < x.From+3 || f.shaken(n, x.From-6, l.Got) > 0 || f.overloaded(x.From, l.Got),
 							"%v was debited over %.1f s into a cut that leaves no quorum", d, since-x.From)
 					}
 				}

@@ -54,14 +54,23 @@ func (f *Facts) lostUnreported(run *BoardEvent) bool {
 	return true
 }
 
+func (f *Facts) mostClocksWentWrong(nation int) bool {
+	wrong := map[Proc]bool{}
+	for _, x := range f.Faults {
+		if x.Do == "skew" && x.Proc.Kind == "replica" && x.Proc.Nation == nation {
+			wrong[x.Proc] = true
+		}
+	}
+	return 2*len(wrong) > replicas
+}
+
 // checkTrueTimes: an executed order with no reason started on time, and one with a reason started within its bounds.
 func checkTrueTimes(f *Facts, v *Finding) {
 	tolerance := 1.5 * max(5, f.Speed) / f.Speed
 	slack := 2/f.Speed + tolerance/6
 	for _, l := range f.whole() {
 		o := l.Final
-		ownClocks := func(x *Fault) bool { return x.Do == "skew" && x.Proc.Kind == "replica" && x.Proc.Nation == l.Nation }
-		if o == nil || o.State != "executed" || len(l.Runs) != 1 || f.fault(0, forever, ownClocks) != nil {
+		if o == nil || o.State != "executed" || len(l.Runs) != 1 || f.mostClocksWentWrong(l.Nation) {
 			continue // the owner judges by its own time
 		}
 		started := l.Runs[0].At

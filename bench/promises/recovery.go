@@ -61,7 +61,33 @@ func checkNewLife(f *Facts, v *Finding) {
 	v.Figure = fmt.Sprintf("%d orders came back and %d were lost; the first grant that ran came %.1f s after the loss", saved, lost, granted-loss)
 }
 
+// checkCopyWhole: a nation whose replicas' disks all went back, but none of its stations', grants nothing more on that ledger,
+// and reads back every order but the last second's.
+func checkCopyWhole(f *Facts, v *Finding) {
+	for n := range f.Nations {
+		x := f.fault(0, forever, about(n, "old_ledger"))
+		if x == nil || f.fault(0, forever, func(y *Fault) bool { return y.Proc.Kind == "station" && y.Proc.Index%f.Nations == n }) != nil {
+			continue
+		}
+		for _, l := range f.Lives {
+			if l.Nation == n && l.Saved < x.From-1 && !f.overloaded(l.Saved+grace, l.Saved+1) {
+				v.expect(l.Final != nil && l.Final.Serial == l.Seen[0].Serial || l.Replaced, "%v was saved %.2f s before the disks went back, and is gone", l, x.From-l.Saved)
+			}
+			if l.Nation == n && l.sent() > x.From+0.5 && f.fault(0, l.Saved, about(n, "newer_disks")) == nil {
+				v.expect(l.Grants == nil || l.Grants[0].Mandate > 1, "%v was granted on an old ledger, whose stations knew better", l)
+			}
+		}
+	}
+}
+
 var recoveryPlants = []Plant{
+	{"copy_whole", "stations don't halt an old ledger", func(f *Facts) { f.blame(Fault{Do: "old_ledger", Nations: []int{0}, From: 10, To: 10}) }},
+	{"copy_whole", "an order is not read back", func(f *Facts) {
+		c := f.final("orders")
+		f.blame(Fault{Do: "old_ledger", Nations: []int{c.Nation}, From: f.Ended, To: f.Ended})
+		c.Orders = c.Orders[1:]
+	}},
+	{"available", "a replica with no pair trusts its disk", func(f *Facts) { f.blame(Fault{Do: "unpaired", Proc: replica(0, 0), From: 10, To: 20}) }},
 	{"new_life", "a nation never tasks again", func(f *Facts) {
 		f.blame(Fault{Do: "old_ledger", Nations: []int{0}, From: 10, To: 10})
 		f.blame(Fault{Do: "new_life", Nations: []int{0}, From: 11, To: 11})

@@ -10,7 +10,7 @@ import (
 type Scenario struct {
 	Name, About string
 	Accord      Size
-	Cores       int     // how many it should have to itself
+	Cores       int     // how many it should have to itself; with 8 it runs alone
 	Drain       float64 // seconds from the script's end to the final reading
 	Relays      bool    // siblings talk through the checker, so that one can be isolated
 	Heavy       bool    // too many orders for watches, histories and every replica's list of partners' orders
@@ -31,6 +31,10 @@ var scenarios = []Scenario{
 		Accord: five, Cores: 3, Drain: 32, Relays: true, Script: chaos},
 	{Name: "crisis", About: "no fault: a hungry nation, hot satellites, and every kind of request",
 		Accord: seven, Cores: 3, Drain: 28, Script: crisis},
+	{Name: "stale-epoch", About: "a cut-off nation and its stations forget a gift, and send up commands for those seconds",
+		Accord: three, Cores: 2, Drain: 14, Script: staleEpoch},
+	{Name: "silences", About: "seven nations want exact windows, while nations, single links and stations fall silent",
+		Accord: seven, Cores: 3, Drain: 14, Script: silences},
 	{Name: "slow-clocks", About: "two replicas' clocks fall behind one after the other, and satellites lose their disks",
 		Accord: three, Cores: 2, Drain: 32, Script: func(r *Play) { slowClocks(r, false) }},
 	{Name: "slow-stations", About: "the same, and the stations restart with slow clocks too",
@@ -49,6 +53,8 @@ var scenarios = []Scenario{
 		Accord: five, Cores: 2, Drain: 32, Script: revokeWithDeeds},
 	{Name: "second-restart", About: "one replica is dead while a second crashes, then both, and then one comes back with an old disk",
 		Accord: three, Cores: 2, Drain: 28, Script: secondRestart},
+	{Name: "early-restart", About: "a second replica crashes before the survivors have paired up; then the first starts with an empty disk",
+		Accord: three, Cores: 2, Drain: 28, Script: earlyRestart},
 	{Name: "clean-restart", About: "one replica is dead while each of the others is stopped cleanly and started again",
 		Accord: three, Cores: 2, Drain: 28, Script: cleanRestart},
 	{Name: "old-backup", About: "one nation is restored from an old backup, and another's disks all roll back during a cut",

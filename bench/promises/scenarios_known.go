@@ -100,14 +100,14 @@ func slowNation(r *Play) {
 }
 
 // deafLeaders cuts one leader from all stations, and another from all partners. Their siblings reach everyone,
-// so after a handover nothing is excused.
+// so once it has had 5 s to go through one of them, nothing is excused.
 func deafLeaders(r *Play) {
 	r.load(0, 40, spread(60))
 	r.until(6)
 	for n, do := range []string{"no_stations", "no_partners"} {
 		p := r.leader(n)
 		r.fault(6, 34, Fault{Do: do, Nations: []int{n}, By: int64(p.Index)})
-		r.fault(6, 8, hit("handover", p))
+		r.fault(6, 5, hit("detour", p))
 	}
 }
 

@@ -28,6 +28,21 @@ func splits(r *Play) {
 	}
 }
 
+// silences has every nation want exact windows on a nearly empty fleet, so that six in seven need a loan that could be had.
+// One nation is cut off, and then three. Then single links are lost, which a third nation can bridge, and stations stop.
+func silences(r *Play) {
+	r.listDeeds(2)
+	r.load(1, 70, Mix{Rate: 20, Exact: 1, Queue: 0.15, Ahead: 8 * hour})
+	nations := r.random.Perm(r.Nations)
+	r.fault(6, 8, cut(nations[0]))
+	r.fault(26, 8, cut(nations[1:4]...))
+	r.fault(48, 20, Fault{Do: "cut_link", Nations: nations[3:5]})
+	r.fault(48, 20, Fault{Do: "one_way", Nations: nations[5:7]})
+	for i, s := range r.random.Perm(r.Stations)[:6] {
+		r.fault(36+r.some(24), 6, hit([]string{"kill", "pause"}[i%2], station(s)))
+	}
+}
+
 // loneVote has one nation of three vote to revoke another, which revokes nobody. The target goes on lending and giving,
 // for hours near and far. Nothing else goes wrong, and the run lasts until that vote is over a day old.
 func loneVote(r *Play) {

@@ -125,6 +125,21 @@ func secondRestart(r *Play) {
 	revive()
 }
 
+// earlyRestart crashes a second replica before the survivors have paired up. It can't tell its disk from an old one,
+// so it must wait, and say why. The runbook then has the first replica started with an empty disk.
+func earlyRestart(r *Play) {
+	r.load(0, 44, spread(50))
+	r.until(5)
+	dead := replica(0, r.random.IntN(replicas))
+	replace := r.strike(hit("wipe", dead))
+	r.until(8)
+	r.strike(hit("kill", sibling(dead, 1)))()
+	waited := r.strike(hit("unpaired", sibling(dead, 1)))
+	r.until(26)
+	replace()
+	waited()
+}
+
 func cleanRestart(r *Play) {
 	r.load(0, 36, spread(50))
 	r.until(5)
