@@ -34,7 +34,8 @@ func checkNamesMissing(f *Facts, v *Finding) {
 			v.expect(f.apart(l.Nation, n, from, to) && !f.joinedByThird(l.Nation, n, from, to), "%v names nation %d, which could answer", l, n)
 		}
 		for _, n := range m.Unwitnessed {
-			v.expect(!f.hasQuorum(n, func(w int) bool { return !f.apart(n, w, from, to) }), "%v names the witnesses of nation %d, which could answer", l, n)
+			wouldSign := func(w int) bool { return !f.apart(n, w, from, to) && !f.opposes(w, n, to) && !f.opposes(w, n, l.sent()) }
+			v.expect(!f.hasQuorum(n, wouldSign), "%v names the witnesses of nation %d, which could answer", l, n)
 		}
 		for _, n := range m.Timetables { // they reach two days ahead, from 15 s after the founding
 			near := l.Request.NotAfter != 0 && l.Request.NotAfter < f.mission(from)+47*hour
@@ -143,6 +144,11 @@ var missingPlants = []Plant{
 		l := first(f.Lives, func(l *Life) bool { return plain(l) && !f.apart(l.Nation, 1, l.sent()-10, l.Saved) })
 		f.refuse(l, "partner_unreachable")
 		rewrite(l, func(o *Order) { o.Retryable, o.Missing.Partners = true, []int{1} })
+	}},
+	{"names_missing", "a refusal blames witnesses that would sign", func(f *Facts) {
+		l := f.plain()
+		f.refuse(l, "witnesses_unreachable")
+		rewrite(l, func(o *Order) { o.Retryable, o.Missing.Unwitnessed = true, []int{5} })
 	}},
 	{"names_missing", "a silence is final", func(f *Facts) { f.refuse(f.plain(), "station_unreachable") }},
 	{"final_refusals", "no_pass, though a station had a contact", func(f *Facts) {

@@ -12,6 +12,11 @@ func staleEpoch(r *Play) {
 	r.halts = true
 	s, h := r.spare(), r.clock().Hour()+6*hour
 	r.load(0, r.wall(h+hour)-r.begun, only(spread(30), 1, 2))
+	own := Policy{} // the gift is to be all that it forgets, so it lends nothing else
+	for other := range s {
+		own.Satellites = append(own.Satellites, other)
+	}
+	r.insist(Ask{Op: "set_policy", Nation: 0, Method: "PUT", Path: "/v1/policy", Body: own}, 0)
 	r.until(3)
 
 	var site []Proc // stations first, so that their copies are no newer than the ledger

@@ -31,21 +31,38 @@ func newLife(r *Play) {
 	r.carry(map[string]any{"kind": "grant", "nation": 4, "mandate": 2, "key": r.makeKey("fourth.key")}, 4, 0, 2)
 }
 
+// heardOfNewLife gives the time at which a satellite logged a nation's new life, or forever.
+func (f *Facts) heardOfNewLife(satellite, nation int) float64 {
+	if f.fault(0, forever, about(nation, "new_life")) != nil {
+		for _, e := range f.Board {
+			if e.Event == "mandate_granted" && e.Satellite == satellite && e.Nation == nation && e.Mandate == 2 {
+				return e.At
+			}
+		}
+	}
+	return forever
+}
+
 // checkNewLife: a nation that has come back has every order but the last second's, denies none that it had, and tasks again.
+// A satellite that has heard of the new life runs nothing of the former.
 func checkNewLife(f *Facts, v *Finding) {
 	x := f.fault(0, forever, does("new_life"))
 	if x == nil {
 		return
 	}
 	n, lost, saved, granted := x.Nations[0], 0, 0, float64(forever)
-	loss := f.fault(0, forever, about(n, "old_ledger")).From
+	loss, oldest := f.fault(0, forever, about(n, "old_ledger")).From, 0.0
 	for _, l := range f.Lives {
 		switch {
 		case l.Nation != n || len(l.Seen) == 0:
+		case l.Replaced && l.Saved > x.From: // by a higher attempt, in the new life
 		case l.Seen[0].Mandate > 1 && len(l.Runs) > 0:
 			granted = min(granted, l.Saved)
 		case l.Final == nil || l.Final.Serial != l.Seen[0].Serial:
-			lost++
+			if next := f.ByID[idKey{n, l.Seen[0].ID}]; l.Replaced && next.Saved < loss {
+				continue // the next attempt had taken its place, and is judged instead
+			}
+			lost, oldest = lost+1, max(oldest, loss-l.Saved)
 			v.expect(loss-1 < l.Saved && l.Saved < x.From || f.overloaded(l.Saved, loss), "%v was saved %.2f s before the loss, and is gone", l, loss-l.Saved)
 		case l.Saved < loss:
 			saved++
@@ -57,8 +74,13 @@ func checkNewLife(f *Facts, v *Finding) {
 			v.expect(c.Status != 404, "%v was denied in %v", l, c)
 		}
 	}
+	for _, e := range f.Board {
+		if e.Event == "executed" && e.Nation == n && e.Mandate == 1 {
+			v.expect(e.At <= f.heardOfNewLife(e.Satellite, n), "satellite %d ran serial %d of nation %d's former life, having heard of the new", e.Satellite, e.Command.Order, n)
+		}
+	}
 	v.expect(granted < forever, "no order of nation %d has run in its new life", n)
-	v.Figure = fmt.Sprintf("%d orders came back and %d were lost; the first grant that ran came %.1f s after the loss", saved, lost, granted-loss)
+	v.Figure = fmt.Sprintf("%d orders came back, and %d of the last %.2f s were lost; the first grant that ran came %.1f s after the loss", saved, lost, oldest, granted-loss)
 }
 
 // checkCopyWhole: a nation whose replicas' disks all went back, but none of its stations', grants nothing more on that ledger,
@@ -88,6 +110,19 @@ var recoveryPlants = []Plant{
 		c.Orders = c.Orders[1:]
 	}},
 	{"available", "a replica with no pair trusts its disk", func(f *Facts) { f.blame(Fault{Do: "unpaired", Proc: replica(0, 0), From: 10, To: 20}) }},
+	{"no_overlap", "a new life grants the seconds of a lost order that its satellite may still run", func(f *Facts) {
+		lost := f.unrun(f.plain())
+		next := first(f.Lives, func(l *Life) bool {
+			return plain(l) && l != lost && l.Nation == lost.Nation && *l.Final.Satellite == *lost.Final.Satellite
+		})
+		rewrite(next, func(o *Order) { o.Window = lost.Final.Window })
+		rewrite(lost, func(o *Order) { o.State = "accepted" })
+		for _, c := range f.tagged("orders", "final") {
+			drop(&c.Orders, func(o *Order) bool { return o == lost.Final })
+		}
+		f.blame(Fault{Do: "new_life", Nations: []int{lost.Nation}})
+		f.Board = append(f.Board, &BoardEvent{Event: "mandate_granted", Satellite: *lost.Final.Satellite, Nation: lost.Nation, Mandate: 2, At: next.Saved + 20})
+	}},
 	{"new_life", "a nation never tasks again", func(f *Facts) {
 		f.blame(Fault{Do: "old_ledger", Nations: []int{0}, From: 10, To: 10})
 		f.blame(Fault{Do: "new_life", Nations: []int{0}, From: 11, To: 11})
