@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -195,7 +196,11 @@ func accessByCharter(path, nation string) (access client.Access, err error) {
 		return access, err
 	}
 	access.Name = c.Nations[access.Nation].Name
-	for _, replica := range c.Nations[access.Nation].Replicas {
+	rosters, err := roster.InFile(c)
+	if err != nil {
+		return access, err
+	}
+	for _, replica := range rosters.Charter().Nations[access.Nation].Replicas {
 		// Addresses aren't signed, so none may choose to go without the proof of a key.
 		access.Endpoints = append(access.Endpoints, "https://"+replica.API)
 		access.Keys = append(access.Keys, replica.Key)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -81,8 +82,8 @@ func nationKeySlots(c *charter.Charter, number int) []keySlot {
 		holder, file := fmt.Sprintf("replica %d of %s", i, nation.Name), fmt.Sprintf("nation-%d-replica-%d.key", number, i)
 		slots = append(slots, keySlot{holder, file, &nation.Replicas[i].Key, nil})
 	}
-	for i := range c.Stations {
-		if station := &c.Stations[i]; station.Nation == number {
+	for i, station := range c.StationsInService() {
+		if station.Nation == number {
 			slots = append(slots, keySlot{"station " + station.Name, fmt.Sprintf("station-%d.key", i), &station.Key, nil})
 		}
 	}
@@ -192,9 +193,13 @@ func keyHolders(path string) (map[string]keySlot, error) {
 	if err != nil {
 		return nil, err
 	}
+	rosters, err := roster.InFile(c)
+	if err != nil {
+		return nil, err
+	}
 	holders := map[string]keySlot{}
 	for nation := range c.Nations {
-		for _, slot := range nationKeySlots(c, nation) {
+		for _, slot := range nationKeySlots(rosters.Charter(), nation) {
 			holders[string(*slot.public)] = slot
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -29,7 +30,11 @@ with an empty disk is told everything again.`,
 			if config.Charter, err = charter.Load(charterPath); err != nil {
 				return err
 			}
-			if config.Station, err = config.Charter.FindStation(name); err != nil {
+			rosters, err := roster.InFile(config.Charter)
+			if err != nil {
+				return err
+			}
+			if config.Station, err = rosters.Charter().FindStation(name); err != nil {
 				return err
 			}
 			if config.Key, err = charter.LoadKey(keyPath); err != nil {

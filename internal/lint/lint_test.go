@@ -36,6 +36,7 @@ var layers = [][]string{
 	{"rules/control"},
 	{"rules/lending", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
+	{"rules/roster"},
 	{"rules/escrow", "rules/chain", "world/antenna", "rules/timekeeping", "rules/health"},
 	{"rules/sequence"},
 	{"world/charter"},
@@ -43,7 +44,7 @@ var layers = [][]string{
 	{"client"},
 }
 
-var pure = []string{"rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping", "rules/health"}
+var pure = []string{"rules/roster", "rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "rules/timekeeping", "rules/health"}
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.

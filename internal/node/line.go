@@ -248,7 +248,7 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 	outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Heartbeat{Heartbeat: now}})
 	first, last := now/escrow.HourS-1, now/escrow.HourS+ledger.ScheduleHours
 	maps.DeleteFunc(sent, func(hour int64, _ bool) bool { return hour < first || hour > last })
-	if n.charter.Stations[ln.station].Nation != n.Nation() || int64(len(sent)) > last-first {
+	if n.charter.Station(ln.station).Nation != n.Nation() || int64(len(sent)) > last-first {
 		return outgoing
 	}
 	n.machine.view(func(r store.Reader) {

@@ -29,7 +29,10 @@ func lineToAStation(t *testing.T) (*line, *charter.Keyring) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &Node{charter: c, accord: c.Fingerprint()}
+	n := &Node{charter: c, accord: c.Fingerprint(), machine: newMachine(c, 0, nil)}
+	if n.endpoint, err = wire.NewEndpoint(c, wire.Identity{Role: wire.Replica}, keys.Replicas[0][0], ""); err != nil {
+		t.Fatal(err)
+	}
 	n.metrics = newMetrics(n)
 	return newStations(n).lines[1], keys
 }

@@ -22,6 +22,7 @@ var (
 	shortSatellites = prometheus.NewDesc("boreal_quota_short_satellites",
 		"On how many satellites the next mission hour has under a tenth of the nation's share of energy or storage free.", nil, nil)
 	rulings             = prometheus.NewDesc("boreal_rulings", "How far the nation has the Accord's sequence of rulings, with no gap.", nil, nil)
+	rosterVersions      = prometheus.NewDesc("boreal_roster_version", "The version of each nation's roster by which this replica admits keys.", []string{"of"}, nil)
 	queuedOrders        = prometheus.NewDesc("boreal_queued_orders", "Orders that wait for quota.", nil, nil)
 	unreachableStations = prometheus.NewDesc("boreal_unreachable_stations", "Stations that the nation's leader can't reach.", []string{"whose"}, nil)
 )
@@ -38,6 +39,9 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
 	}
 
+	for nation, head := range n.endpoint.Rosters().Heads() {
+		emit(rosterVersions, int64(head.Version), n.charter.Nations[nation].Name)
+	}
 	var hour int64
 	var queued int
 	var openPlace uint64
@@ -46,7 +50,7 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 		hour = l.Now()/escrow.HourS + 1
 		_, _, queued = l.Counts()
 		openPlace = l.Sequence().Place()
-		for i, station := range n.charter.Stations {
+		for i, station := range l.Charter().StationsInService() {
 			if !l.Reachable(i) {
 				unreachable[station.Nation == n.Nation()]++
 			}

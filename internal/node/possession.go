@@ -59,22 +59,40 @@ func (n *Node) gatherPossession(ctx context.Context, grant *msg.Motion) *msg.Pos
 	ctx, stop := context.WithTimeout(ctx, possessionTimeout)
 	defer stop()
 	gathered := &msg.Possession{ByReplicas: make([][]byte, len(n.charter.Nations[grant.Nation].Replicas))}
+	keys := n.Rosters().ReplicaKeys(int(grant.Nation))
 	var mu sync.Mutex
-	ask := func(ctx context.Context, replica, through int) error {
-		whom := wire.Identity{Role: wire.Replica, Nation: through, Index: replica % len(n.charter.Nations[through].Replicas)}
-		said, err := n.askAboutKey(ctx, whom, &wire.KeyQuestion{Held: escrow.KeyHeld(grant), Replica: int32(replica)})
+	question := func(replica int) *wire.KeyQuestion {
+		return &wire.KeyQuestion{Held: escrow.KeyHeld(grant), Replica: int32(replica)}
+	}
+	hear := func(replica int, said *wire.KeySignatures) {
 		alone := &msg.Possession{ByKey: said.GetByKey(), ByReplicas: append(make([][]byte, replica), said.GetByReplica())}
-		if escrow.Holders(n.charter, grant, alone) > 0 {
+		if escrow.Holders(n.charter, keys, grant, alone) > 0 {
 			mu.Lock()
 			defer mu.Unlock()
-			if gathered.ByKey, gathered.ByReplicas[replica] = said.ByKey, said.ByReplica; escrow.Possessed(n.charter, grant, gathered) {
+			if gathered.ByKey, gathered.ByReplicas[replica] = said.ByKey, said.ByReplica; escrow.Possessed(n.charter, keys, grant, gathered) {
 				stop()
 			}
 		}
+	}
+	ask := func(ctx context.Context, replica, through int) error {
+		whom := wire.Identity{Role: wire.Replica, Nation: through, Index: replica % len(n.charter.Nations[through].Replicas)}
+		said, err := n.askAboutKey(ctx, whom, question(replica))
+		hear(replica, said)
 		return err
 	}
 	var asking sync.WaitGroup
 	for replica := range gathered.ByReplicas {
+		// A thief may have taken the true replica off the roster, so it is also sought wherever it has been.
+		history := n.Rosters().History(int(grant.Nation), replica)
+		for _, was := range history[:len(history)-1] {
+			if conn, err := n.endpoint.DialFormer(wire.Identity{Role: wire.Replica, Nation: int(grant.Nation), Index: replica}, was); err == nil {
+				asking.Go(func() {
+					defer conn.Close()
+					said, _ := wire.NewPartnerClient(conn).HoldsKey(ctx, question(replica))
+					hear(replica, said)
+				})
+			}
+		}
 		unanswered, answered := context.WithCancel(ctx)
 		defer answered()
 		for nation := range n.charter.Nations {

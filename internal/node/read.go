@@ -70,7 +70,7 @@ type Status struct {
 
 // Status never waits for other replicas.
 func (n *Node) Status() Status {
-	s := Status{Status: n.replica.Status(), AsksSent: n.driver.asksSent.Load()}
+	s := Status{Status: n.replicaStatus(), AsksSent: n.driver.asksSent.Load()}
 	err := n.Peek(func(l *ledger.Ledger) error {
 		s.Halted = l.Halted()
 		return ignore(l.Ready(), ledger.ErrHalted)
@@ -96,10 +96,18 @@ func (n *Node) Status() Status {
 // Readiness is Status for a probe. A replica that isn't ready leaves the ledger alone, since a hung
 // disk may be holding its lock.
 func (n *Node) Readiness() replica.Status {
-	if s := n.replica.Status(); !s.Ready {
+	if s := n.replicaStatus(); !s.Ready {
 		return s
 	}
 	return n.Status().Status
+}
+
+func (n *Node) replicaStatus() replica.Status {
+	s := n.replica.Status()
+	if n.endpoint.Replaced() {
+		s.Ready, s.Waiting = false, errKeyReplaced.Error()
+	}
+	return s
 }
 
 // translate turns Raft's errors into this package's.

@@ -13,12 +13,13 @@ import (
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
 )
 
 // stations is the leader's lines to all stations, for one term. It remembers nothing that the next leader can't work out.
 type stations struct {
 	node   *Node
-	lines  []*line // by station
+	lines  []*line // for every number that a station can have
 	began  time.Time
 	awake  clock.Bell // a tick has been applied
 	passes passOutcomes
@@ -31,8 +32,8 @@ type stations struct {
 }
 
 func newStations(n *Node) *stations {
-	s := &stations{node: n, began: time.Now(), awake: clock.NewBell(), detector: health.NewDetector(0, len(n.charter.Stations), health.StationBeat)}
-	for station := range n.charter.Stations {
+	s := &stations{node: n, began: time.Now(), awake: clock.NewBell(), detector: health.NewDetector(0, n.charter.StationNumbers(), health.StationBeat)}
+	for station := range n.charter.StationNumbers() {
 		s.lines = append(s.lines, newLine(s, station))
 	}
 	return s
@@ -56,11 +57,40 @@ func (s *stations) inherit(l *ledger.Ledger) {
 func (s *stations) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, line := range s.lines {
-		running.Go(func() { line.run(ctx) })
-	}
+	running.Go(func() { s.runLines(ctx) })
 	running.Go(func() { clock.Every(ctx, health.TickEvery, s.watch) })
 	s.supply(ctx)
+}
+
+// runLines keeps a line running to each station that is in service, until ctx ends.
+func (s *stations) runLines(ctx context.Context) {
+	stops := map[int]func(){}
+	var followed *charter.Charter
+	clock.Every(ctx, tickInterval, func() {
+		c := s.node.Rosters().Charter()
+		if c == followed {
+			return
+		}
+		rosterKeeper{node: s.node}.publish() // a line dials through the endpoint
+		for station, line := range s.lines {
+			if stop, out := stops[station], c.Station(station).OutOfService; out && stop != nil {
+				stop()
+				delete(stops, station)
+			} else if !out && stop == nil {
+				if followed != nil {
+					line.expect()
+				}
+				var running sync.WaitGroup
+				ctx, cancel := context.WithCancel(ctx)
+				running.Go(func() { line.run(ctx) })
+				stops[station] = func() { cancel(); running.Wait() }
+			}
+		}
+		followed = c
+	})
+	for _, stop := range stops {
+		stop()
+	}
 }
 
 // watch ticks the detector, and tells it of reports that are still crossing. A station's link is taken to be as slow as its nation's.
@@ -69,9 +99,9 @@ func (s *stations) watch() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.detector.Tick(s.now())
-	for station, line := range s.lines {
-		s.detector.Measured(station, partners[s.node.charter.Stations[station].Nation].RoundTrip)
-		if news := &line.news; news.inflow != nil {
+	for station, listed := range s.node.Rosters().Charter().StationsInService() {
+		s.detector.Measured(station, partners[listed.Nation].RoundTrip)
+		if news := &s.lines[station].news; news.inflow != nil {
 			if at := news.inflow.HeardAt(news.at); at.After(news.at) {
 				s.detector.Heard(s.now(), station, time.Since(at)+news.unheard)
 			}
@@ -126,7 +156,8 @@ func (s *stations) newTick() *ledger.Tick {
 	defer s.mu.Unlock()
 	tick, now := &ledger.Tick{Sealings: s.sealings, Passes: s.passes.take()}, s.now()
 	s.sealings = nil
-	for station, line := range s.lines {
+	for station := range s.node.Rosters().Charter().StationsInService() {
+		line := s.lines[station]
 		state, last := s.detector.State(now, station), line.news.lastStart
 		if line.news.blank && state != health.Down { // it flies nothing, until its own nation calls
 			if state = health.Unknown; time.Since(line.news.blankFrom) >= health.DownAfter {

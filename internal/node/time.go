@@ -40,6 +40,8 @@ type timekeeper struct {
 	started time.Time
 	unsaved sync.Once // warns that a file could not be saved
 
+	stations []int // the nation's own, at the start
+
 	mu     sync.Mutex
 	keeper *timekeeping.Keeper
 }
@@ -52,8 +54,8 @@ type ledgerTime struct {
 }
 
 func newTimekeeper(n *Node) *timekeeper {
-	t := &timekeeper{node: n, steady: clock.Steer(n.config.Clock), started: time.Now()}
-	t.keeper = timekeeping.New(len(n.charter.Nations[n.Nation()].Replicas), len(n.charter.Nations), len(t.ownStations()))
+	t := &timekeeper{node: n, steady: clock.Steer(n.config.Clock), started: time.Now(), stations: n.ownStations()}
+	t.keeper = timekeeping.New(len(n.charter.Nations[n.Nation()].Replicas), len(n.charter.Nations), len(t.stations))
 	t.resume()
 	return t
 }

@@ -10,9 +10,9 @@ import (
 )
 
 // ownStations returns the numbers of the nation's stations.
-func (t *timekeeper) ownStations() (own []int) {
-	for i, s := range t.node.charter.Stations {
-		if s.Nation == t.node.Nation() {
+func (n *Node) ownStations() (own []int) {
+	for i, s := range n.endpoint.Charter().StationsInService() {
+		if s.Nation == n.Nation() {
 			own = append(own, i)
 		}
 	}
@@ -24,7 +24,7 @@ func (t *timekeeper) followStations(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	var bells []clock.Bell
-	for i, station := range t.ownStations() {
+	for i, station := range t.stations {
 		conn, err := t.node.endpoint.Dial(wire.Identity{Role: wire.Station, Index: station})
 		if err != nil {
 			continue // it has no address, as the leader logs

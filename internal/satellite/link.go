@@ -135,7 +135,7 @@ func (s *Satellite) checkInView(station int, contact *msg.Contact) error {
 		contact.Start < 0 || contact.Start > lastStart || contact.End <= contact.Start {
 		return errors.New("a link must begin with a contact between this station and this satellite")
 	}
-	site := &s.config.Charter.Stations[station]
+	site := s.endpoint.Charter().Station(station)
 	sites := []orbit.Site{{LonDeg: site.LonDeg, LatDeg: site.LatDeg, MaskDeg: site.MaskDeg}}
 	for _, pass := range s.flight.Passes(sites, contact.Start-longestPassS, contact.Start+leastMarginS) {
 		if contact.End <= pass.End+leastMarginS {

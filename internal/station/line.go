@@ -58,6 +58,7 @@ func (s *Station) Attach(stream wire.Station_AttachServer) error {
 		old.hangUp(errReplaced)
 	}
 	s.lines[l.nation] = l
+	s.noteReplacedKeys(l.nation)
 	for nation := range s.lines {
 		if nation == l.nation || l.nation == s.endpoint.Self().Nation { // the station may have been blank until now
 			s.tell(nation, s.heartbeat())
@@ -123,6 +124,9 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 	now := s.clock.Now()
 	switch about := message.About.(type) {
 	case *wire.ToStation_Heartbeat:
+		if s.noteReplacedKeys(l.nation) {
+			l.hangUp(errKeyReplaced)
+		}
 		s.steer(l.nation, about.Heartbeat)
 		if time.Since(l.echoedAt) > health.StationBeat/2 { // an answer at once shows the owner soonest that it is heard
 			l.echoedAt = time.Now()

@@ -79,11 +79,12 @@ type Station struct {
 	planner *Planner
 	lines   map[int]*line // by owner
 	passes  map[slotKey]*pass
+	owners  []charter.Nation // as each was when its bookings were made
 }
 
 // Open starts a station from its disk.
 func Open(config Config) (*Station, error) {
-	endpoint, err := wire.NewEndpoint(config.Charter, wire.Identity{Role: wire.Station, Index: config.Station}, config.Key, "")
+	endpoint, err := wire.OpenEndpoint(config.Charter, wire.Identity{Role: wire.Station, Index: config.Station}, config.Key, "", config.DataDir)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +92,7 @@ func Open(config Config) (*Station, error) {
 	s := &Station{
 		config: config, endpoint: endpoint, clock: clock.Steer(config.Clock),
 		wake: clock.NewBell(), unlogged: make(chan func() Entry, maxUnlogged),
-		lines: map[int]*line{}, passes: map[slotKey]*pass{},
+		lines: map[int]*line{}, passes: map[slotKey]*pass{}, owners: slices.Clone(config.Charter.Nations),
 	}
 	s.keeper = wire.NewKeeper(endpoint, config.DataDir)
 	for range config.Charter.Nations {

@@ -86,8 +86,10 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 		}
 		defer through.leave()
 
-		if leader := s.node.Replica().Status().Leader; leader >= 0 && s.leaderHints[leader] != nil {
-			w.Header()[client.LeaderHeader] = s.leaderHints[leader]
+		if leader := s.node.Replica().Status().Leader; leader >= 0 && leader != s.node.Endpoint().Self().Index {
+			if api := s.node.Rosters().Charter().Nations[s.nation].Replicas[leader].API; api != "" {
+				w.Header()[client.LeaderHeader] = []string{api}
+			}
 		}
 		ctx := context.WithValue(r.Context(), callerKey{}, who)
 		if !through.lasting && !to.hasOwnDeadline {

@@ -49,19 +49,18 @@ func (s *server) listSatellites(ctx context.Context, _ *struct{}) (page client.P
 }
 
 func (s *server) listStations(context.Context, *struct{}) (page client.Page[client.Station], err error) {
-	stations, err := s.reachableStations()
-	for i, reachable := range stations {
-		station := s.charter.Stations[i]
+	reachable, err := s.reachableStations()
+	for i, station := range s.node.Rosters().Charter().StationsInService() {
 		page.Items = append(page.Items, client.Station{
 			Station: i, Name: station.Name, Nation: station.Nation,
-			Position: client.Point{station.LonDeg, station.LatDeg}, Antennas: station.Antennas, Reachable: reachable,
+			Position: client.Point{station.LonDeg, station.LatDeg}, Antennas: station.Antennas, Reachable: reachable[i],
 		})
 	}
 	return page, err
 }
 
 func (s *server) reachableStations() ([]bool, error) {
-	reachable := make([]bool, len(s.charter.Stations))
+	reachable := make([]bool, s.charter.StationNumbers())
 	err := s.peek(func(l *ledger.Ledger) {
 		for i := range reachable {
 			reachable[i] = l.Reachable(i)
@@ -168,7 +167,7 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 		return page, err
 	}
 	from, to, wrong := q.span(now, 3*escrow.HourS)
-	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.charter.Satellites)), q.Station.check("station", len(s.charter.Stations)),
+	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.charter.Satellites)), q.Station.check("station", len(s.node.Rosters().Charter().Stations)),
 		q.place(&first[0], &first[1], &first[2])); wrong != nil {
 		return page, wrong
 	}
@@ -192,7 +191,7 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 			looks += len(contacts) + len(s.charter.Nations)
 			contacts = slices.DeleteFunc(contacts, func(c *msg.Contact) bool {
 				return c.End <= from || c.Start >= to || placeOf(c).compare(first) < 0 ||
-					!q.Satellite.matches(int(c.Satellite)) || !q.Station.matches(int(c.Station))
+					!q.Satellite.matches(int(c.Satellite)) || !q.Station.matches(int(c.Station)) || s.node.Rosters().Charter().Station(int(c.Station)).OutOfService
 			})
 			slices.SortFunc(contacts, func(a, b *msg.Contact) int { return placeOf(a).compare(placeOf(b)) })
 			for _, c := range contacts {
@@ -201,7 +200,7 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 					return nil
 				}
 				page.Items = append(page.Items, client.Pass{
-					Station: int(c.Station), Nation: s.charter.Stations[c.Station].Nation, Antenna: int(c.Antenna), Satellite: int(c.Satellite),
+					Station: int(c.Station), Nation: s.charter.Station(int(c.Station)).Nation, Antenna: int(c.Antenna), Satellite: int(c.Satellite),
 					Cutoff: moment(c.Start - s.charter.CutoffS), Start: moment(c.Start), End: moment(c.End),
 					Reachable: reachable[c.Station], Segments: ints(archive.Sealing(c).GetNations()),
 				})

@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/roster"
 )
 
 // do commits a command in the caller's name.
@@ -69,6 +70,9 @@ func explain(err error) *problem {
 	if wrong, ok := errors.AsType[*ledger.InvalidError](err); ok {
 		return invalid.about(cmp.Or(fieldNames[wrong.Field], wrong.Field), "%s", wrong.Why)
 	}
+	if wrong, ok := errors.AsType[*roster.InvalidError](err); ok {
+		return invalid.about(wrong.Field, "%s", wrong.Why)
+	}
 	is := func(targets ...error) bool {
 		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 	}
@@ -80,6 +84,8 @@ func explain(err error) *problem {
 	case is(ledger.ErrNoRoomForToken):
 		return overloaded.say("%v; send it with another token, or have the retention shortened", err)
 	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrStalled, ledger.ErrNoRoom, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrCannotSetTime, ledger.ErrPolicyChanged, escrow.ErrTooManyDeeds):
+		return conflict.say("%v", err)
+	case is(node.ErrRosterUnsafe):
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)

@@ -1,8 +1,10 @@
 package web
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"accord.example/boreal/client"
@@ -41,7 +43,7 @@ func nameMissing(view client.Order, c *charter.Charter) client.Order {
 	if m == nil {
 		return view
 	}
-	station, nation := func(i int) string { return c.Stations[i].Name }, func(i int) string { return c.Nations[i].Name }
+	station, nation := func(i int) string { return cmp.Or(c.Station(i).Name, strconv.Itoa(i)) }, func(i int) string { return c.Nations[i].Name }
 	parts := slices.Concat(
 		named("an answer from station ", m.Stations, station), named("an answer from ", m.Partners, nation), named("the witnesses of ", m.Unwitnessed, nation),
 		named("the timetable of ", m.Timetables, nation), named("the testimony of ", m.Witnesses, nation))

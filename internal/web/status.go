@@ -66,7 +66,7 @@ func (s *server) viewStatus() client.Status {
 		Ready: now.Ready, Waiting: now.Waiting, Halted: now.Halted, AsksSent: now.AsksSent, ClockLeadS: s.node.ClockLeadS(),
 		TooFewWitnesses: !s.node.WitnessesHeard(),
 		Raft: client.Raft{
-			Replica: s.node.Endpoint().Self().Index, Replicas: len(s.leaderHints), Leader: now.Leader,
+			Replica: s.node.Endpoint().Self().Index, Replicas: len(s.charter.Nations[s.nation].Replicas), Leader: now.Leader,
 			Term: now.Term, Committed: now.Commit, Applied: now.Applied, Down: s.node.SiblingsDown(),
 		},
 		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
@@ -90,7 +90,7 @@ func (s *server) viewStatus() client.Status {
 		for i, partner := range status.Partners {
 			status.Partners[i].Feeds.Deeds = l.DeedsGiven(partner.Nation)
 		}
-		for i, station := range s.charter.Stations {
+		for i, station := range l.Charter().StationsInService() {
 			if l.Reachable(i) {
 				status.StationsReached++
 			} else if station.Nation == s.nation && l.Lost(i) {

@@ -25,7 +25,7 @@ import (
 // orders need task, and every other change, like tokens and backups, needs administer.
 func leastRole(method, path string) client.Role {
 	switch {
-	case strings.HasPrefix(path, "/v1/tokens") || path == "/v1/backup":
+	case strings.HasPrefix(path, "/v1/tokens") || path == "/v1/backup" || path == "/v1/roster/heard":
 		return client.Administer
 	case method == "GET":
 		return client.Read

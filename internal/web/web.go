@@ -56,15 +56,13 @@ type server struct {
 
 	bootstrap *ledger.Token // nil if there is none
 	loopback  bool
-	// leaderHints holds the value of client.LeaderHeader for each replica.
-	leaderHints [][]string
 	gates
 	kept *keptConnections
 }
 
 // Serve answers clients until ctx ends. Off loopback it speaks only TLS.
 func Serve(ctx context.Context, n *node.Node, config Config) error {
-	address := cmp.Or(config.Listen, n.Charter().Nations[n.Nation()].Replicas[n.Endpoint().Self().Index].API)
+	address := cmp.Or(config.Listen, n.Endpoint().API())
 	if address == "" {
 		return errors.New("the charter gives this replica no API address; add one, or pass --api-listen")
 	}
@@ -102,18 +100,10 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 }
 
 func newServer(n *node.Node, config Config, loopback bool) *server {
-	s := &server{
+	return &server{
 		node: n, charter: n.Charter(), nation: n.Nation(), log: config.Log, labURL: config.LabURL,
 		bootstrap: bootstrapToken(config.AdminToken), loopback: loopback, gates: newGates(), kept: newKeptConnections(),
 	}
-	for i, replica := range s.charter.Nations[s.nation].Replicas {
-		var hint []string
-		if i != n.Endpoint().Self().Index && replica.API != "" {
-			hint = []string{replica.API}
-		}
-		s.leaderHints = append(s.leaderHints, hint)
-	}
-	return s
 }
 
 func (s *server) newHandler() (http.Handler, error) {
@@ -126,6 +116,7 @@ func (s *server) newHandler() (http.Handler, error) {
 	s.mountMandates(r)
 	s.mountAdministration(r)
 	s.mountUpgrade(r)
+	s.mountRosters(r)
 	s.mountHealth(r)
 	s.mountConsole(r)
 	s.mountSTAPI(r)

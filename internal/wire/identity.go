@@ -3,10 +3,13 @@ package wire
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/peer"
 
+	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -52,11 +55,11 @@ func Caller(ctx context.Context) (Identity, bool) {
 	return info.caller, ok
 }
 
-// A member is what the charter says of one process.
+// A member is what the charter and its rosters say of one process.
 type member struct {
 	Identity
-	address string
-	key     ed25519.PublicKey
+	address, api string
+	key          ed25519.PublicKey
 }
 
 func lookUp(c *charter.Charter, id Identity) (member, error) {
@@ -64,36 +67,62 @@ func lookUp(c *charter.Charter, id Identity) (member, error) {
 	switch {
 	case id.Role == Replica && below(id.Nation, len(c.Nations)) && below(id.Index, len(c.Nations[id.Nation].Replicas)):
 		r := &c.Nations[id.Nation].Replicas[id.Index]
-		return member{id, r.Address, r.Key}, nil
-	case id.Role == Station && below(id.Index, len(c.Stations)):
+		return member{id, r.Address, r.API, r.Key}, nil
+	case id.Role == Station && below(id.Index, len(c.Stations)) && !c.Stations[id.Index].OutOfService:
 		s := &c.Stations[id.Index]
-		return member{Identity{Station, s.Nation, id.Index}, s.Address, s.Key}, nil
+		return member{Identity{Station, s.Nation, id.Index}, s.Address, "", s.Key}, nil
 	case id.Role == Satellite && below(id.Index, len(c.Satellites)):
 		s := &c.Satellites[id.Index]
-		return member{Identity{Satellite, 0, id.Index}, s.Address, s.Key}, nil
+		return member{Identity{Satellite, 0, id.Index}, s.Address, "", s.Key}, nil
 	}
 	return member{}, fmt.Errorf("the charter has no %v", id)
 }
 
-// holderOf finds the process that a key belongs to. A scan costs less than the
-// handshake that asks for it, and spares each endpoint an index of its own.
-func holderOf(c *charter.Charter, key ed25519.PublicKey) (Identity, bool) {
-	for n := range c.Nations {
-		for r, replica := range c.Nations[n].Replicas {
-			if string(replica.Key) == string(key) {
-				return Identity{Replica, n, r}, true
-			}
+// lists reports whether a key is a process's.
+func lists(c *charter.Charter, id Identity, key ed25519.PublicKey) bool {
+	m, err := lookUp(c, id)
+	return err == nil && m.key.Equal(key)
+}
+
+// listingWith returns how a process was last listed with a key. A replica may start with one that has been replaced,
+// because a thief may have done that, and partners must then still ask it about the nation's next charter key.
+func listingWith(rosters *roster.Set, id Identity, key ed25519.PrivateKey) (member, error) {
+	now, err := lookUp(rosters.Charter(), id)
+	if err != nil {
+		return now, err
+	}
+	listings := []charter.Replica{{Address: now.address, Key: now.key}}
+	if id.Role == Replica {
+		listings = rosters.History(id.Nation, id.Index)
+	}
+	for _, was := range slices.Backward(listings) {
+		if len(key) == ed25519.PrivateKeySize && was.Key.Equal(key.Public()) {
+			return member{now.Identity, was.Address, was.API, was.Key}, nil
 		}
 	}
-	for i := range c.Stations {
-		if string(c.Stations[i].Key) == string(key) {
-			return Identity{Station, c.Stations[i].Nation, i}, true
+	return now, fmt.Errorf("this isn't the key that the charter lists for %v; if a roster lists it, run `boreal roster save` on the charter's file", id)
+}
+
+// callerIn finds the process whose key a caller has proved. A roster may list a key of another nation's, so
+// where several have that key, the name in the caller's certificate decides. A scan costs less than the
+// handshake that asks for it, and spares each endpoint an index of its own.
+func callerIn(c *charter.Charter, state tls.ConnectionState) (caller Identity, known bool) {
+	key := provenKey(state)
+	consider := func(id Identity, listed ed25519.PublicKey) {
+		if key != nil && string(listed) == string(key) && (!known || id.String() == state.PeerCertificates[0].Subject.CommonName) {
+			caller, known = id, true
 		}
+	}
+	for n := range c.Nations {
+		for r := range c.Nations[n].Replicas {
+			consider(Identity{Replica, n, r}, c.Nations[n].Replicas[r].Key)
+		}
+	}
+	for i, station := range c.StationsInService() {
+		consider(Identity{Station, station.Nation, i}, station.Key)
 	}
 	for i := range c.Satellites {
-		if string(c.Satellites[i].Key) == string(key) {
-			return Identity{Satellite, 0, i}, true
-		}
+		consider(Identity{Satellite, 0, i}, c.Satellites[i].Key)
 	}
-	return Identity{}, false
+	return caller, known
 }

@@ -32,7 +32,7 @@ const (
 
 // Keepers returns who keeps a nation's copy: its first stations, and one replica each of the nations after it in the charter.
 func Keepers(c *charter.Charter, nation int) (stations, partners []Identity) {
-	for i, station := range c.Stations {
+	for i, station := range c.StationsInService() {
 		if station.Nation == nation && len(stations) < keepingStations {
 			stations = append(stations, Identity{Role: Station, Nation: nation, Index: i})
 		}
@@ -82,7 +82,7 @@ func NewKeeper(endpoint *Endpoint, dataDir string) *Keeper {
 func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool) error) (err error) {
 	const callBytes = 8 << 10
 	caller, ok := Caller(ctx)
-	c, self := k.endpoint.charter, k.endpoint.Self()
+	c, self := k.endpoint.Charter(), k.endpoint.Self()
 	if !ok || caller.Role != Replica || !slices.Contains(slices.Concat(Keepers(c, caller.Nation)), self) {
 		return status.Errorf(codes.PermissionDenied, "%v keeps no copy for %v", self, caller)
 	}

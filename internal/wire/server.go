@@ -56,7 +56,7 @@ type door struct {
 
 // NewServer returns a server for the members of the charter. Handlers learn who is calling from Caller.
 func (e *Endpoint) NewServer(options ...grpc.ServerOption) *Server {
-	s := &Server{self: e.Self(), nations: len(e.charter.Nations), admission: newAdmission(e), handshakeWithin: handshakeTimeout}
+	s := &Server{self: e.Self(), nations: len(e.Charter().Nations), admission: newAdmission(e), handshakeWithin: handshakeTimeout}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	for r, access := range e.accesses {
 		pongWithin := 2 * pingAfter

@@ -32,7 +32,7 @@ var errTooManyStrangers = errors.New("too many callers have come without a ticke
 type turnstile struct {
 	endpoint  *Endpoint
 	strangers *rate.Limiter
-	tickets   sync.Map // by Identity; each is worked out once, whoever asks
+	tickets   sync.Map // by caller and key; each is worked out once, whoever asks
 }
 
 func (t *turnstile) pass(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -51,14 +51,15 @@ func (t *turnstile) hasTicket(shown string) bool {
 	if _, err := fmt.Sscanf(shown, "t%d-%d-%d-", &named.Role, &named.Nation, &named.Index); err != nil {
 		return false
 	}
-	caller, err := lookUp(t.endpoint.charter, named)
+	caller, err := lookUp(t.endpoint.Charter(), named)
 	if err != nil {
 		return false
 	}
-	ticket, known := t.tickets.Load(caller.Identity)
+	holder := [2]any{caller.Identity, string(caller.key)}
+	ticket, known := t.tickets.Load(holder)
 	if !known {
 		ticket = t.endpoint.ticket(caller.Identity, caller.key)
-		t.tickets.Store(caller.Identity, ticket)
+		t.tickets.Store(holder, ticket)
 	}
 	return hmac.Equal([]byte(shown), []byte(ticket.(string)))
 }

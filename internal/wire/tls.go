@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -50,20 +51,81 @@ func provenKey(state tls.ConnectionState) ed25519.PublicKey {
 	return key
 }
 
-// pinned returns a client's credentials, which accept one peer only.
-func pinned(own tls.Certificate, ticket string, peer member, versions *versionCheck) credentials.TransportCredentials {
-	return credentials.NewTLS(&tls.Config{
-		Certificates:       []tls.Certificate{own},
-		ServerName:         ticket,
+// pinned is a caller's credentials, which accept one process only, by the key that it has at the time.
+type pinned struct {
+	endpoint *Endpoint
+	peer     Identity
+	path     Path
+	former   ed25519.PublicKey // if set, the key to accept instead
+}
+
+func (p *pinned) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	c, err := p.endpoint.shakeHands(ctx, raw, p.peer, p.former)
+	if err != nil {
+		return nil, nil, err
+	}
+	if p.former != nil {
+		return c.Conn, nil, nil
+	}
+	if c.path = p.path; !p.endpoint.track(c) {
+		return nil, nil, errWrongKey(p.peer)
+	}
+	return c, nil, nil
+}
+
+func (p *pinned) ServerHandshake(net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return nil, nil, errors.ErrUnsupported
+}
+func (p *pinned) Info() credentials.ProtocolInfo {
+	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
+}
+func (p *pinned) Clone() credentials.TransportCredentials { return p }
+func (p *pinned) OverrideServerName(string) error         { return errors.ErrUnsupported }
+
+func errWrongKey(peer Identity) error {
+	return fmt.Errorf("the address answers without the key of %v", peer)
+}
+
+// shakeHands is the caller's side of a handshake. It accepts the peer's present key, or else a former one if that is given.
+func (e *Endpoint) shakeHands(ctx context.Context, raw net.Conn, to Identity, former ed25519.PublicKey) (*connection, error) {
+	rosters := e.Rosters()
+	peer, err := lookUp(rosters.Charter(), to)
+	if err != nil {
+		return nil, err
+	}
+	if former != nil {
+		peer.key = former
+	}
+	verify := func(state tls.ConnectionState) error {
+		if key := provenKey(state); former == nil && !lists(e.Charter(), to, key) || former != nil && !former.Equal(key) {
+			return errWrongKey(to)
+		}
+		return e.versions.admit(peer.Identity, state)
+	}
+	conn := tls.Client(raw, &tls.Config{
+		Certificates:       []tls.Certificate{e.certificate},
+		ServerName:         e.ticket(e.Self(), peer.key),
+		NextProtos:         []string{"h2", protocolFor(rosters)},
 		MinVersion:         tls.VersionTLS13,
-		InsecureSkipVerify: true, // there is no chain; VerifyConnection checks the key
+		InsecureSkipVerify: true, // there is no chain; verify checks the key
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if key := provenKey(state); key == nil || !peer.key.Equal(key) {
-				return fmt.Errorf("%s answers without the key of %v", peer.address, peer)
+			if mustExchange(state) {
+				return nil // the server may yet show a roster with its key
 			}
-			return versions.admit(peer.Identity, state)
+			return verify(state)
 		},
 	})
+	c := &connection{Conn: conn, raw: raw, peer: peer.Identity, heads: rosters.Heads()}
+	inTime := context.AfterFunc(ctx, func() { raw.Close() })
+	if err = conn.Handshake(); err == nil && mustExchange(conn.ConnectionState()) {
+		if c.heads, err = e.offerRosters(conn); err == nil {
+			err = verify(conn.ConnectionState())
+		}
+	}
+	if c.key = provenKey(conn.ConnectionState()); !inTime() {
+		err = ctx.Err()
+	}
+	return c, err
 }
 
 // An admission names each caller of a server once, at the handshake, and counts the connections
@@ -73,6 +135,7 @@ type admission struct {
 	turnstile *turnstile
 	tls       credentials.TransportCredentials
 	open      counter[Identity]
+	exchanges counter[Identity] // unknown keys all count as nobody
 }
 
 type callerInfo struct {
@@ -85,13 +148,32 @@ var errStranger = errors.New("the caller's key is not in the charter")
 
 func newAdmission(e *Endpoint) *admission {
 	gate := &turnstile{endpoint: e, strangers: rate.NewLimiter(strangersEachSecond, strangersAtOnce)}
-	return &admission{endpoint: e, turnstile: gate, tls: credentials.NewTLS(&tls.Config{
-		GetConfigForClient:     gate.pass,
+	config := &tls.Config{
 		Certificates:           []tls.Certificate{e.certificate},
 		MinVersion:             tls.VersionTLS13,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
-	})}
+	}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		chosen, err := gate.pass(hello)
+		if protocol, found := differing(hello.SupportedProtos, e.Rosters()); found {
+			chosen = config.Clone()
+			chosen.NextProtos = []string{protocol}
+		}
+		return chosen, err
+	}
+	return &admission{endpoint: e, turnstile: gate, tls: credentials.NewTLS(config)}
+}
+
+// exchange swaps rosters with a caller, whose key may be unknown until then.
+func (a *admission) exchange(conn net.Conn, state tls.ConnectionState) error {
+	caller, _ := callerIn(a.endpoint.Charter(), state)
+	if !a.exchanges.acquire(caller, exchangesAtOnce) {
+		return fmt.Errorf("%v is sending too many rosters at once", caller)
+	}
+	defer a.exchanges.release(caller)
+	_ = conn.SetDeadline(time.Now().Add(slowHandshakeTimeout)) // if that fails, so does the exchange
+	return a.endpoint.answerRosters(conn, provenKey(state))
 }
 
 func (a *admission) admit(raw net.Conn) (*admitted, error) {
@@ -109,9 +191,13 @@ func (a *admission) admit(raw net.Conn) (*admitted, error) {
 		return nil, err
 	}
 	e, info := a.endpoint, auth.(credentials.TLSInfo)
-	key := provenKey(info.State)
-	caller, known := holderOf(e.charter, key)
-	if key == nil || !known {
+	if mustExchange(info.State) {
+		if err := a.exchange(conn, info.State); err != nil {
+			return nil, err
+		}
+	}
+	caller, known := callerIn(e.Charter(), info.State)
+	if !known {
 		return nil, errors.Join(errStranger, conn.Close())
 	}
 	if err := e.versions.admit(caller, info.State); err != nil {
@@ -120,8 +206,13 @@ func (a *admission) admit(raw net.Conn) (*admitted, error) {
 	if !a.open.acquire(caller, e.accesses[relationOf(caller, e.Self())].connections) {
 		return nil, errors.Join(fmt.Errorf("%v has too many connections open", caller), conn.Close())
 	}
+	tracked := &connection{Conn: conn, raw: raw, peer: caller, key: provenKey(info.State)}
+	if !e.track(tracked) { // a roster has come this instant
+		a.open.release(caller)
+		return nil, errStranger
+	}
 	socket.Admit(raw)
-	return &admitted{conn, callerInfo{info, caller, inflow}, sync.OnceFunc(func() { a.open.release(caller) })}, nil
+	return &admitted{tracked, callerInfo{info, caller, inflow}, sync.OnceFunc(func() { a.open.release(caller) })}, nil
 }
 
 type admitted struct {

@@ -27,7 +27,7 @@ A grant on all satellites makes its key the nation's *voice* (`escrow/voices.go`
   Take two runs. In one the nation's disks were rolled back, and only one partner, since cut off, has the head of the lost entries. In the other nothing was lost, and a thief signs that same head for that partner.
   The nation has the same ledger and gets the same bytes in both, and no other partner knows anything. So it halts in both or in neither. In neither, it would deny orders that it had saved, and call ones that ran expired.
   A halt costs one overruling, so we keep it. A deadline for the say would only choose "neither" for a long cut.
-- **A replica's or a station's key can't be revoked.** They are the charter's, and to replace them is to amend it. We did not attempt that.
+- **A replica's or a station's key can't be revoked.** They are the charter's, and to replace them is to amend it. We did not attempt that then. [Rosters](../rosters.md) have since done it.
 
 ## Tests
 `TestTheKeyOfAMandateThatHasEndedHaltsNobody`, the tests in `ledger/voices_test.go` and `panel_test.go`, and on real processes `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan`.

@@ -95,6 +95,7 @@ type Accord struct {
 	clock     *clock.Clock
 	processes []*process
 	hosts     map[wire.Identity]*process
+	rosters   rosterFollower
 	ports     *ports.Claim
 	stopping  chan struct{}
 	stop      func() error
@@ -175,6 +176,9 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 	if err := a.pin(); err != nil {
 		return err
 	}
+	if err := a.followRosters(); err != nil {
+		return err
+	}
 	if err := a.startAll(ctx); err != nil {
 		return err
 	}
@@ -219,7 +223,7 @@ func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	}
 	go a.folder.keepAlive(a.stopping)
 	a.clock.Set(setting)
-	for _, p := range a.processes {
+	for _, p := range slices.Concat(a.processes, a.rosters.stations(false)) {
 		err = errors.Join(err, p.change(p.retime))
 	}
 	time.Sleep(time.Until(setting.Wall))
@@ -237,7 +241,7 @@ func (a *Accord) Advance(by time.Duration) error {
 		return err
 	}
 	a.clock.Set(setting)
-	for _, p := range a.processes {
+	for _, p := range slices.Concat(a.processes, a.rosters.stations(false)) {
 		err = errors.Join(err, p.change(p.retime))
 	}
 	return err
@@ -250,7 +254,7 @@ func (a *Accord) Stop() error { return a.stop() }
 func (a *Accord) shutDown() error {
 	close(a.stopping)
 	var ending sync.WaitGroup
-	for _, p := range a.processes {
+	for _, p := range slices.Concat(a.processes, a.rosters.stations(true)) {
 		ending.Go(p.retire)
 	}
 	ending.Wait()
@@ -276,7 +280,7 @@ func (a *Accord) Clock() *clock.Clock { return a.clock }
 // APIs returns the base URL of each of a nation's replicas.
 func (a *Accord) APIs(nation int) []string {
 	var urls []string
-	for _, replica := range a.Charter.Nations[nation].Replicas {
+	for _, replica := range a.edition().Nations[nation].Replicas {
 		urls = append(urls, "http://"+replica.API)
 	}
 	return urls

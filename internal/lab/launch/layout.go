@@ -25,29 +25,25 @@ func (a *Accord) layOut() {
 	if a.crowded() {
 		replicaThreads = 1
 	}
-	add := func(name string, threads int, hosted []wire.Identity, addresses []string, args ...string) {
-		if s := a.config.Spread; s != nil && !s.isHere(addresses[0]) {
+	add := func(p *process) {
+		if s := a.config.Spread; s != nil && !s.isHere(p.addresses[0]) {
 			return
 		}
-		p := &process{
-			accord: a, hosted: hosted, addresses: addresses, threads: threads, unfounded: !a.Resumed,
-			dataDir: f.path(dataDir, name), clockPath: f.path(clocksDir, name+".json"), logPath: f.path(logsDir, name+".log"),
-		}
-		p.args = append(args, "--charter", a.CharterPath(), "--data", p.dataDir, "--clock", p.clockPath)
 		a.processes = append(a.processes, p)
-		for _, id := range hosted {
+		for _, id := range p.hosted {
 			a.hosts[id] = p
 		}
 	}
 	for n, nation := range c.Nations {
 		for r, replica := range nation.Replicas {
-			add(fmt.Sprintf("nation-%d-replica-%d", n, r), replicaThreads, []wire.Identity{Replica(n, r).Identity()},
+			p := a.newProcess(fmt.Sprintf("nation-%d-replica-%d", n, r), replicaThreads, []wire.Identity{Replica(n, r).Identity()},
 				[]string{replica.Address}, a.nodeArgs(n, r)...)
+			p.listed = []string{replica.Address, replica.API}
+			add(p)
 		}
 	}
 	for i, station := range c.Stations {
-		add(fmt.Sprintf("station-%d", i), 1, []wire.Identity{Station(i).Identity()}, []string{station.Address},
-			"station", "--station", strconv.Itoa(i), "--key", f.stationKey(i), "--log-dir", a.LogDir())
+		add(a.newStation(i, station.Address))
 	}
 	for _, satellites := range f.Hosts {
 		var hosted []wire.Identity
@@ -57,9 +53,24 @@ func (a *Accord) layOut() {
 			addresses = append(addresses, c.Satellites[i].Address)
 			numbers = append(numbers, strconv.Itoa(i))
 		}
-		add("satellite-"+numbers[0], min(len(satellites), 2), hosted, addresses,
-			"satellite", "--satellite", strings.Join(numbers, ","), "--keys", f.satelliteKeys(), "--log-dir", a.LogDir())
+		add(a.newProcess("satellite-"+numbers[0], min(len(satellites), 2), hosted, addresses,
+			"satellite", "--satellite", strings.Join(numbers, ","), "--keys", f.satelliteKeys(), "--log-dir", a.LogDir()))
 	}
+}
+
+func (a *Accord) newProcess(name string, threads int, hosted []wire.Identity, addresses []string, args ...string) *process {
+	f := a.folder
+	p := &process{
+		accord: a, hosted: hosted, addresses: addresses, listed: addresses, threads: threads, unfounded: !a.Resumed,
+		dataDir: f.path(dataDir, name), clockPath: f.path(clocksDir, name+".json"), logPath: f.path(logsDir, name+".log"),
+	}
+	p.args = append(args, "--charter", a.CharterPath(), "--data", p.dataDir, "--clock", p.clockPath)
+	return p
+}
+
+func (a *Accord) newStation(i int, address string) *process {
+	return a.newProcess(fmt.Sprintf("station-%d", i), 1, []wire.Identity{Station(i).Identity()}, []string{address},
+		"station", "--station", strconv.Itoa(i), "--key", a.folder.stationKey(i), "--log-dir", a.LogDir())
 }
 
 // crowded reports whether merely waking the processes takes much of the machine.

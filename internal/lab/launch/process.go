@@ -41,9 +41,11 @@ type process struct {
 
 	mu            sync.Mutex // guards all below
 	child         *child     // nil while it is down
+	listed        []string   // its addresses in the charter or a roster
 	kills, pauses int
 	skewS         float64
 	unfounded     bool // its next start is its first ever
+	removed       bool // by a roster
 	retired       bool
 }
 
@@ -81,7 +83,7 @@ func (p *process) change(edit func() error) error {
 }
 
 func (p *process) settle() error {
-	if p.kills > 0 {
+	if p.kills > 0 || p.removed {
 		p.end(0)
 		return nil
 	}
@@ -112,6 +114,8 @@ func (p *process) startAndAwait(ctx context.Context) error {
 	p.mu.Unlock()
 	if err != nil {
 		return fmt.Errorf("starting %v: %w", p.id(), err)
+	} else if c == nil { // a roster has removed it
+		return nil
 	}
 	select {
 	case <-c.listening:
@@ -179,12 +183,12 @@ func (p *process) spawn() error {
 		return err
 	}
 	p.child, p.unfounded = c, false
-	go p.awaitListening(c)
+	go c.awaitListening(p.addresses)
 	return nil
 }
 
-func (p *process) awaitListening(c *child) {
-	for _, address := range p.addresses {
+func (c *child) awaitListening(addresses []string) {
+	for _, address := range addresses {
 		if poll(c.alive, func() bool {
 			conn, err := net.DialTimeout("tcp", address, time.Second)
 			return err == nil && conn.Close() == nil

@@ -5,13 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"google.golang.org/grpc"
-
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
-	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -95,21 +91,4 @@ func TestANationIsAWitnessUnderItsNewKey(t *testing.T) {
 	had, gift := tr.held(1, 1, far), client.Gift{ID: "witnessed", Receiver: 1, Hour: far, EnergyJ: 10}
 	tr.give(0, gift)
 	tr.awaitHeld(1, 1, far, plus(had, 1, gift))
-}
-
-// Whoever has copied a replica's machine has that replica's key too.
-func TestANewMandateShutsOutAStolenReplicaKey(t *testing.T) {
-	long(t)
-	if knownbug.Open(t, 59, `the stolen key is still taken for a sibling`) {
-		return
-	}
-	tr := start(t, launch.Config{})
-	tr.replaceKey()
-	tr.awaitMandate(2)
-	conn, err := tr.endpoint(2, 0).Dial(launch.Replica(2, 1).Identity())
-	tr.must(err)
-	defer conn.Close()
-	if _, err := wire.NewSiblingClient(conn).Serving(tr.ctx(), new(wire.ServingRequest), grpc.WaitForReady(true)); err == nil {
-		t.Error("the stolen key is still taken for a sibling")
-	}
 }

@@ -28,10 +28,11 @@ func (c *Copy) Check(ctx context.Context) {
 		heads   []*msg.Signed
 		counted bool
 	}
-	answers := make(chan answer, len(c.keepers))
-	for _, k := range c.keepers {
+	keepers := c.keepers()
+	answers := make(chan answer, len(keepers.all))
+	for _, k := range keepers.all {
 		asking.Go(func() {
-			a := answer{counted: slices.Contains(c.counted, k)}
+			a := answer{counted: slices.Contains(keepers.counted, k)}
 			c.visit(k, func(client wire.KeeperClient) { a.heads = askHeads(ctx, client) })
 			answers <- a
 		})
@@ -55,8 +56,8 @@ func (c *Copy) Check(ctx context.Context) {
 		}
 	}
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
-	hearUntil(func() bool { return 2*counted > len(c.counted) || heard == len(c.keepers) }, c.checked)
-	hearUntil(func() bool { return heard == len(c.keepers) }, c.heardAll)
+	hearUntil(func() bool { return 2*counted > len(keepers.counted) || heard == len(keepers.all) }, c.checked)
+	hearUntil(func() bool { return heard == len(keepers.all) }, c.heardAll)
 }
 
 func askHeads(ctx context.Context, client wire.KeeperClient) []*msg.Signed {

@@ -8,6 +8,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,12 +54,19 @@ type Config struct {
 type Copy struct {
 	Config
 	changes chain.Log
-	keepers []*keeper
-	// counted are the keepers whose majority stands for all: the stations, which a cut leaves in reach, or else the partners.
-	counted []*keeper
 	checked chan struct{}
 	// heardAll is closed once Check has ended. An old ledger that sent its own changes sooner could make the newer disks halt.
 	heardAll chan struct{}
+
+	mu      sync.Mutex // guards the rest
+	edition *charter.Charter
+	listed  *keeperList // by that edition
+}
+
+type keeperList struct {
+	all []*keeper
+	// counted are the keepers whose majority stands for all: the stations, which a cut leaves in reach, or else the partners.
+	counted []*keeper
 }
 
 type keeper struct {
@@ -70,19 +79,33 @@ type keeper struct {
 // New does nothing until Check and Lead are called.
 func New(config Config) *Copy {
 	nation := config.Endpoint.Self().Nation
-	c := &Copy{Config: config, changes: ledger.ChangeLog(nation), checked: make(chan struct{}), heardAll: make(chan struct{})}
-	stations, partners := wire.Keepers(config.Charter, nation)
+	return &Copy{Config: config, changes: ledger.ChangeLog(nation), checked: make(chan struct{}), heardAll: make(chan struct{})}
+}
+
+// keepers returns the same list until a roster adds or removes one of them.
+func (c *Copy) keepers() *keeperList {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.edition == c.Endpoint.Charter() {
+		return c.listed
+	}
+	c.edition = c.Endpoint.Charter()
+	stations, partners := wire.Keepers(c.edition, c.changes.Nation)
+	now := new(keeperList)
 	for _, id := range append(stations, partners...) {
-		c.keepers = append(c.keepers, &keeper{Identity: id})
+		now.all = append(now.all, &keeper{Identity: id})
 	}
-	if c.counted = c.keepers; len(stations) > 0 {
-		c.counted = c.keepers[:len(stations)]
+	if now.counted = now.all; len(stations) > 0 {
+		now.counted = now.all[:len(stations)]
 	}
-	return c
+	if c.listed == nil || !slices.EqualFunc(now.all, c.listed.all, func(a, b *keeper) bool { return a.Identity == b.Identity }) {
+		c.listed = now
+	}
+	return c.listed
 }
 
 // Keepers is how many there are.
-func (c *Copy) Keepers() int { return len(c.keepers) }
+func (c *Copy) Keepers() int { return len(c.keepers().all) }
 
 // visit lends a connection to a keeper.
 func (c *Copy) visit(k *keeper, use func(wire.KeeperClient)) {

@@ -249,7 +249,7 @@ func TestAHeadThatTheNationNeverSignedHaltsNothing(t *testing.T) {
 		c, stop := r.start(store.NewMemory())
 		defer stop()
 		r.save(1)
-		if r.pass(time.Second); c.Halted() || c.keepers[0].position.Load() != c.keepers[1].position.Load() {
+		if r.pass(time.Second); c.Halted() || c.keepers().all[0].position.Load() != c.keepers().all[1].position.Load() {
 			r.Error("the nation has halted, or sends that station nothing")
 		}
 	})

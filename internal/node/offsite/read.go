@@ -36,7 +36,8 @@ func (c *Copy) readBack(ctx context.Context) {
 	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}}
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	for _, k := range c.keepers {
+	keepers := c.keepers()
+	for _, k := range keepers.all {
 		readers.Go(func() {
 			c.visit(k, func(client wire.KeeperClient) {
 				for r.read(ctx, k, client) != nil && clock.Pause(ctx, callEvery) {
@@ -47,7 +48,7 @@ func (c *Copy) readBack(ctx context.Context) {
 	began, said := time.Now(), int32(-1)
 	for clock.Pause(ctx, backlogEvery) {
 		done, waited := r.done.Load(), time.Since(began)
-		over := int(done) == len(c.keepers) || waited > answerWithin && r.busy.Load() == 0 || waited > readWithin
+		over := int(done) == len(keepers.all) || waited > answerWithin && r.busy.Load() == 0 || waited > readWithin
 		if over && done != said && c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_ReadFrom{ReadFrom: done}}) == nil {
 			said = done
 		}

@@ -34,14 +34,14 @@ var errStartOver = errors.New("the keeper's newest head must be judged again")
 func (c *Copy) Lead(ctx context.Context) {
 	for ctx.Err() == nil {
 		phase, end := context.WithCancel(ctx)
-		halted := c.Halted()
+		halted, keepers := c.Halted(), c.keepers()
 		var work sync.WaitGroup
 		if halted {
 			work.Go(func() { c.readBack(phase) })
 		} else {
 			work.Go(func() { c.sendAll(phase) })
 		}
-		for clock.Pause(ctx, backlogEvery) && c.Halted() == halted {
+		for clock.Pause(ctx, backlogEvery) && c.Halted() == halted && c.keepers() == keepers {
 		}
 		end()
 		work.Wait()
@@ -50,14 +50,14 @@ func (c *Copy) Lead(ctx context.Context) {
 
 // Progress is what the leader tells the ledger, for every replica's status.
 func (c *Copy) Progress() *ledger.CopyProgress {
-	progress := new(ledger.CopyProgress)
-	for _, k := range c.keepers {
+	progress, keepers := new(ledger.CopyProgress), c.keepers()
+	for _, k := range keepers.all {
 		if k.answers.Load() {
 			progress.Reached++
 		}
 	}
 	var positions []uint64
-	for _, k := range c.counted {
+	for _, k := range keepers.counted {
 		positions = append(positions, k.position.Load())
 	}
 	if slices.Sort(positions); len(positions) > 0 {
@@ -74,7 +74,7 @@ func (c *Copy) sendAll(ctx context.Context) {
 	}
 	pieces := &pieceCache{copy: c}
 	var sending sync.WaitGroup
-	for _, k := range c.keepers {
+	for _, k := range c.keepers().all {
 		sending.Go(func() {
 			c.visit(k, func(client wire.KeeperClient) {
 				for again := true; again; again = clock.Pause(ctx, retryEvery) {

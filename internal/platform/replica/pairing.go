@@ -82,8 +82,13 @@ func (p *poller) step(ctx context.Context) bool {
 	if err != nil || !before.Running {
 		return false
 	}
+	roster := l.config.Roster()
 	answers, refusing := l.poll(ctx)
 	answers = answers.of(before.History)
+	if l.config.Roster() != roster { // an answer may bear a key that has been replaced
+		p.pledged = nil
+		return false
+	}
 	if ctx.Err() != nil {
 		return false
 	}

@@ -80,7 +80,9 @@ type Config struct {
 	Dial func(member int) (*grpc.ClientConn, error)
 	// Authorize says which member is calling, and fails for anybody else.
 	Authorize func(ctx context.Context) (member int, err error)
-	Machine   Machine
+	// Roster, if set, names the members' keys. When it changes, the connections of the keys that were replaced are closed already.
+	Roster  func() string
+	Machine Machine
 	// ElectionTimeout is the least silence after which a leader is replaced; the most is twice that. Default 300 ms.
 	ElectionTimeout time.Duration
 	// KeepLogBytes is how much applied log is kept for replicas that fall behind. Default 128 MiB.
@@ -148,6 +150,9 @@ func Open(config Config) (*Replica, error) {
 		return nil, fmt.Errorf("an election timeout of %v is too short", config.ElectionTimeout)
 	}
 	config.KeepLogBytes = cmp.Or(config.KeepLogBytes, 128<<20)
+	if config.Roster == nil {
+		config.Roster = func() string { return "" }
+	}
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Log = cmp.Or(config.Log, slog.Default())
 

@@ -144,9 +144,11 @@ func lastOf(answer *replicapb.Answer) position {
 // since been lost. It must not rise, or a disk that is slower than the roll call would never reach it.
 func (l *loop) callRoll(ctx context.Context) {
 	for pause := l.tickEvery(); ; pause = min(2*pause, l.config.ElectionTimeout) {
+		roster := l.config.Roster()
 		answers := l.gatherAnswers(ctx)
 		settled, err := ask(ctx, l.Replica, func() bool {
-			if !l.settled {
+			// If a key was replaced meanwhile, an answer may be from a machine that the group has gone on without.
+			if !l.settled && l.config.Roster() == roster {
 				answers[l.config.Self] = l.ownAnswer()
 				l.actOn(judge(answers, l.config.Self))
 			}

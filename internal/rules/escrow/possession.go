@@ -23,9 +23,10 @@ func (m *Mandates) NeedsPossession(motion *msg.Motion) bool {
 }
 
 // Holders counts the replicas that a Possession shows to hold a well-formed grant's key. One with any
-// bad signature shows none.
-func Holders(c *charter.Charter, grant *msg.Motion, p *msg.Possession) (holders int) {
-	accord, held, replicas := msg.Accord(c.Fingerprint()), KeyHeld(grant), c.Nations[grant.Nation].Replicas
+// bad signature shows none. A replica may sign with any key that it has had, which replicas lists by number:
+// a thief may have replaced the nation's true keys, and only a grant ends that.
+func Holders(c *charter.Charter, replicas [][]ed25519.PublicKey, grant *msg.Motion, p *msg.Possession) (holders int) {
+	accord, held := msg.Accord(c.Fingerprint()), KeyHeld(grant)
 	signed := func(key ed25519.PublicKey, signature []byte) bool {
 		return accord.Verifies(key, held, &msg.Signed{Body: msg.Encode(held), Signature: signature})
 	}
@@ -36,7 +37,7 @@ func Holders(c *charter.Charter, grant *msg.Motion, p *msg.Possession) (holders 
 		if len(signature) == 0 {
 			continue
 		}
-		if !signed(replicas[replica].Key, signature) {
+		if !slices.ContainsFunc(replicas[replica], func(key ed25519.PublicKey) bool { return signed(key, signature) }) {
 			return 0
 		}
 		holders++
@@ -45,8 +46,8 @@ func Holders(c *charter.Charter, grant *msg.Motion, p *msg.Possession) (holders 
 }
 
 // Possessed reports whether the Holders are most of the nation's replicas.
-func Possessed(c *charter.Charter, grant *msg.Motion, p *msg.Possession) bool {
-	return 2*Holders(c, grant, p) > len(c.Nations[grant.Nation].Replicas)
+func Possessed(c *charter.Charter, replicas [][]ed25519.PublicKey, grant *msg.Motion, p *msg.Possession) bool {
+	return 2*Holders(c, replicas, grant, p) > len(replicas)
 }
 
 // padsPossession reports whether a vote has more of a Possession than it can need. Its certificate might fit no uplink.

@@ -24,7 +24,7 @@ type Contact struct {
 // survey notes which stations the leader can't reach.
 func (l *Ledger) survey(unreachable []int32) {
 	l.contactsRevision = l.totals.Revision
-	l.totals.Unreachable, l.unreachable = unreachable, make([]bool, len(l.charter.Stations))
+	l.totals.Unreachable, l.unreachable = unreachable, make([]bool, l.charter.StationNumbers())
 	for _, station := range unreachable {
 		l.unreachable[station] = true
 	}

@@ -44,7 +44,7 @@ func (l *Ledger) notePasses(passes []*PassOutcome) {
 	for _, pass := range passes {
 		isIt := func(c Contact) bool { return c.Station == int(pass.Station) && c.Start == pass.Start }
 		if pass.Satellite >= 0 && int(pass.Satellite) < len(l.lanes) && slices.ContainsFunc(l.Contacts(int(pass.Satellite)), isIt) {
-			l.hearings.note(l.store, pass, l.charter.Stations[pass.Station].Nation, l.Now())
+			l.hearings.note(l.store, pass, l.charter.Station(int(pass.Station)).Nation, l.Now())
 		}
 	}
 }

@@ -30,7 +30,7 @@ const (
 // noteHeardStations follows a survey.
 func (l *Ledger) noteHeardStations() {
 	heard := &l.totals.StationsHeardAt
-	for i, station := range l.charter.Stations {
+	for i, station := range l.charter.StationsInService() {
 		if station.Nation == l.self && !l.unreachable[i] {
 			*heard = append(*heard, make([]int64, max(i+1-len(*heard), 0))...)
 			(*heard)[i] = l.Now()

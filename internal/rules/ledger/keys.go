@@ -45,7 +45,7 @@ const (
 	waitingPrefix        = 'q' // turn: Waiting
 	lastTurnPrefix       = 'O' // the last turn that an order has had
 	nearMissPrefix       = 'A' // motion: a Certificate with too few votes, until a renewal has voided them
-	rosterPrefix         = 'Y' // nation: its newest roster
+	rosterPrefix         = 'Y' // nation: its whole RosterChain
 	copyPrefix           = 'C' // nothing: CopyProgress
 	lifePrefix           = 'X' // nothing: LifeState
 	sealingPrefix        = 's' // start, satellite, station: Sealing

@@ -174,6 +174,7 @@ type Command struct {
 	//	*Command_PartnerVote
 	//	*Command_PartnerAssents
 	//	*Command_Assent
+	//	*Command_Roster
 	//	*Command_SetTime
 	//	*Command_Say
 	//	*Command_Recover
@@ -395,6 +396,15 @@ func (x *Command) GetAssent() *msg.Assents {
 	return nil
 }
 
+func (x *Command) GetRoster() *msg.RosterChain {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Roster); ok {
+			return x.Roster
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetTime() *SetTime {
 	if x != nil {
 		if x, ok := x.Does.(*Command_SetTime); ok {
@@ -563,6 +573,10 @@ type Command_Assent struct {
 	Assent *msg.Assents `protobuf:"bytes,360,opt,name=assent,proto3,oneof"` // the nation's own
 }
 
+type Command_Roster struct {
+	Roster *msg.RosterChain `protobuf:"bytes,410,opt,name=roster,proto3,oneof"` // any nation's
+}
+
 type Command_SetTime struct {
 	SetTime *SetTime `protobuf:"bytes,40,opt,name=set_time,json=setTime,proto3,oneof"`
 }
@@ -638,6 +652,8 @@ func (*Command_PartnerVote) isCommand_Does() {}
 func (*Command_PartnerAssents) isCommand_Does() {}
 
 func (*Command_Assent) isCommand_Does() {}
+
+func (*Command_Roster) isCommand_Does() {}
 
 func (*Command_SetTime) isCommand_Does() {}
 
@@ -1117,7 +1133,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1129,8 +1145,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xed\n" +
-	"\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\x9d\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1151,7 +1166,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\vcertificate\x18\x10 \x01(\v2\x13.boreal.CertificateH\x00R\vcertificate\x123\n" +
 	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x12;\n" +
 	"\x0fpartner_assents\x18\xe9\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x0epartnerAssents\x12*\n" +
-	"\x06assent\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x06assent\x123\n" +
+	"\x06assent\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x06assent\x12.\n" +
+	"\x06roster\x18\x9a\x03 \x01(\v2\x13.boreal.RosterChainH\x00R\x06roster\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
 	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
@@ -1234,19 +1250,20 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Token)(nil),           // 16: boreal.ledger.Token
 	(*msg.Certificate)(nil), // 17: boreal.Certificate
 	(*msg.Assents)(nil),     // 18: boreal.Assents
-	(*Recover)(nil),         // 19: boreal.ledger.Recover
-	(*Resight)(nil),         // 20: boreal.ledger.Resight
-	(*Witness)(nil),         // 21: boreal.ledger.Witness
-	(*Fetched)(nil),         // 22: boreal.ledger.Fetched
-	(*Asked)(nil),           // 23: boreal.ledger.Asked
-	(*Admit)(nil),           // 24: boreal.ledger.Admit
-	(*Decide)(nil),          // 25: boreal.ledger.Decide
-	(*Restate)(nil),         // 26: boreal.ledger.Restate
-	(*PassOutcome)(nil),     // 27: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),    // 28: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),      // 29: boreal.Report
-	(*Pass)(nil),            // 30: boreal.ledger.Pass
-	(*msg.Chunk)(nil),       // 31: boreal.Chunk
+	(*msg.RosterChain)(nil), // 19: boreal.RosterChain
+	(*Recover)(nil),         // 20: boreal.ledger.Recover
+	(*Resight)(nil),         // 21: boreal.ledger.Resight
+	(*Witness)(nil),         // 22: boreal.ledger.Witness
+	(*Fetched)(nil),         // 23: boreal.ledger.Fetched
+	(*Asked)(nil),           // 24: boreal.ledger.Asked
+	(*Admit)(nil),           // 25: boreal.ledger.Admit
+	(*Decide)(nil),          // 26: boreal.ledger.Decide
+	(*Restate)(nil),         // 27: boreal.ledger.Restate
+	(*PassOutcome)(nil),     // 28: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),    // 29: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),      // 30: boreal.Report
+	(*Pass)(nil),            // 31: boreal.ledger.Pass
+	(*msg.Chunk)(nil),       // 32: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1268,28 +1285,29 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	14, // 16: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
 	18, // 17: boreal.ledger.Command.partner_assents:type_name -> boreal.Assents
 	18, // 18: boreal.ledger.Command.assent:type_name -> boreal.Assents
-	3,  // 19: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	2,  // 20: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	19, // 21: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
-	20, // 22: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	21, // 23: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	22, // 24: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	23, // 25: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	24, // 26: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	25, // 27: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	26, // 28: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 29: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 30: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	27, // 31: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	28, // 32: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	29, // 33: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	30, // 34: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	31, // 35: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 19: boreal.ledger.Command.roster:type_name -> boreal.RosterChain
+	3,  // 20: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 21: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	20, // 22: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
+	21, // 23: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	22, // 24: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	23, // 25: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	24, // 26: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	25, // 27: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	26, // 28: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	27, // 29: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 30: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 31: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	28, // 32: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	29, // 33: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	30, // 34: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	31, // 35: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	32, // 36: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1323,6 +1341,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_PartnerVote)(nil),
 		(*Command_PartnerAssents)(nil),
 		(*Command_Assent)(nil),
+		(*Command_Roster)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),
 		(*Command_Recover)(nil),

@@ -22,7 +22,7 @@ func (l *Ledger) Ballot(motion *msg.Motion) (*msg.Vote, error) {
 	}
 	if m := l.motions[escrow.MotionID(vote.Motion)]; m != nil && l.mandates.NeedsPossession(motion) {
 		for _, signed := range m.Votes {
-			if shown := decode(signed.GetBody(), new(msg.Vote)).Possession; escrow.Possessed(l.charter, motion, shown) {
+			if shown := decode(signed.GetBody(), new(msg.Vote)).Possession; escrow.Possessed(l.charter, l.rosters.ReplicaKeys(int(motion.Nation)), motion, shown) {
 				vote.Possession = shown
 				break
 			}

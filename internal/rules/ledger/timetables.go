@@ -144,14 +144,14 @@ func (l *Ledger) checkTimetable(nation int, t *msg.Timetable) error {
 		counts[c.Station]++
 		visits[c.Satellite]++
 		named[id]++
-		switch stations := l.charter.Stations; {
-		case c.Station < 0 || int(c.Station) >= len(stations) || stations[c.Station].Nation != nation:
+		switch station := l.charter.Station(int(c.Station)); { // one that a roster adds may be heard of later
+		case station.Nation != nation:
 			return errors.New("a contact at a station that is not its nation's")
 		case c.Satellite < 0 || int(c.Satellite) >= len(l.lanes):
 			return errors.New("a contact with no satellite of the charter")
 		case c.Start < 0 || c.Start/escrow.HourS != t.Hour || c.End <= c.Start || c.End > c.Start+escrow.HourS:
 			return errors.New("a contact outside its timetable's hour")
-		case counts[c.Station] > mostPerAntenna*stations[c.Station].Antennas:
+		case counts[c.Station] > mostPerAntenna*station.Antennas && !station.OutOfService:
 			return errors.New("more contacts than a station has antennas for")
 		case named[id] > 1:
 			return errors.New("one contact twice")
@@ -168,6 +168,9 @@ func (l *Ledger) indexTimetable(nation int, t *msg.Timetable) {
 	}
 	l.contactsRevision = l.totals.Revision
 	for _, c := range t.Contacts {
+		if l.charter.Station(int(c.Station)).OutOfService {
+			continue
+		}
 		ln, contact := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
 		i, _ := slices.BinarySearchFunc(ln.contacts, contact, func(a, b Contact) int {
 			return cmp.Or(cmp.Compare(a.Start, b.Start), a.Station-b.Station, cmp.Compare(a.End, b.End))
@@ -178,7 +181,7 @@ func (l *Ledger) indexTimetable(nation int, t *msg.Timetable) {
 
 func (l *Ledger) loadContacts(r store.Reader) {
 	l.publishedTo = slices.Repeat([]int64{noStations}, len(l.charter.Nations))
-	for _, station := range l.charter.Stations {
+	for _, station := range l.charter.StationsInService() {
 		l.publishedTo[station.Nation] = 0
 	}
 	for k, value := range scan(r, timetablePrefix, uint64(max(l.hour()-1, 0))) {

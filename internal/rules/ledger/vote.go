@@ -17,11 +17,11 @@ func (l *Ledger) checkAndVote(signed *msg.Signed, by string) error {
 	if err := cmp.Or(l.CheckVote(vote.Motion), l.checkLifeMotion(vote.Motion)); err != nil {
 		return err
 	}
-	known := l.motions[escrow.MotionID(vote.Motion)]
-	if (known == nil || known.Ruling == nil) && l.mandates.NeedsPossession(vote.Motion) && !escrow.Possessed(l.charter, vote.Motion, vote.Possession) {
+	known, replicas := l.motions[escrow.MotionID(vote.Motion)], l.rosters.ReplicaKeys(int(vote.Motion.Nation))
+	if (known == nil || known.Ruling == nil) && l.mandates.NeedsPossession(vote.Motion) && !escrow.Possessed(l.charter, replicas, vote.Motion, vote.Possession) {
 		grantee := l.charter.Nations[vote.Motion.Nation]
 		return invalid("key", "%d of the %d replicas of %s have said that they hold that key, and most must: put it in the --mandate-keys folder of each, readable only by its owner, and see that they can be reached",
-			escrow.Holders(l.charter, vote.Motion, vote.Possession), len(grantee.Replicas), grantee.Name)
+			escrow.Holders(l.charter, replicas, vote.Motion, vote.Possession), len(grantee.Replicas), grantee.Name)
 	}
 	return l.vote(signed, by)
 }

@@ -59,7 +59,7 @@ func NewPlanner(c *charter.Charter, nation int) *Planner {
 		p.satellites = append(p.satellites, orbit.NewPropagator(satellite.Orbit))
 	}
 	antennas := 0
-	for i, station := range c.Stations {
+	for i, station := range c.StationsInService() {
 		if station.Nation == nation {
 			p.sites = append(p.sites, orbit.Site{LonDeg: station.LonDeg, LatDeg: station.LatDeg, MaskDeg: station.MaskDeg})
 			p.stations = append(p.stations, i)
@@ -134,7 +134,7 @@ func (p *Planner) resume(hour int64, earlier []Contact) *plan {
 	}
 	for _, c := range earlier {
 		site, ours := slices.BinarySearch(p.stations, c.Station)
-		if !ours || c.Start >= pl.start || c.Start < pl.start-p.memoryHours*3600 {
+		if !ours || c.Antenna >= p.antennas[site] || c.Start >= pl.start || c.Start < pl.start-p.memoryHours*3600 {
 			continue
 		}
 		pl.lastSeen[c.Satellite] = max(pl.lastSeen[c.Satellite], c.End)

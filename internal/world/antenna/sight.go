@@ -10,11 +10,11 @@ import (
 
 // OutOfSight reports whether a timetable has a contact in which the station can't see the satellite. It uses
 // floating point, so machines may disagree on a false timetable, though never on a true one. A contact that
-// names no station or satellite of the charter is for the caller to refuse.
+// names no station in service, or no satellite, is for the caller to judge.
 func OutOfSight(c *charter.Charter, t *msg.Timetable) bool {
 	const slackDeg = 0.1 // for the rounding of the planner's machine
 	return slices.ContainsFunc(t.GetContacts(), func(contact *msg.Contact) bool {
-		if uint(contact.Station) >= uint(len(c.Stations)) || uint(contact.Satellite) >= uint(len(c.Satellites)) {
+		if c.Station(int(contact.Station)).OutOfService || uint(contact.Satellite) >= uint(len(c.Satellites)) {
 			return false
 		}
 		station := &c.Stations[contact.Station]

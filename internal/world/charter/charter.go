@@ -41,7 +41,11 @@ type Charter struct {
 	HorizonS     int64 // how far ahead an order may reach
 
 	Signatures [][]byte // of the fingerprint, by nation; nil where one is missing
+	// Rosters is an encoded msg.Rosters, with which a process can start under a key that the founders didn't list.
+	// They bear signatures of their own, and package roster reads them.
+	Rosters []byte
 
+	grownBy     int // how many of Stations an Edition has added
 	deal        atomic.Pointer[deal]
 	fingerprint atomic.Pointer[[32]byte]
 }
@@ -70,6 +74,7 @@ type Station struct {
 	Antennas       int
 	Address        string
 	Key            ed25519.PublicKey
+	OutOfService   bool // only in an Edition: a roster has removed it, or has not given its number yet
 }
 
 // A Satellite is owned by all nations together.

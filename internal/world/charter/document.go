@@ -30,6 +30,7 @@ type document struct {
 	Stations     []stationEntry        `yaml:"stations,omitempty"`
 	Models       map[string]modelEntry `yaml:"models,omitempty"`
 	Satellites   []satelliteEntry      `yaml:"satellites,omitempty"`
+	Rosters      encoded               `yaml:"rosters,omitempty"`
 }
 
 type nationEntry struct {
@@ -133,6 +134,7 @@ func decode(text []byte) (*Charter, error) {
 
 func (d *document) charter() (*Charter, error) {
 	c := &Charter{
+		Rosters: d.Rosters,
 		Version: d.Version, Name: d.Name, Start: d.Start.UTC(),
 		UplinkBitS: d.UplinkBitS, DownlinkBitS: d.DownlinkBitS, CutoffS: d.CutoffS, HorizonS: d.HorizonS,
 	}
@@ -177,6 +179,7 @@ func (d *document) charter() (*Charter, error) {
 
 func (c *Charter) document() (*document, error) {
 	d := &document{
+		Rosters: c.Rosters,
 		Version: c.Version, Name: c.Name, Start: c.Start.UTC(), Models: map[string]modelEntry{},
 		UplinkBitS: c.UplinkBitS, DownlinkBitS: c.DownlinkBitS, CutoffS: c.CutoffS, HorizonS: c.HorizonS,
 	}

@@ -30,6 +30,8 @@ func eachField(path string, value reflect.Value, visit func(path string)) {
 	case value.Kind() == reflect.Slice:
 		eachField(path, value.Index(value.Len()-1), visit)
 		return
+	case value.Kind() == reflect.Bool:
+		value.SetBool(!value.Bool())
 	case value.CanInt():
 		value.SetInt(value.Int() + 1)
 	case value.CanUint():
@@ -45,9 +47,11 @@ func eachField(path string, value reflect.Value, visit func(path string)) {
 
 func TestSignaturesCoverEverythingButAddresses(t *testing.T) {
 	c, _ := signed(t, Size{Nations: 2, Stations: 2, Satellites: 2})
+	c.Rosters = []byte{0}
 	eachField("", reflect.ValueOf(c).Elem(), func(path string) {
 		c.fingerprint.Store(nil)
-		free := strings.HasSuffix(path, ".Address") || strings.HasSuffix(path, ".API")
+		free := strings.HasSuffix(path, ".Address") || strings.HasSuffix(path, ".API") ||
+			path == ".Rosters" || path == ".Stations.OutOfService" // rosters bear signatures of their own
 		if err := c.Verify(); (err == nil) != free {
 			t.Errorf("after a change to %s, Verify says %v", path, err)
 		}

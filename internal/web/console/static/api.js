@@ -38,7 +38,8 @@ async function call(path, options) {
 
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
-export const post = (path, body = {}) => call(path, { method: 'POST', body: JSON.stringify(body) });
+export const send = (method, path, body) => call(path, { method, body: JSON.stringify(body) });
+export const post = (path, body = {}) => send('POST', path, body);
 
 // A page may end early, even empty, so only its next says whether there is more.
 // list returns every item, and its limit is only the size of a page. onPage sees all else that a page says.

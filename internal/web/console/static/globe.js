@@ -1,6 +1,6 @@
 // Drawing the Earth and the fleet on a canvas.
 
-import { live, now, seconds } from './live.js';
+import { live, now, seconds, stationOf } from './live.js';
 import { colour, satelliteName, stationName } from './words.js';
 
 const radians = Math.PI / 180;
@@ -155,11 +155,11 @@ export class Globe {
   #drawFleet(pen, { positions, contacts }) {
     const speaking = new Set();
     for (const { satellite, station, nation } of contacts) {
-      const from = live.stations[station].position, to = positions[satellite];
-      if (!to || !this.projection.shows(from)) continue;
+      const from = stationOf(station)?.position, to = positions[satellite];
+      if (!from || !to || !this.projection.shows(from)) continue;
       speaking.add(satellite);
       // A nation's own contacts stand out, and those it can't use recede.
-      pen.globalAlpha = nation === live.status.nation ? 0.95 : live.stations[station].reachable ? 0.24 : 0.06;
+      pen.globalAlpha = nation === live.status.nation ? 0.95 : stationOf(station).reachable ? 0.24 : 0.06;
       const line = [from];
       for (const part of this.projection === flat ? range(0.125, 1, 0.125) : [1]) line.push(near(between(from, to, part), line.at(-1)));
       this.#stroke(pen, line, colour(nation));

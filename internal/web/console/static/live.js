@@ -71,3 +71,6 @@ export function tick(signal, everyMs, draw) {
   signal.addEventListener('abort', () => clearInterval(timer));
   draw();
 }
+
+// Stations' numbers have gaps once a roster has added or removed one.
+export const stationOf = number => live.stations.find(({ station }) => station === number);

@@ -9,11 +9,12 @@ import { connect, follow, linkTo, live, nations, now, stamp, tick } from './live
 import * as map from './map.js';
 import * as orders from './orders.js';
 import * as passes from './passes.js';
+import * as roster from './roster.js';
 import * as satellite from './satellite.js';
 import { nationName, sentence, tint } from './words.js';
 
 // Each has a title, and an open(root, parameters, signal) that lasts until signal aborts.
-const pages = { map, satellite, orders, passes, accord };
+const pages = { map, satellite, orders, passes, accord, roster };
 const part = id => document.getElementById(id);
 
 let session = new AbortController();

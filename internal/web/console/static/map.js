@@ -81,7 +81,7 @@ function steer(world, scene, pick) {
     scene.cursor = cursor;
     const [x, y] = cursor ? world.pixel(cursor) : [NaN, NaN];
     const under = points => points.findIndex(point => point && Math.hypot(world.pixel(point)[0] - x, world.pixel(point)[1] - y) < 7);
-    scene.pointed = { satellite: under(scene.positions), station: under(live.stations.map(station => station.position)) };
+    scene.pointed = { satellite: under(scene.positions), station: live.stations[under(live.stations.map(station => station.position))]?.station };
   };
   // Satellites pass under the cursor all the time, so a plain click is always for the place.
   const choose = ({ shiftKey }) => {

@@ -1,7 +1,7 @@
 // How things are written and coloured, the same on every page.
 
 import { h } from './dom.js';
-import { address, live, now, partner, seconds, stamp } from './live.js';
+import { address, live, now, partner, seconds, stamp, stationOf } from './live.js';
 
 const palette = ['#5ab8f5', '#f0a35c', '#b79bf7', '#74d69a', '#f287b7', '#dcd66b', '#5fd9d4'];
 
@@ -9,7 +9,7 @@ export const colour = nation => palette[nation] ?? `hsl(${nation * 137.5 % 360} 
 export const tint = nation => ({ '--nation': colour(nation) });
 export const nationName = nation => (partner(nation) ?? live.status).name ?? `Nation ${nation}`;
 export const satelliteName = satellite => live.satellites[satellite]?.name ?? `satellite ${satellite}`;
-export const stationName = station => live.stations[station]?.name ?? `station ${station}`;
+export const stationName = station => stationOf(station)?.name ?? `station ${station}`;
 
 export const nationTag = (nation, text = nationName(nation)) => h('span.nation', { style: tint(nation) }, text);
 export const satelliteLink = satellite => satellite == null ? '–' : h('a', { href: address('satellite', { satellite }) }, satelliteName(satellite));

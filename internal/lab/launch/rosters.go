@@ -1,0 +1,143 @@
+package launch
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"accord.example/boreal/internal/rules/roster"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// addedKeysDir is where, among the keys, a user puts those that rosters list.
+const addedKeysDir = "added"
+
+// A rosterFollower does what a nation's operators would, once they have saved rosters in the charter's file:
+// it restarts each process that has a new key or address, starts the new stations and stops the removed ones.
+type rosterFollower struct {
+	accord  *Accord
+	edition atomic.Pointer[charter.Charter]
+
+	mu    sync.Mutex       // guards the rest
+	saved time.Time        // the file that has been followed
+	added map[int]*process // by station
+}
+
+// edition returns the charter as the rosters in its file have changed it.
+func (a *Accord) edition() *charter.Charter { return cmp.Or(a.rosters.edition.Load(), a.Charter) }
+
+func (a *Accord) followRosters() error {
+	if a.config.Spread != nil {
+		return nil
+	}
+	a.rosters.accord, a.rosters.added = a, map[int]*process{}
+	go a.rosters.watch()
+	return a.rosters.follow()
+}
+
+// watch follows the file until the Accord stops.
+func (f *rosterFollower) watch() {
+	for {
+		select {
+		case <-f.accord.stopping:
+			return
+		case <-time.After(250 * time.Millisecond):
+			if err := f.follow(); err != nil && !errors.Is(err, ErrStopped) {
+				slog.Error("the rosters in the charter's file are not followed", "error", err)
+			}
+		}
+	}
+}
+
+func (f *rosterFollower) follow() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	a := f.accord
+	file, err := os.Stat(a.CharterPath())
+	if err != nil || file.ModTime().Equal(f.saved) || f.added == nil {
+		return nil
+	}
+	f.saved = file.ModTime()
+	c, err := charter.LoadDraft(a.CharterPath())
+	if err != nil || len(c.Rosters) == 0 {
+		return err
+	}
+	rosters, err := roster.InFile(c)
+	if err != nil {
+		return err
+	}
+	now := rosters.Charter()
+	f.edition.Store(now)
+	a.network.Reach(now)
+	for n, nation := range now.Nations {
+		for r, replica := range nation.Replicas {
+			err = errors.Join(err, f.relist(a.hosts[Replica(n, r).Identity()], replica.Key, replica.Address, replica.API))
+		}
+	}
+	for i, station := range now.Stations {
+		p := a.hosts[Station(i).Identity()]
+		if i >= len(c.Stations) {
+			if f.added[i] == nil && !station.OutOfService {
+				f.added[i] = a.newStation(i, station.Address)
+			}
+			p = f.added[i]
+		}
+		if !station.OutOfService {
+			err = errors.Join(err, f.relist(p, station.Key, station.Address))
+		} else if p != nil {
+			err = errors.Join(err, p.change(func() error { p.removed = true; return nil }))
+		}
+	}
+	return err
+}
+
+// relist has a process run with a key and some addresses.
+func (f *rosterFollower) relist(p *process, key ed25519.PublicKey, addresses ...string) error {
+	return p.change(func() error {
+		p.removed = false
+		path := &p.args[slices.Index(p.args, "--key")+1]
+		found, err := f.findKey(key, *path)
+		if err == nil && (found != *path || !slices.Equal(addresses, p.listed)) {
+			*path, p.listed, p.addresses = found, addresses, addresses[:1]
+			p.end(stopGrace)
+		}
+		return err
+	})
+}
+
+func (f *rosterFollower) findKey(public ed25519.PublicKey, present string) (string, error) {
+	keys := filepath.Dir(f.accord.NationKeyPath(0))
+	founding, _ := fs.Glob(os.DirFS(keys), "*.key") // neither pattern can be malformed
+	added, _ := fs.Glob(os.DirFS(keys), addedKeysDir+"/*.key")
+	paths := []string{present}
+	for _, name := range slices.Concat(added, founding) {
+		paths = append(paths, filepath.Join(keys, name))
+	}
+	for _, path := range paths {
+		if key, err := charter.LoadKey(path); err == nil && public.Equal(key.Public()) {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("its key is not in %s: put it there, and save the rosters again", filepath.Join(keys, addedKeysDir))
+}
+
+// stations returns the processes of those that rosters have added. With forGood, it adds no more.
+func (f *rosterFollower) stations(forGood bool) []*process {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	added := slices.Collect(maps.Values(f.added))
+	if forGood {
+		f.added = nil
+	}
+	return added
+}

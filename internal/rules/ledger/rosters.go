@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/roster"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Rosters returns every nation's, as far as this one has committed them.
+func (l *Ledger) Rosters() *roster.Set { return l.rosters }
+
+func (l *Ledger) loadRosters(r store.Reader) {
+	var chains []*msg.RosterChain
+	for _, value := range scan(r, rosterPrefix) {
+		chains = append(chains, decode(value, new(msg.RosterChain)))
+	}
+	rosters, err := roster.Founding(l.charter).Merge(chains...)
+	if err != nil {
+		damaged(err)
+	}
+	l.rosters, l.charter = rosters, rosters.Charter()
+}
+
+// takeRoster takes in changes of any nation's roster. Of two that follow the same version, the log's order lets only one through.
+func (l *Ledger) takeRoster(offered *msg.RosterChain, by string) error {
+	before, nation := l.rosters, int(offered.Nation)
+	after, err := before.Merge(offered)
+	if after == before {
+		return err
+	}
+	l.rosters, l.charter = after, after.Charter()
+	l.store.Set(key(rosterPrefix, uint64(nation)), msg.Encode(after.News(nil, nation, 0)[0]))
+	had := before.Changes(nation)
+	for i, change := range after.Changes(nation) {
+		if i >= len(had) || !bytes.Equal(msg.Encode(had[i]), msg.Encode(change)) {
+			l.note(by, "roster", "version %d of %s: %s", change.Version, l.charter.Nations[nation].Name, roster.Describe(change))
+		}
+	}
+	if !slices.EqualFunc(before.Charter().Stations, l.charter.Stations, func(a, b charter.Station) bool { return a.OutOfService == b.OutOfService }) {
+		for i := range l.lanes {
+			l.lanes[i].contacts = nil
+		}
+		l.loadContacts(l.store)
+		l.touchAll()
+	}
+	return nil
+}

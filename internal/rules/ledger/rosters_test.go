@@ -1,0 +1,51 @@
+package ledger_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"accord.example/boreal/internal/lab/rostertest"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/roster"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func (w *world) takeRoster(n int, chain *msg.RosterChain) error {
+	return w.do(n, &ledger.Command{Does: &ledger.Command_Roster{Roster: chain}}).Err
+}
+
+func TestOfTwoChangesOfOneRosterOnlyTheFirstIsCommitted(t *testing.T) {
+	w := newWorld(t)
+	one, other := rostertest.New(t, w.charter, w.keys, 0), rostertest.New(t, w.charter, w.keys, 0)
+	first := one.Make(one.NewReplicaKey(0))
+	w.must(errors.Join(w.takeRoster(0, first), w.takeRoster(0, first)))
+	if err := w.takeRoster(0, other.Make(other.NewReplicaKey(0))); !errors.Is(err, roster.ErrOutranked) {
+		t.Errorf("the second got %v", err)
+	}
+	if w.load(0, w.nations[0].store).Rosters().Digest() != one.Set.Digest() {
+		t.Error("the first is not on the disk")
+	}
+}
+
+// A partner may hear a timetable before the roster that adds its station.
+func TestAStationsContactsCountOnlyWhileItIsInService(t *testing.T) {
+	w := newWorld(t)
+	n, station, hour := rostertest.New(t, w.charter, w.keys, 0), w.charter.FirstAddedStation(0), w.nations[0].NextToSchedule()
+	added := n.Make(n.NewStation("Vardo"))
+	w.must(w.takeRoster(0, added))
+	timetable := &msg.Timetable{Hour: hour, Contacts: []*msg.Contact{{Station: int32(station), Start: hour * 3600, End: hour*3600 + 300}}}
+	w.must(errors.Join(w.do(0, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}).Err, w.hear(1, 0, false)))
+	expect := func(when string, want bool) {
+		for _, l := range []*ledger.Ledger{w.nations[1].Ledger, w.load(1, w.nations[1].store)} {
+			if slices.ContainsFunc(l.Contacts(0), func(c ledger.Contact) bool { return c.Station == station }) != want {
+				t.Errorf("%s, that the partner counts on the contact is %v", when, !want)
+			}
+		}
+	}
+	expect("before the roster", false)
+	w.must(w.takeRoster(1, added))
+	expect("after it", true)
+	w.must(w.takeRoster(1, n.Make(rostertest.Removal(station))))
+	expect("after the removal", false)
+}

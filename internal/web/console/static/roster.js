@@ -1,0 +1,57 @@
+// Rosters: each nation's replicas and stations, and how the nation changes its own.
+
+import { get, list, poll, send } from './api.js';
+import { field, form, h, panel, select, show, table } from './dom.js';
+import { live, mayAdminister, nations } from './live.js';
+import { failure, nationName, together } from './words.js';
+
+export const title = 'Roster';
+
+export function open(root, _, signal) {
+  const [members, changes] = [1, 2].map(() => h('div.scroll'));
+  const version = h('span.readout'), outcome = h('p', { role: 'status' }), tools = h('div');
+  let nation = live.status.nation;
+
+  const hurry = poll(signal, 3000, async () => {
+    const roster = (await list('rosters'))[nation], mayChange = mayAdminister() && nation === live.status.nation;
+    show(version, `version ${roster.version}`);
+    show(members, memberTable(roster, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))));
+    show(changes, table(['#Version', 'Change'], (roster.changes ?? []).map((what, i) => h('tr', h('td.number', i + 1), h('td.rest', { title: what }, what))).reverse(), 'All is as the charter lists it.'));
+    show(tools, mayChange && forms(roster, change));
+  });
+
+  async function change(method, path, body, question) {
+    if (!confirm(question)) return;
+    show(outcome, await send(method, `roster/${path}`, body).then(() => 'Done. Run “boreal roster save” before you start a process with a new key or address.', problem => h('span.wrong', failure(problem))));
+    hurry();
+  }
+  async function check() {
+    show(outcome, 'Calling every replica and station…');
+    show(outcome, await get('roster/heard').then(({ items }) => {
+      const behind = items.filter(p => !p.current).map(p => `${p.role} ${p.number} of ${nationName(p.nation)}`);
+      return behind.length ? `These may not have heard: ${together(behind)}.` : `All ${items.length} replicas and stations have heard.`;
+    }, failure));
+  }
+  const whose = select({ onchange(event) { nation = +event.target.value; hurry(); } }, nations().map(n => [n, nationName(n)]), nation);
+  root.append(panel('members', 'Replicas and stations', [members, outcome, tools], field('Of', whose), version),
+    panel('changes', 'Changes', changes, mayAdminister() && h('button', { onclick: check }, 'Who has heard?')));
+}
+
+function memberTable({ replicas, stations }, remove) {
+  const row = role => member => h('tr', h('td', `${role} ${member.number}`), h('td', member.name), h('td', member.address), h('td', member.api), h('td', h('code', member.key)),
+    h('td', role === 'station' && remove && h('button', { onclick: () => remove(member) }, 'Remove')));
+  return table(['Process', 'Name', 'Address', 'API', 'Key', ''], [...replicas.map(row('replica')), ...stations.map(row('station'))], '');
+}
+
+function forms({ replicas, stations }, change) {
+  const input = (name, label, more) => h('input', { name, placeholder: label, 'aria-label': label, autocomplete: 'off', ...more });
+  const degrees = most => ({ type: 'number', min: -most, max: most, step: 'any', required: true });
+  const processes = [...replicas.map(r => [`replicas/${r.number}`, `replica ${r.number}`]), ...stations.map(s => [`stations/${s.number}`, s.name])];
+  return [
+    form('tools', ({ process, key, address, api }) => change('PUT', process, { key: key || undefined, address, api }, 'Change it? It is shut out until it is started anew.'),
+      field('Give', select({ name: 'process' }, processes)), input('key', 'New public key'), input('address', 'New address'), input('api', 'New API address'), h('button', 'Change')),
+    form('tools', ({ name, lon, lat, antennas, key, address }) => change('POST', 'stations', { name, position: [+lon, +lat], mask_deg: 5, antennas: +antennas, key, address }, `Add the station ${name}?`),
+      input('name', 'Station’s name', { required: true }), input('lon', 'Longitude', degrees(180)), input('lat', 'Latitude', degrees(90)),
+      input('antennas', 'Antennas', { type: 'number', min: 1, max: 1000, required: true }), input('key', 'Public key', { required: true }), input('address', 'Address', { required: true }), h('button', 'Add')),
+  ];
+}

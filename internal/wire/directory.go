@@ -1,0 +1,139 @@
+package wire
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/rules/roster"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// A directory is the rosters that a process has heard of, and its open connections, which last only while those list their keys.
+type directory struct {
+	path     string     // where the rosters are saved, if anywhere
+	learning sync.Mutex // one change at a time
+	saving   sync.Mutex
+
+	mu      sync.Mutex // guards the rest. Whoever sees a roster finds the connections that it ends closed
+	rosters *roster.Set
+	open    map[*connection]bool
+	telling map[Identity]bool // see spread
+}
+
+// A connection is one to or from a member, after its handshake.
+type connection struct {
+	net.Conn
+	directory  *directory
+	raw        net.Conn // unlike TLS, it closes without waiting to write
+	peer       Identity
+	key        ed25519.PublicKey
+	path       Path // nil unless this process dialled
+	closed     context.Context
+	noteClosed context.CancelFunc
+	heads      []*msg.RosterHead // that the peer is known to have. Guarded by the directory's mu
+}
+
+func (c *connection) Close() error {
+	c.directory.mu.Lock()
+	delete(c.directory.open, c)
+	c.directory.mu.Unlock()
+	c.noteClosed()
+	return c.Conn.Close()
+}
+
+// load takes in the saved rosters. A file that is lost or damaged is done without, since the next handshake brings them again.
+func (d *directory) load() {
+	if saved, err := os.ReadFile(d.path); err == nil {
+		if d.rosters, err = d.rosters.MergeEncoded(saved); err != nil {
+			slog.Warn("some saved rosters are left out", "file", d.path, "error", err)
+		}
+	}
+}
+
+func (d *directory) save(rosters func() *roster.Set) {
+	if d.path == "" {
+		return
+	}
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	encoded := msg.Encode(&msg.Rosters{Chains: rosters().All()})
+	if err := errors.Join(os.MkdirAll(filepath.Dir(d.path), 0o700), durable.Replace(d.path, encoded, 0o600)); err != nil {
+		slog.Error("the rosters are not saved, and must be heard again after a restart", "error", err)
+	}
+}
+
+// Rosters returns the newest that this process has heard of.
+func (e *Endpoint) Rosters() *roster.Set {
+	e.directory.mu.Lock()
+	defer e.directory.mu.Unlock()
+	return e.directory.rosters
+}
+
+// Charter returns the charter as those rosters have changed it.
+func (e *Endpoint) Charter() *charter.Charter { return e.Rosters().Charter() }
+
+// Replaced reports whether the rosters no longer list this process's own key, so that others refuse it.
+func (e *Endpoint) Replaced() bool { return !lists(e.Charter(), e.Self(), e.self.key) }
+
+// Learn takes in what is news among some rosters, closes the connections of the keys that they end, and has peers told.
+// It waits for no peer. The error says why some were left out.
+func (e *Endpoint) Learn(chains ...*msg.RosterChain) (refused error) {
+	if len(chains) == 0 {
+		return nil
+	}
+	d := &e.directory
+	d.learning.Lock()
+	defer d.learning.Unlock()
+	before := e.Rosters()
+	next, refused := before.Merge(chains...)
+	if next == before {
+		return refused
+	}
+	// A replica must remember a sibling's new key before it works with that sibling (spec/replace.pml). Others wait for no disk.
+	if e.self.Role == Replica {
+		d.save(func() *roster.Set { return next })
+	} else {
+		defer func() { go d.save(e.Rosters) }()
+	}
+	defer e.warnIfReplaced()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.rosters = next
+	for c := range d.open {
+		if lists(next.Charter(), c.peer, c.key) {
+			e.spread(c)
+		} else {
+			c.raw.Close() // its reader then closes the rest
+			delete(d.open, c)
+		}
+	}
+	return refused
+}
+
+func (e *Endpoint) warnIfReplaced() {
+	if e.Replaced() {
+		slog.Error("the nation's roster no longer lists this process's key, so others refuse it: stop it, or start it with its new key", "process", e.Self().String())
+	}
+}
+
+// track reports whether the rosters list a connection's key. If so, it is closed once they no longer do.
+func (e *Endpoint) track(c *connection) bool {
+	d := &e.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !lists(d.rosters.Charter(), c.peer, c.key) {
+		return false
+	}
+	c.closed, c.noteClosed = context.WithCancel(context.Background())
+	c.directory, d.open[c] = d, true
+	e.spread(c)
+	return true
+}
