@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/wire"
@@ -74,16 +75,12 @@ func (k rosterKeeper) lead(ctx context.Context) {
 	n := k.node
 	clock.Every(ctx, rostersEvery, func() {
 		_ = k.commitHeard(ctx) // if that or the rest fails, the next round tries again
-		var grant *msg.Certificate
-		n.look(func(l *ledger.Ledger) {
-			for _, ruling := range l.Rosters().NewGrants(n.Nation(), l.Mandates()) {
-				if _, err := n.keys.find(ruling.Motion.Key); err == nil {
-					grant = ruling.Certificate
-				}
+		var grants []*escrow.Ruling
+		n.look(func(l *ledger.Ledger) { grants = l.Rosters().NewGrants(n.Nation(), l.Mandates()) })
+		for _, grant := range grants {
+			if _, err := n.keys.find(grant.Motion.Key); err == nil {
+				_ = n.ChangeRoster(ctx, &msg.RosterChange{Does: &msg.RosterChange_Grant{Grant: grant.Certificate}}, "")
 			}
-		})
-		if grant != nil {
-			_ = n.ChangeRoster(ctx, &msg.RosterChange{Does: &msg.RosterChange_Grant{Grant: grant}}, "")
 		}
 	})
 }
