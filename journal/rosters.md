@@ -24,6 +24,9 @@ Not in the authority log: stations and satellites don't read that, and it needs 
 before the news comes (`LATE_NEWS` in `spec/replace.pml`). So the swap is part of the handshake. The digest rides as a TLS application protocol, which adds 48 bytes to the hello and no round trip while both have the same; a swap adds two.
 The model also fails if answers outlast the news (`KEEP_ANSWERS`), or if a replica keeps rosters only in memory (`UNSAVED`).
 
+The first reclaim failed in 5 of 20 trials on three crowded cores: the question about the new key got no answer in time. Every connection to or from a shut-out replica was redialling four times a second, each time with a whole handshake.
+Such a pair of processes now tries once a second, and the question is asked again after a failed handshake.
+
 Both models were written before the code. They are small, 102 to 207 states, and leave out pairs and groups of five.
 
 ## Stations

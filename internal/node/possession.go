@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -88,7 +89,7 @@ func (n *Node) gatherPossession(ctx context.Context, grant *msg.Motion) *msg.Pos
 			if conn, err := n.endpoint.DialFormer(wire.Identity{Role: wire.Replica, Nation: int(grant.Nation), Index: replica}, was); err == nil {
 				asking.Go(func() {
 					defer conn.Close()
-					said, _ := wire.NewPartnerClient(conn).HoldsKey(ctx, question(replica))
+					said, _ := wire.NewPartnerClient(conn).HoldsKey(ctx, question(replica), grpc.WaitForReady(true))
 					hear(replica, said)
 				})
 			}

@@ -21,6 +21,7 @@ type directory struct {
 	path     string     // where the rosters are saved, if anywhere
 	learning sync.Mutex // one change at a time
 	saving   sync.Mutex
+	futile   sync.Map // by Identity, a time; see futileFor
 
 	mu      sync.Mutex // guards the rest. Whoever sees a roster finds the connections that it ends closed
 	rosters *roster.Set

@@ -51,6 +51,12 @@ func provenKey(state tls.ConnectionState) ed25519.PublicKey {
 	return key
 }
 
+// futileFor is the pause after a handshake in which either key was a replaced one. Each of a process's many
+// connections to that peer would otherwise try four times a second.
+const futileFor = time.Second
+
+var errNotItsKey = errors.New("the address answers without the key")
+
 // pinned is a caller's credentials, which accept one process only, by the key that it has at the time.
 type pinned struct {
 	endpoint *Endpoint
@@ -60,14 +66,21 @@ type pinned struct {
 }
 
 func (p *pinned) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	c, err := p.endpoint.shakeHands(ctx, raw, p.peer, p.former)
+	e := p.endpoint
+	if since, held := e.directory.futile.Load(p.peer); held && p.former == nil && time.Since(since.(time.Time)) < futileFor {
+		return nil, nil, fmt.Errorf("%v and this process have just found that a key of theirs is replaced", p.peer)
+	}
+	c, err := e.shakeHands(ctx, raw, p.peer, p.former)
+	if p.former == nil && (e.Replaced() || errors.Is(err, errNotItsKey) && e.Rosters().Head(p.peer.Nation).Version > 0) {
+		e.directory.futile.Store(p.peer, time.Now())
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	if p.former != nil {
 		return c.Conn, nil, nil
 	}
-	if c.path = p.path; !p.endpoint.track(c) {
+	if c.path = p.path; !e.track(c) {
 		return nil, nil, errWrongKey(p.peer)
 	}
 	return c, nil, nil
@@ -83,7 +96,7 @@ func (p *pinned) Clone() credentials.TransportCredentials { return p }
 func (p *pinned) OverrideServerName(string) error         { return errors.ErrUnsupported }
 
 func errWrongKey(peer Identity) error {
-	return fmt.Errorf("the address answers without the key of %v", peer)
+	return fmt.Errorf("%w of %v", errNotItsKey, peer)
 }
 
 // shakeHands is the caller's side of a handshake. It accepts the peer's present key, or else a former one if that is given.
