@@ -34,7 +34,9 @@ func checkNamesMissing(f *Facts, v *Finding) {
 			v.expect(f.apart(l.Nation, n, from, to) && !f.joinedByThird(l.Nation, n, from, to), "%v names nation %d, which could answer", l, n)
 		}
 		for _, n := range m.Unwitnessed {
-			wouldSign := func(w int) bool { return !f.apart(n, w, from, to) && !f.opposes(w, n, to) && !f.opposes(w, n, l.sent()) }
+			wouldSign := func(w int) bool {
+				return !f.apart(n, w, from, to) && !f.opposes(w, n, to) && !f.opposes(w, n, l.sent())
+			}
 			v.expect(!f.hasQuorum(n, wouldSign), "%v names the witnesses of nation %d, which could answer", l, n)
 		}
 		for _, n := range m.Timetables { // they reach two days ahead, from 15 s after the founding

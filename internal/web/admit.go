@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -86,14 +87,24 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 		}
 		defer through.leave()
 
-		if leader := s.node.Replica().Status().Leader; leader >= 0 && s.leaderHints[leader] != nil {
-			w.Header()[client.LeaderHeader] = s.leaderHints[leader]
+		if leader := s.node.Replica().Status().Leader; leader >= 0 && leader != s.node.Endpoint().Self().Index {
+			if api := s.node.Rosters().Charter().Nations[s.nation].Replicas[leader].API; api != "" {
+				w.Header()[client.LeaderHeader] = []string{api}
+			}
 		}
 		ctx := context.WithValue(r.Context(), callerKey{}, who)
 		if !through.lasting && !to.hasOwnDeadline {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)
 			defer cancel()
+		}
+		if sent := r.Header[client.TimeHeader]; sent != nil {
+			unix, err := strconv.ParseInt(sent[0], 10, 40)
+			if err != nil {
+				writeProblem(w, invalid.about(client.TimeHeader, "give whole Unix seconds, or leave the header out"))
+				return
+			}
+			s.node.CheckTime(ctx, time.Unix(unix, 0))
 		}
 		if to.role == client.Read && !to.skipsTouchCheck {
 			if err := s.checkInTouch(ctx); err != nil {

@@ -25,7 +25,7 @@ async function call(path, options) {
   try {
     response = await fetch(`/v1/${path}`, {
       ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000),
-      headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json' },
+      headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json', 'Boreal-Time': Math.floor(Date.now() / 1000) },
     });
     body = await response.json();
   } catch {
@@ -38,7 +38,8 @@ async function call(path, options) {
 
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
-export const post = (path, body = {}) => call(path, { method: 'POST', body: JSON.stringify(body) });
+export const send = (method, path, body) => call(path, { method, body: JSON.stringify(body) });
+export const post = (path, body = {}) => send('POST', path, body);
 
 // A page may end early, even empty, so only its next says whether there is more.
 // list returns every item, and its limit is only the size of a page. onPage sees all else that a page says.
