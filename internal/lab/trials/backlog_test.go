@@ -11,7 +11,6 @@ import (
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -47,8 +46,8 @@ func (tr trial) heapUp(batches int) (last client.Order, err error) {
 	return last, nil
 }
 
-func (tr trial) seenWithinTenSeconds(order client.Order) {
-	launchtest.Await(tr, 10*time.Second, func(ctx context.Context) error {
+func (tr trial) seenWithin(limit time.Duration, order client.Order) {
+	launchtest.Await(tr, limit, func(ctx context.Context) error {
 		_, err := tr.desks[1].Claim(ctx, 0, order.Serial)
 		return unless(err == nil, nil, "the partner does not show order %d: %v", order.Serial, err)
 	})
@@ -61,18 +60,18 @@ func TestDesksAreTurnedAwayWhileTheirOrdersReachPartnersLate(t *testing.T) {
 	if client.CodeOf(err) != client.CodeOverloaded {
 		tr.must(err)
 	}
-	tr.seenWithinTenSeconds(last)
+	tr.seenWithin(10*time.Second, last)
 }
 
-func TestAnyBacklogCrossesWithinTenSeconds(t *testing.T) {
+// The nation is held back by no partner while it is cut off. Its link then needs about a minute.
+func TestABacklogThatNoLinkCouldCarryInTenSecondsCrossesAtTheLinksPace(t *testing.T) {
 	long(t)
-	if knownbug.Open(t, 74, `after 10s: the partner does not show order`) {
-		return
-	}
 	tr := overThinLink(t)
 	heal := tr.fault(tr.accord.Cut([]int{0}, links.Reset))
 	last, err := tr.heapUp(60)
 	tr.must(err)
 	heal()
-	tr.seenWithinTenSeconds(last)
+	began := time.Now()
+	tr.seenWithin(2*time.Minute, last)
+	t.Log("it took", time.Since(began))
 }

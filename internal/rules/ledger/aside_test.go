@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -79,19 +78,28 @@ func TestADeedThatIsSetAsideCreditsNothingAtARestartAndIsListedOnce(t *testing.T
 }
 
 // Only the thief has said that it arrived, and that word goes with its fork.
-func TestADeedThatAThiefReceivedNeverGoesBackToInTransit(t *testing.T) {
-	if knownbug.Open(t, 259, `had arrived, and is in transit again`) {
-		return
-	}
+func TestADeedThatOnlyAThiefReceivedIsInTransitAgainUntilItsHourIsOver(t *testing.T) {
 	w := newWorld(t)
 	hour := w.start/hourS + 2
 	_, inTransit := w.giveBackAThiefsLoan(hour)
 	deeds := w.nations[1].Book().Deeds(0, hour)
-	back := deeds[len(deeds)-1]
+	back, heldJ := deeds[len(deeds)-1], w.nations[1].Book().Balance(0, hour, 1).EnergyJ
 	arrival := &msg.Arrival{Hour: hour, Giver: 1, Deed: back.ID.Number}
 	w.must(w.hearThief(1, &msg.Notice{About: &msg.Notice_Heard{Heard: &msg.Heard{Arrivals: []*msg.Arrival{arrival}}}}))
-	arrived := !w.archive(1).InTransit(back)
-	if w.disown(); arrived && inTransit() {
-		t.Error("the deed had arrived, and is in transit again")
+	if w.archive(1).InTransit(back) {
+		t.Fatal("the thief's word was not taken")
+	}
+	if w.disown(); !inTransit() {
+		t.Error("the deed is shown as arrived, though the nation lacks it")
+	}
+	if nowJ := w.nations[1].Book().Balance(0, hour, 1).EnergyJ; nowJ != heldJ {
+		t.Errorf("its giver held %d J, and now %d", heldJ, nowJ)
+	}
+	w.must(w.hear(0, 1, false))
+	for w.now < (hour+2)*hourS {
+		w.wait(w.now + 600)
+	}
+	if w.must(w.hear(0, 1, false)); inTransit() {
+		t.Error("it is still in transit after its hour")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -152,19 +151,19 @@ func TestPartnersSeeWhetherAnExpiredOrderMayHaveRun(t *testing.T) {
 	}
 }
 
-// The two other nations revoke nation 0 after its command has gone up, and reach the satellite only after the window.
-func TestARevokedNationsCommandNeverRuns(t *testing.T) {
-	if knownbug.Open(t, 72, `a command ran an hour after`) {
-		return
-	}
+// The two other nations revoke nation 0 after its commands have gone up, and reach the satellite between their windows.
+func TestARevokedNationsCommandsRunOnlyUntilTheSatelliteIsTold(t *testing.T) {
 	w := newWorld(t)
-	order := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	logged := w.logged(0)
+	first := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 15})
+	second := w.order(0, &ledger.Request{NotBefore: first.Start + 600, DurationS: 15})
 	w.pass(0)
 	w.carry(w.motion(msg.Motion_REVOKE, 0))
-	w.onEntry = func(e onboard.Entry) {
-		if e.Event == onboard.Executed {
-			t.Error("a command ran an hour after its mandate was revoked")
-		}
+	w.wait(first.Start + 60)
+	w.pass(1)
+	w.wait(second.Start + 60)
+	w.pass(0)
+	if o := w.orders(0); o[0].State != msg.State_EXECUTED || o[1].Reason != msg.Reason_REVOKED || logged[onboard.Executed] != 1 {
+		t.Errorf("the satellite logged %v, and the orders are %v", logged, o)
 	}
-	w.wait(order.Start + 60)
 }

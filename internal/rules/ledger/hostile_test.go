@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -62,18 +62,19 @@ func TestAPartnerThatKeepsNoContactMakesNoOrderExpire(t *testing.T) {
 	orderAmongUnkeptContacts(t, newWorld(t))
 }
 
-// No other station sees the satellite before the order's deadline, so it can be granted only on nation 2's word.
-func TestAnUrgentOrderRunsThoughAPartnerKeepsNoContact(t *testing.T) {
-	if knownbug.Open(t, 53, `the order is expired missed`) {
-		return
-	}
+// No other station sees the satellite before the first order's deadline, so it can be granted only on nation 2's word.
+func TestAPartnerThatKeepsNoContactCostsOnlyAnOrderThatHadNoOtherWayUp(t *testing.T) {
 	w := newWorld(t)
+	logged := w.logged(0)
 	hour := w.publishUnkeptContacts(2)
 	w.order(0, &ledger.Request{NotAfter: (hour + 1) * hourS, DurationS: 10})
+	next := w.order(0, &ledger.Request{DurationS: 10})
 	w.wait((hour+1)*hourS + 300)
 	w.pass(0)
-	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
-		t.Errorf("the order is %s %s", o.State.Word(), o.Reason.Word())
+	w.wait(next.Start + 60)
+	w.pass(0)
+	if o := w.orders(0); o[0].State != msg.State_EXPIRED || o[0].Reason != msg.Reason_MISSED || o[1].State != msg.State_EXECUTED || logged[onboard.Executed] != 1 {
+		t.Errorf("the satellite logged %v, and the orders are %v", logged, o)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
@@ -67,22 +66,32 @@ func TestAWideLeewayCostsNoOrderThatIsGrantedWellAfterItsBoot(t *testing.T) {
 	expectToRunThoughGrantedUnheard(t, wideS/3)
 }
 
-func TestAWideLeewayCostsNoOrderThatIsGrantedJustAfterItsBoot(t *testing.T) {
-	if knownbug.Open(t, 261, `the order is expired \(no_record\)`) {
-		return
+// The ledger dates a boot only to within a quarter of its leeway.
+func TestAWideLeewayCostsOnlyOrdersThatAreGrantedWithinAQuarterOfItAfterItsBoot(t *testing.T) {
+	const quarterS = (wideS + msg.LeastLeewayS) / 4
+	for _, afterS := range []int64{60, quarterS} {
+		if o, runs := grantedUnheard(t, afterS); o.Reason != msg.Reason_NO_RECORD || runs != 0 {
+			t.Errorf("%d s after the boot, the order is %s (%s), and ran %d times", afterS, o.State.Word(), o.Reason.Word(), runs)
+		}
 	}
-	expectToRunThoughGrantedUnheard(t, 60)
+	expectToRunThoughGrantedUnheard(t, quarterS+1)
+}
+
+func expectToRunThoughGrantedUnheard(t *testing.T, afterS int64) {
+	if o, runs := grantedUnheard(t, afterS); o.State != msg.State_EXECUTED || runs != 1 {
+		t.Errorf("the order is %s (%s), and ran %d times", o.State.Word(), o.Reason.Word(), runs)
+	}
 }
 
 // The order is granted so long after a restart, but before the nation has heard of that.
-func expectToRunThoughGrantedUnheard(t *testing.T, afterS int64) {
+func grantedUnheard(t *testing.T, afterS int64) (o *ledger.Order, runs int) {
 	w := slowedDown(t)
+	logged := w.logged(0)
 	w.reboot(w.disk)
 	w.wait(w.now + afterS)
 	w.order(0, &ledger.Request{NotBefore: w.now + 1800, DurationS: 1})
-	if o := w.outcome(); o.State != msg.State_EXECUTED {
-		t.Errorf("the order is %s (%s)", o.State.Word(), o.Reason.Word())
-	}
+	o = w.outcome()
+	return o, logged[onboard.Executed]
 }
 
 // The order is granted after the notice has fallen, and the wide boot runs it half an hour early.

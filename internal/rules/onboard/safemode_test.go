@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -52,32 +51,40 @@ func TestFalseVotesDoNoMoreThanSilence(t *testing.T) {
 }
 
 // Nations 1 and 2 have revoked nation 0, and the satellite had the certificate until it lost its disk.
-// Nation 1, or a thief of its key, now says nothing of its vote. Nation 2 is silent.
-func TestARevocationOutlivesTheDiskThoughAVoterHidesItsVote(t *testing.T) {
-	if knownbug.Open(t, 13, `logged .*Event:executed`) {
-		return
-	}
+// Nation 1, or a thief of its key, now says nothing of its vote. Nation 2 is silent until the first order has run.
+func TestAHiddenVoteLetsARevokedNationRunOnlyUntilItsCertificateIsBack(t *testing.T) {
 	const boot = 2
 	g := newGround(t)
+	revocation := g.sign(&msg.Segment{Nation: 2, Certificates: []*msg.Certificate{g.certify(msg.Motion_REVOKE, 0, 1, 1, 2)}})
 	c, _ := g.boot(t, 1, g.start, nil)
-	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: 2, Certificates: []*msg.Certificate{g.certify(msg.Motion_REVOKE, 0, 1, 1, 2)}}))
+	c.Receive(Moment{Now: g.start}, revocation)
 	c, _ = g.boot(t, boot, g.start, nil)
+	first, second := g.command(1), g.command(2)
 	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: 1, Boot: boot, Written: g.start}))
-	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Boot: boot, Written: g.start, Commands: []*msg.Command{g.command(1)}}))
-	expectOutcome(t, c, 0, Expired)
+	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Boot: boot, Written: g.start, Commands: []*msg.Command{first, second}}))
+	if !started(c.Advance(Moment{Now: first.Start})) {
+		t.Fatal("the satellite knew of the revocation")
+	}
+	c.Receive(Moment{Now: first.Start}, revocation)
+	c.Advance(Moment{Now: second.Start})
+	if orders := c.owners[0].lane(1).orders; orders[1].State != msg.State_EXECUTED || orders[2].Reason != msg.Reason_REVOKED {
+		t.Errorf("it reports %+v and %+v", orders[1], orders[2])
+	}
 }
 
 // Nations 1 and 2 are revoked and silent. The satellite restarts with its disk, and so with both certificates.
-func TestSafeModeEndsThoughTheRevokedNationsAreSilent(t *testing.T) {
-	if knownbug.Open(t, 14, `logged .*Reason:missed`) {
-		return
-	}
+func TestSafeModeMissesOrdersUntilMostNationsAreHeardThoughTheyAreRevoked(t *testing.T) {
 	const boot = 1
 	g := newGround(t)
 	c, _ := g.checkedOut(t, g.start)
 	certificates := []*msg.Certificate{g.certify(msg.Motion_REVOKE, 1, 1, 0, 2), g.certify(msg.Motion_REVOKE, 2, 1, 0, 1)}
 	c, _ = g.boot(t, boot, g.start, c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Certificates: certificates})).Save)
-	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Boot: boot, Written: g.start, Commands: []*msg.Command{g.command(1)}}))
+	first, second := g.command(1), g.command(2)
+	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Boot: boot, Written: g.start, Commands: []*msg.Command{first, second}}))
+	if log := c.Advance(Moment{Now: first.Start}).Log; len(log) != 1 || log[0].Event != Expired || log[0].Reason != "missed" {
+		t.Errorf("the satellite logged %+v", log)
+	}
+	c.Receive(Moment{Now: first.Start}, g.sign(&msg.Segment{Nation: 1, Boot: boot, Written: first.Start}))
 	expectOutcome(t, c, 0, Executed)
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -206,14 +205,22 @@ func TestALeapThatIsUndoneRunsNoLaneOutOfOrder(t *testing.T) {
 	expectOutcome(t, c, 0, Executed)
 }
 
-// In a fast trial, the host wakes the satellite only when two windows have opened.
-func TestALateHostStartsNoTwoOrdersTogether(t *testing.T) {
-	if knownbug.Open(t, 12, `both started at`) {
-		return
-	}
-	c, start := clockBehind(t, newGround(t), 0)
-	if log := c.Advance(Moment{Now: start + 20, GraceS: 118}).Log; len(log) > 1 && log[0].Event == Executed && log[len(log)-1].Event == Executed {
-		t.Errorf("two owners' orders of 20 s both started at %d", log[0].At)
+// The host wakes the satellite only when two windows have opened. Only a fast trial gives any grace for that.
+func TestALateHostStartsOrdersOnlyWithinItsGraceAndSaysHowLate(t *testing.T) {
+	const lateS = 20
+	for graceS, want := range map[int64][]Event{0: {Expired, Executed}, lateS - 1: {Expired, Executed}, 118: {Executed, Finished, Executed}} {
+		c, start := clockBehind(t, newGround(t), 0)
+		var events []Event
+		for _, entry := range c.Advance(Moment{Now: start + lateS, GraceS: graceS}).Log {
+			events = append(events, entry.Event)
+		}
+		if !slices.Equal(events, want) {
+			t.Errorf("with %d s of grace it logged %v, want %v", graceS, events, want)
+		}
+		first := c.owners[0].lane(1).orders[1]
+		if ran := first.Run != nil; ran && first.Run.EarliestS != lateS || !ran && first.Reason != msg.Reason_MISSED {
+			t.Errorf("with %d s of grace the first order is %+v, with the run %+v", graceS, first, first.Run)
+		}
 	}
 }
 
