@@ -160,9 +160,9 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 62](bugs/bug-62-failures-never-explained.md): four failures of `within_quota` were met by changing the checker, and never explained.
 - [Bug 70](bugs/bug-70-a-run-that-is-lost-with-the-disk.md): an order that ran on a satellite whose disk was then lost ends `expired no_record`. It now says `ran: unknown`.
 - [Bug 71](bugs/bug-71-most-disks-lost.md): if most of a nation's disks are lost or rolled back, saved orders are gone (open).
-- [Bug 72](bugs/bug-72-a-revocation-not-yet-heard.md): a revoked nation's commands run until the satellite hears of it (open).
+- [Bug 72](bugs/bug-72-a-revocation-not-yet-heard.md): a revoked nation's commands run until the satellite hears of it (a true limit).
 - [Bug 73](bugs/bug-73-a-clock-within-the-leeway.md): an order can start early or late, by up to the leeway. That is now corrected or reported.
-- [Bug 74](bugs/bug-74-a-backlog-too-large-for-its-link.md): a slow link or machine shows a backlog after more than 10 s (open).
+- [Bug 74](bugs/bug-74-a-backlog-too-large-for-its-link.md): a slow link or machine shows a backlog after more than 10 s (a true limit).
 - [Bug 101](bugs/bug-101-away-for-over-a-week.md): away for over a week, a nation hears nothing through a relay.
 - [Bug 102](bugs/bug-102-replicas-differ-over-the-queue.md): a replica that had restarted could differ from the others.
 - [Bug 103](bugs/bug-103-a-slow-mirror-calls-itself-filled.md): a mirror that was slow to save called itself filled.
@@ -315,7 +315,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 247](bugs/bug-247-an-alarm-that-promised-lending.md): the console said that lending still worked when too few witnesses were left.
 - [Bug 254](bugs/bug-254-a-folders-name-as-a-pattern.md): a mandate's key was never found in a folder with brackets in its name.
 - [Bug 255](bugs/bug-255-a-negative-election-timeout.md): a negative election timeout made a replica panic.
-- [Bug 259](bugs/bug-259-a-deed-that-rests-on-a-thiefs.md): a partner's deed that rested on a thief's stayed in transit for good, and its receiver never listed it (partly open).
+- [Bug 259](bugs/bug-259-a-deed-that-rests-on-a-thiefs.md): a partner's deed that rested on a thief's stayed in transit for good, and its receiver never listed it (partly a true limit).
 - [Bug 260](bugs/bug-260-a-key-in-place-taken-for-missing.md): a key that had just been put in place could be taken for missing.
 - [Bug 248](bugs/bug-248-a-leader-that-lost-a-few-links.md): a leader that has lost only a few links refuses orders that a sibling would grant.
 - [Bug 256](bugs/bug-256-one-full-contact.md): one full contact made a nation refuse orders that partners would have lent for elsewhere in their range.
@@ -327,7 +327,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 265](bugs/bug-265-a-revoked-token-at-the-lab.md): a revoked token could work the lab's controls at a replica that was cut off.
 - [Bug 266](bugs/bug-266-advice-for-an-order-that-never-fits.md): an order larger than a satellite's whole budget was advised to queue.
 - [Bug 267](bugs/bug-267-a-silent-watch-on-a-halted-nation.md): `order watch` waited in silence for an order that a halted nation lacked.
-- [Bug 261](bugs/bug-261-a-leeway-that-never-fell.md): after one fast trial, slower ones lost their first hour of orders (open for the first seconds of the next run).
+- [Bug 261](bugs/bug-261-a-leeway-that-never-fell.md): after one fast trial, slower ones lost their first hour of orders (a limit for the first seconds of the next run).
 - [Bug 268](bugs/bug-268-a-large-booking-looked-like-silence.md): on a thin link, a large booking or report looked like silence, and was sent again for ever.
 - [Bug 269](bugs/bug-269-seen-only-within-the-cutoff.md): a place that was seen only within the cutoff was refused as not visible.
 - [Bug 270](bugs/bug-270-a-station-that-started-ahead.md): a station that started with its clock ahead, while its nation was down, forgot its next contacts.

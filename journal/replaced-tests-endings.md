@@ -26,3 +26,20 @@
 | `TestStopAndResume` | the same | A new satellite is no longer founded |
 | `orders_run`, in the check of promises | the same, with `ran` | It was bug 70's check too. It now accepts `ran: unknown` for a run whose disk was lost before any quiet contact |
 | Every drill | the same | It stops its satellites no sooner than 2 s after its end. One was stopped in a slow commit 0.4 s after the end, and three orders that it could still have started counted as lost. The workload and the checks are the same |
+
+## True limits, and two fixes
+
+Each old test was expected to fail. Each new one has the same fault and passes. Those of limits assert both sides of the bound in `docs/limits.md`, and the true report.
+
+| old | new | what it asserts |
+|---|---|---|
+| `TestALateHostStartsNoTwoOrdersTogether` (12) | `TestALateHostStartsOrdersOnlyWithinItsGraceAndSaysHowLate` | With no grace or too little, the late order is `missed`. With enough, both start in order, and the first's receipt says 20 s late |
+| `TestARevocationOutlivesTheDiskThoughAVoterHidesItsVote` (13) | `TestAHiddenVoteLetsARevokedNationRunOnlyUntilItsCertificateIsBack` | The first order runs and says so. The one after the certificate is `revoked` |
+| `TestSafeModeEndsThoughTheRevokedNationsAreSilent` (14) | `TestSafeModeMissesOrdersUntilMostNationsAreHeardThoughTheyAreRevoked` | The first order is `missed`. The next runs once one revoked nation is heard |
+| `TestAnUrgentOrderRunsThoughAPartnerKeepsNoContact` (53) | `TestAPartnerThatKeepsNoContactCostsOnlyAnOrderThatHadNoOtherWayUp` | The urgent order is `missed`, and one with no deadline runs |
+| `TestARevokedNationsCommandNeverRuns` (72) | `TestARevokedNationsCommandsRunOnlyUntilTheSatelliteIsTold` | The order before the contact is `executed`, and the one after it `revoked` |
+| `TestAnyBacklogCrossesWithinTenSeconds` (74) | `TestABacklogThatNoLinkCouldCarryInTenSecondsCrossesAtTheLinksPace` | The same 60,000 orders get no 429, and must cross within two minutes. They take 25 s |
+| `TestADeedThatAThiefReceivedNeverGoesBackToInTransit` (259) | `TestADeedThatOnlyAThiefReceivedIsInTransitAgainUntilItsHourIsOver` | It goes back, moves no quota, and arrives once its hour is over |
+| `TestAWideLeewayCostsNoOrderThatIsGrantedJustAfterItsBoot` (261) | `TestAWideLeewayCostsOnlyOrdersThatAreGrantedWithinAQuarterOfItAfterItsBoot` | `no_record` at 60 s and at the quarter, and a run one second later |
+| `TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation` (113) | the same | The same 200 orders must each be sent in the round after their grant. One may now be held back first, for at most a second. All tests in its file now order by `Admit`, as desks do |
+| `TestAnOrderForLaterOutlivesARestartOfBothItsNationAndItsSatellite` (300) | the same | The order runs if stations have measured the outage. If nothing has, it must not run, and ends `no_record` |

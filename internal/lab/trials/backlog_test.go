@@ -63,7 +63,7 @@ func TestDesksAreTurnedAwayWhileTheirOrdersReachPartnersLate(t *testing.T) {
 	tr.seenWithin(10*time.Second, last)
 }
 
-// The nation is held back by no partner while it is cut off. Its link then needs about a minute.
+// The nation is held back by no partner while it is cut off. Its link then needs about 25 s.
 func TestABacklogThatNoLinkCouldCarryInTenSecondsCrossesAtTheLinksPace(t *testing.T) {
 	long(t)
 	tr := overThinLink(t)
