@@ -137,7 +137,8 @@ func (ld *lender) serve(s *step, b *broker, c *call, gifts []*ledger.Give) []*le
 	for i := range c.wants {
 		want := &c.wants[i]
 		want.Want, want.command = wants[i], -1
-		switch want.slot, want.lendable = s.rules.Lendable(c.Borrower, want.Want); {
+		want.slot, want.lendable = s.rules.Lendable(c.Borrower, want.Want)
+		switch want.lendable = want.lendable && s.Ledger.Halted() == ""; {
 		case !want.lendable:
 		case s.Ledger.Stalled(want.slot.Satellite):
 			want.err = ledger.ErrStalled
@@ -174,14 +175,14 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 	headroom, atFloor := errors.AsType[*ledger.Headroom](want.err)
 	switch {
 	case !want.lendable:
-		return &msg.Spare{Spent: true}
+		return &msg.Spare{Spent: true, Refused: true}
 	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):
 		spare = s.rules.Spare(want.slot, b.reserved(s.Ledger, want.slot, borrower, false), headroom)
 		spare.Spent = want.spent || atFloor
 	default:
 		spare = s.rules.NothingSpare(want.slot)
 		spare.Later, spare.Unwitnessed = errors.Is(want.err, errLate) || errors.Is(want.err, ledger.ErrNotReady), errors.Is(want.err, ledger.ErrStalled)
-		spare.Spent = !spare.Later
+		spare.Spent, spare.Refused = !spare.Later, !spare.Later
 	}
 	// While a new key is being looked for, pending deeds only seem to be lost.
 	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite)

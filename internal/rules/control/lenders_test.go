@@ -248,3 +248,13 @@ func TestAQueuedOrdersReasonFollowsItsLender(t *testing.T) {
 	a.heal(1)
 	expect(msg.Reason_NO_ENERGY)
 }
+
+// The lender has had a gift for that hour, and we have yet to hear that it bars us.
+func TestALenderThatWouldLendNothingIsBelievedAtOnce(t *testing.T) {
+	a := newAccordOf(t, 2)
+	a.Give(0, []*ledger.Give{{Receiver: 1, Hour: a.Slot.Hour, EnergyJ: 1}})
+	a.Apply(1, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RefusedPartners: []int32{0}, RetentionS: ledger.DefaultPolicy().RetentionS}}})
+	if d := a.order(0, a.beyondShare(1)); d.Order.Reason != msg.Reason_NO_ENERGY || d.waited > oneLoan {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}

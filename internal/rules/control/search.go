@@ -131,7 +131,7 @@ func (ss *searches) tick(p *pass) *waiter {
 	}
 	w := s.waiter
 	w.sightings, w.prospect, w.surveyed = s.picked, max(s.best, hopeless), false
-	if s.best < lendable {
+	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {
 		w.sightings = append(w.sightings, s.doubtful...)
 	}
 	if w.turn == 0 {

@@ -52,7 +52,7 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 	for nation, partner := range p.Partners {
 		var least tier
 		switch calls := &p.broker.asks.lenders[nation]; {
-		case nation == p.Ledger.Nation() || partner.State == health.Down || p.now > w.came+calls.patience(p.now)+4*partner.RoundTrip:
+		case nation == p.Ledger.Nation() || partner.State == health.Down || p.now > w.came+calls.patience.at(p.now)+4*partner.RoundTrip:
 			continue
 		case partner.State == health.Unknown:
 			least = expected
@@ -68,11 +68,20 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 	return lenders.Minus(w.unwitnessed[satellite]).Minus(w.unwitnessed[allSatellites])
 }
 
-func (calls *lenderCalls) patience(now time.Duration) time.Duration {
-	if now < calls.briefUntil {
+// patienceWith is how long orders wait for one party that keeps them in doubt.
+type patienceWith struct{ briefUntil time.Duration }
+
+func (p *patienceWith) at(now time.Duration) time.Duration {
+	if now < p.briefUntil {
 		return briefPatience
 	}
 	return patience
+}
+
+func (p *patienceWith) usedUp(now time.Duration) {
+	if now >= p.briefUntil {
+		p.briefUntil = now + briefFor
+	}
 }
 
 // judgeShortage decides what becomes of an order that can't be booked now. It is refused for good only if it
@@ -80,7 +89,6 @@ func (calls *lenderCalls) patience(now time.Duration) time.Duration {
 func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 	hoped := p.hoped(w)
 	booking, possible := p.find(hoped, w, chances, anybody)
-	patient := p.now <= w.came+patience
 	if possible {
 		if _, blocked := p.find(p.quoted, w, chances, askable); blocked { // by bookings, which may yet fall through
 			p.park(w, chances)
@@ -100,7 +108,7 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 	switch {
 	case w.request.Target != nil && (w.prospect == unsearched || w.prospect > silentLender):
 		p.broker.searches.add(p.now, w)
-	case w.turn != 0 && patient && p.Ledger.AwaitsNews(w.request, w.sightings):
+	case w.turn != 0 && p.awaitsNews(w):
 		w.prospect = unsearched
 		p.park(w, nil)
 	case possible:
@@ -108,6 +116,17 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 	default:
 		p.refuse(w, nil)
 	}
+}
+
+// awaitsNews reports whether an order should wait for what the nation is about to find out. Stations that keep
+// faltering use up the patience with them, as a lender does.
+func (p *pass) awaitsNews(w *waiter) bool {
+	waited := p.now - w.came
+	if waited > p.broker.stations.at(p.now) && p.Ledger.Settling(w.request, w.sightings) {
+		p.broker.stations.usedUp(p.now)
+		return false
+	}
+	return waited <= patience && p.Ledger.AwaitsNews(w.request, w.sightings)
 }
 
 // hoped returns the market by the mirror, less only what lenders have firmly denied since an order came.
@@ -121,19 +140,23 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 	return p.supply.Market(firm)
 }
 
-// silent names the lenders that a hoped-for booking needs, and that the order can't count on.
+// silent names the lenders that a hoped-for booking needs, and that the order can't count on. One that answers is
+// not named: its quote may hang on a third nation's deed, or on its own orders. The search is then just incomplete.
 func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledger.Missing {
 	missing, others := new(ledger.Missing), hoped.Others(b, p.lenders(w, b.Satellite, askable))
-	for nation := range p.Partners {
-		switch {
+	for nation, partner := range p.Partners {
+		switch calls := &p.broker.asks.lenders[nation]; {
 		case !others.Has(nation):
 		case w.unwitnessed[b.Satellite].Plus(w.unwitnessed[allSatellites]).Has(nation):
 			missing.Unwitnessed = append(missing.Unwitnessed, int32(nation))
-		default:
+		case partner.State != health.Up:
 			missing.Partners = append(missing.Partners, int32(nation))
-			if calls := &p.broker.asks.lenders[nation]; p.Partners[nation].State == health.Up && w.asked != nil && p.now >= calls.briefUntil {
-				calls.briefUntil = p.now + briefFor
-			}
+		case calls.failures > 0 && calls.lastAskAt >= w.came:
+			missing.Partners = append(missing.Partners, int32(nation))
+			calls.patience.usedUp(p.now)
+		default:
+			missing.Search = true
+			calls.patience.usedUp(p.now)
 		}
 	}
 	return missing

@@ -67,3 +67,14 @@ func TestAnOrderThatWaitsKeepsItsID(t *testing.T) {
 		t.Errorf("its cancellation got %v", got)
 	}
 }
+
+func TestARefusalAnswersEveryAttemptThatWaitedForIt(t *testing.T) {
+	w, short, _ := twoWaiting(t)
+	second := admitting(&ledger.Request{Id: "short", Attempt: 1, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1}, false)
+	w.do(0, second)
+	w.do(0, deciding(&ledger.Decide{Turn: short, Missing: &ledger.Missing{Partners: []int32{1}}}))
+	if late := w.do(0, second); !late.Order.Retryable() {
+		t.Errorf("a late copy of an attempt that was refused got %v", late)
+	}
+	w.compareTwins()
+}

@@ -2,6 +2,7 @@ package lending
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -39,6 +40,9 @@ type Quotes map[Source]*Quote
 func NewQuote(s *msg.Spare, hour int64) *Quote {
 	const mostLengths = 64
 	q := &Quote{later: s.GetLater() || s.GetUnwitnessed(), lastDeed: s.GetLastDeed(), credits: int(s.GetCredits())}
+	if s == nil || s.Refused {
+		q.credits = math.MaxInt
+	}
 	q.spare.Time = runsOf(s.GetTime(), hour)
 	q.spare.Budget = escrow.NotNegative(charter.Budget{EnergyJ: s.GetEnergyJ(), StorageMB: s.GetStorageMb()})
 	if f := s.GetFloor(); f != nil {
