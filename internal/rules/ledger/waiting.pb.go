@@ -178,8 +178,10 @@ type Decide struct {
 	Start  int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	Within *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
 	// Without a start, the order is answered as by a Submit of these sightings.
-	Sightings     []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
-	Missing       *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped
+	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	Missing   *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped
+	// Someone was missing when the leader looked. If nobody is now, a loan may have become possible, so the order goes on waiting.
+	Retryable     bool `protobuf:"varint,6,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,13 @@ func (x *Decide) GetMissing() *Missing {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *Decide) GetRetryable() bool {
+	if x != nil {
+		return x.Retryable
+	}
+	return false
 }
 
 // Restate says which lenders a queued order now waits for in vain, if any.
@@ -317,13 +326,14 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\tsightings\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05short\x18\x06 \x01(\bR\x05short\"\xcc\x01\n" +
+	"\x05short\x18\x06 \x01(\bR\x05short\"\xea\x01\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
 	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x125\n" +
 	"\tsightings\x18\x04 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x120\n" +
-	"\amissing\x18\x05 \x01(\v2\x16.boreal.ledger.MissingR\amissing\"S\n" +
+	"\amissing\x18\x05 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\x1c\n" +
+	"\tretryable\x18\x06 \x01(\bR\tretryable\"S\n" +
 	"\aRestate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\amissing\x18\x02 \x01(\v2\x16.boreal.ledger.MissingR\amissingB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"

@@ -97,6 +97,7 @@ type Spare struct {
 	Later         bool                   `protobuf:"varint,7,opt,name=later,proto3" json:"later,omitempty"`                       // it may have more in a moment, so this is not its last word
 	Unwitnessed   bool                   `protobuf:"varint,8,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`           // too few witnesses countersign its deeds on that satellite
 	Spent         bool                   `protobuf:"varint,9,opt,name=spent,proto3" json:"spent,omitempty"`                       // it expects to need the rest itself, and gives none of it ahead of need
+	Refused       bool                   `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`                  // it would lend none of that hour, whatever quota came to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +195,13 @@ func (x *Spare) GetSpent() bool {
 	return false
 }
 
+func (x *Spare) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 // Floor limits which seconds may go. See ledger.Headroom.
 type Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -263,7 +271,7 @@ const file_internal_world_msg_lending_proto_rawDesc = "" +
 	"\x06Answer\x12$\n" +
 	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\x12#\n" +
 	"\x05spare\x18\x02 \x03(\v2\r.boreal.SpareR\x05spare\x12 \n" +
-	"\vunwitnessed\x18\x03 \x01(\bR\vunwitnessed\"\x8d\x02\n" +
+	"\vunwitnessed\x18\x03 \x01(\bR\vunwitnessed\"\xa7\x02\n" +
 	"\x05Spare\x12 \n" +
 	"\x04time\x18\x01 \x03(\v2\f.boreal.SpanR\x04time\x12\x19\n" +
 	"\benergy_j\x18\x02 \x01(\x03R\aenergyJ\x12\x1d\n" +
@@ -274,7 +282,9 @@ const file_internal_world_msg_lending_proto_rawDesc = "" +
 	"\acredits\x18\x06 \x01(\rR\acredits\x12\x14\n" +
 	"\x05later\x18\a \x01(\bR\x05later\x12 \n" +
 	"\vunwitnessed\x18\b \x01(\bR\vunwitnessed\x12\x14\n" +
-	"\x05spent\x18\t \x01(\bR\x05spent\"b\n" +
+	"\x05spent\x18\t \x01(\bR\x05spent\x12\x18\n" +
+	"\arefused\x18\n" +
+	" \x01(\bR\arefused\"b\n" +
 	"\x05Floor\x12 \n" +
 	"\x04kept\x18\x01 \x03(\v2\f.boreal.SpanR\x04kept\x12\x1d\n" +
 	"\n" +

@@ -115,6 +115,16 @@ func (m *Spare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Refused {
+		i--
+		if m.Refused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Spent {
 		i--
 		if m.Spent {
@@ -321,6 +331,9 @@ func (m *Spare) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Spent {
+		n += 2
+	}
+	if m.Refused {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -727,6 +740,26 @@ func (m *Spare) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Spent = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
