@@ -1,6 +1,9 @@
 package node
 
-import "accord.example/boreal/internal/rules/health"
+import (
+	"accord.example/boreal/internal/node/feed"
+	"accord.example/boreal/internal/rules/health"
+)
 
 // Partners says how this replica stands with each nation.
 func (n *Node) Partners() []health.Partner {
@@ -18,3 +21,6 @@ func (n *Node) leader() int {
 	}
 	return n.replica.Status().Leader
 }
+
+// halted takes no lock.
+func (n *Node) halted() bool { return n.machine.standing() == feed.Halted }

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"accord.example/boreal/internal/node/feed"
 	"accord.example/boreal/internal/node/offsite"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
@@ -25,7 +24,7 @@ func (n *Node) newCopy() *offsite.Copy {
 		Charter: n.charter, Endpoint: n.endpoint, Key: n.config.NationKey, Voices: n.ownVoices, FindKey: n.keys.find,
 		View: n.machine.view, Barrier: n.raftBarrier, Log: n.log,
 		Voice:  func() []ed25519.PublicKey { return n.machine.voices.Load().Of(n.Nation()) },
-		Halted: func() bool { return n.machine.standing() == feed.Halted },
+		Halted: n.halted,
 		Commit: func(ctx context.Context, command *ledger.Command) error {
 			results, err := n.proposeUnchecked(ctx, command)
 			if err != nil {

@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/msg"
@@ -121,9 +122,10 @@ func (s *server) viewPartner(nation int) client.Partner {
 			Orders: uint64(heard.Orders),
 		},
 	}
-	if heard.Claims.Direct {
+	// After a cut a partner's log may come in a moment before its heartbeats do. An order could not count on it yet.
+	if heard.Claims.Direct && s.node.Partners()[nation].State != health.Down {
 		partner.Link = "direct"
-	} else if heard.Claims.Reachable {
+	} else if heard.Claims.Reachable && !heard.Claims.Direct {
 		partner.Link = "relayed"
 	}
 	if !heard.Claims.AsOf.IsZero() {

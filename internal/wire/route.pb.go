@@ -72,6 +72,7 @@ type Echo struct {
 	SentUs        int64                  `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
 	Leader        int32                  `protobuf:"zigzag32,2,opt,name=leader,proto3" json:"leader,omitempty"` // the replica that leads the server's nation, or -1
 	Hears         []*Leader              `protobuf:"bytes,3,rep,name=hears,proto3" json:"hears,omitempty"`      // those that the server hears without a go-between
+	Halted        bool                   `protobuf:"varint,4,opt,name=halted,proto3" json:"halted,omitempty"`   // the server's ledger is, so it neither lends nor countersigns
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +126,13 @@ func (x *Echo) GetHears() []*Leader {
 		return x.Hears
 	}
 	return nil
+}
+
+func (x *Echo) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
 }
 
 type Leader struct {
@@ -291,11 +299,12 @@ const file_internal_wire_route_proto_rawDesc = "" +
 	"\n" +
 	"\x19internal/wire/route.proto\x12\vboreal.wire\"\x1f\n" +
 	"\x04Ping\x12\x17\n" +
-	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\"b\n" +
+	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\"z\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x11R\x06leader\x12)\n" +
-	"\x05hears\x18\x03 \x03(\v2\x13.boreal.wire.LeaderR\x05hears\"^\n" +
+	"\x05hears\x18\x03 \x03(\v2\x13.boreal.wire.LeaderR\x05hears\x12\x16\n" +
+	"\x06halted\x18\x04 \x01(\bR\x06halted\"^\n" +
 	"\x06Leader\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12\"\n" +

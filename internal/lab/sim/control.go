@@ -27,6 +27,7 @@ type replica struct {
 // startReplicas gives the nation a new failure detector, a leader and a follower.
 func (n *nation) startReplicas() {
 	n.detector, n.replicas, n.released = health.NewDetector(n.now, len(n.charter.Nations), health.PartnerBeat), nil, map[uint64][]func(ledger.Result){}
+	n.saysHalted = make([]bool, len(n.charter.Nations))
 	for _, term := range []uint64{1, 0} {
 		r := &replica{nation: n, controller: control.New(), term: term}
 		n.replicas = append(n.replicas, r)
@@ -52,6 +53,7 @@ func (n *nation) hearPartners() {
 	n.detector.Tick(n.now)
 	for _, partner := range n.nations {
 		if n.connected(n.index, partner.index) && !partner.down && (n.links[n.index][partner.index].rough == 0 || n.chance(0.36)) {
+			n.saysHalted[partner.index] = partner.ledger.Halted() != ""
 			n.detector.Heard(n.now, partner.index, 0)
 			n.detector.Measured(partner.index, roundTrip)
 		}
@@ -62,6 +64,9 @@ func (n *nation) partners() []health.Partner {
 	partners := make([]health.Partner, len(n.charter.Nations))
 	for i := range partners {
 		state := n.detector.State(n.now, i)
+		if n.saysHalted[i] {
+			state = health.Down
+		}
 		partners[i] = health.Partner{State: state, RoundTrip: n.detector.RoundTrip(i), Mirror: state}
 	}
 	partners[n.index].State = health.Up

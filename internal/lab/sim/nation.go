@@ -43,6 +43,7 @@ type nation struct {
 	proposals  []proposal
 	replicas   []*replica // the leader first
 	detector   *health.Detector
+	saysHalted []bool                           // by partner, in its last heartbeat
 	released   map[uint64][]func(ledger.Result) // by turn: the desks that wait
 	lacked     map[ledger.Lack]bool             // at the last look
 	lines      *lines

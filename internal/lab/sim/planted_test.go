@@ -110,7 +110,7 @@ var bugs = []bug{{
 	foundBy: []string{"safe_mode_restores_rulings"},
 }, {
 	name: "a partner's proof of a lost ledger is ignored", file: "ledger/halt.go",
-	old: ".Lost(l.store, l.charter, head,", new: ".Lost(l.store, l.charter, nil,",
+	old: "kind).Lost(l.store, l.charter, head,", new: "kind).Lost(l.store, l.charter, nil,",
 	foundBy: []string{"lost_ledger_halts"},
 }, {
 	name: "a restart forgets the lane's count", file: "ledger/ledger.go",

@@ -121,6 +121,7 @@ func (l *link) hear(echo *wire.Echo) {
 	if p.detector.State(now, l.to.Nation) == health.Down && p.cutOff() {
 		p.detector.Reconnecting(now)
 	}
+	l.partner.halted = echo.Halted
 	p.detector.Heard(now, l.to.Nation, 0)
 	p.detector.Measured(l.to.Nation, roundTrip)
 }

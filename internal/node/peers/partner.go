@@ -24,6 +24,7 @@ type partner struct {
 	// These are guarded by the mu of Peers.
 	route   *link         // the one that calls take, or nil
 	routed  chan struct{} // closed when that changes
+	halted  bool          // by the last echo on the route
 	detour  detour
 	detours int // how many have been tried since the last direct route, so that go-betweens take turns
 }

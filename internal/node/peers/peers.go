@@ -25,7 +25,8 @@ import (
 type Config struct {
 	Charter  *charter.Charter
 	Endpoint *wire.Endpoint
-	Leader   func() int // the replica that leads this nation, or -1. It is called often
+	Leader   func() int  // the replica that leads this nation, or -1. It is called often
+	Halted   func() bool // whether the ledger is; may be nil. It is called as often
 }
 
 // Peers is one replica's routes to the others.
@@ -81,12 +82,16 @@ func (p *Peers) Run(ctx context.Context) {
 }
 
 // Partners judges every nation's leader. It leaves Mirror for the caller to fill in. Our own nation is Up.
+// One that has halted is Down, since it neither lends nor countersigns.
 func (p *Peers) Partners() []health.Partner {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	all, now := make([]health.Partner, len(p.nations)), p.now()
 	for nation := range all {
 		all[nation] = health.Partner{State: p.detector.State(now, nation), RoundTrip: p.detector.RoundTrip(nation)}
+		if p.nations[nation].halted {
+			all[nation].State = health.Down
+		}
 	}
 	all[p.self.Nation] = health.Partner{State: health.Up}
 	return all

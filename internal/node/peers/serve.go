@@ -35,7 +35,8 @@ func (s *service) Beat(stream wire.Route_BeatServer) error {
 			err = limiter.Wait(stream.Context())
 		}
 		if err == nil {
-			err = stream.Send(&wire.Echo{SentUs: ping.SentUs, Leader: int32(s.peers.config.Leader()), Hears: s.peers.leadersHeard()})
+			c := &s.peers.config
+			err = stream.Send(&wire.Echo{SentUs: ping.SentUs, Leader: int32(c.Leader()), Hears: s.peers.leadersHeard(), Halted: c.Halted != nil && c.Halted()})
 		}
 		if err != nil {
 			return err

@@ -102,7 +102,7 @@ func (ld *lender) tick(s *step, b *broker) {
 			}
 			c.awaitDeeds(s)
 		}
-		pending := c.wants == nil || slices.ContainsFunc(s.Ledger.Pending(), func(d *escrow.Deed) bool { return d.ID.Number == c.lastDeed })
+		pending := c.wants == nil || s.pending(c.lastDeed)
 		// A call from a partner that counts as Down shows that a cut is ending, so witnesses may be back in a moment.
 		hopeless := witnesses == health.Down && (s.Partners[c.Borrower].State != health.Down || s.due(c.deadline))
 		switch {
@@ -127,6 +127,11 @@ func (ld *lender) tick(s *step, b *broker) {
 	}
 }
 
+// pending reports whether one of the nation's deeds has yet to be published.
+func (s *step) pending(number uint64) bool {
+	return slices.ContainsFunc(s.Ledger.Pending(), func(d *escrow.Deed) bool { return d.ID.Number == number })
+}
+
 // serve adds to gifts what the nation will give for an ask.
 func (ld *lender) serve(s *step, b *broker, c *call, gifts []*ledger.Give) []*ledger.Give {
 	wants, overdue := c.Ask.GetWants(), map[escrow.Slot]bool{}
@@ -137,10 +142,11 @@ func (ld *lender) serve(s *step, b *broker, c *call, gifts []*ledger.Give) []*le
 	for i := range c.wants {
 		want := &c.wants[i]
 		want.Want, want.command = wants[i], -1
-		want.slot, want.lendable = s.rules.Lendable(c.Borrower, want.Want)
-		switch want.lendable = want.lendable && s.Ledger.Halted() == ""; {
+		switch want.slot, want.lendable = s.rules.Lendable(c.Borrower, want.Want); {
 		case !want.lendable:
-		case s.Ledger.Stalled(want.slot.Satellite):
+		case s.Ledger.Halted() != "": // its next heartbeat says so
+			want.err = errLate
+		case s.Ledger.Stalled(want.slot.Satellite), s.Ledger.AwaitsClearing(want.slot):
 			want.err = ledger.ErrStalled
 		case overdue[want.slot]:
 			want.err = errLate
@@ -181,10 +187,12 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 		spare.Spent = want.spent || atFloor
 	default:
 		spare = s.rules.NothingSpare(want.slot)
-		spare.Later, spare.Unwitnessed = errors.Is(want.err, errLate) || errors.Is(want.err, ledger.ErrNotReady), errors.Is(want.err, ledger.ErrStalled)
-		spare.Spent, spare.Refused = !spare.Later, !spare.Later
+		spare.Later = errors.Is(want.err, errLate) || errors.Is(want.err, ledger.ErrNotReady) || errors.Is(want.err, ledger.ErrHalted)
+		spare.Unwitnessed = errors.Is(want.err, ledger.ErrStalled) || errors.Is(want.err, ledger.ErrNoKey)
+		spare.Spent, spare.Refused = !spare.Later, !spare.Later && !spare.Unwitnessed
 	}
 	// While a new key is being looked for, pending deeds only seem to be lost.
-	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite)
+	// A deed that is still pending may never come, and only another ask would tell the borrower why.
+	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite) || s.pending(spare.LastDeed)
 	return spare
 }

@@ -84,6 +84,34 @@ func TestALenderThatLacksItsWitnessesSaysSoWithinTwoSecondsAndDebitsNoMore(t *te
 	}
 }
 
+// The lender debits the very seconds before it knows of the cut, so it has nothing left that is worth another ask.
+func TestAnOrderWhoseLoanIsCaughtByACutIsToldOfTheWitnessesWithinTwoSeconds(t *testing.T) {
+	a := newAccordOf(t, 3)
+	r := a.requestFor(a.freeTime(1)[3].Start, 5)
+	a.cutOff(2)
+	if d := a.order(0, r); d.Order.Reason != msg.Reason_WITNESSES_UNREACHABLE || d.waited > 2*time.Second {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
+// Its disks may be put back, or it may begin a new life.
+func TestAHaltedLendersAnswerIsNoReasonForAFinalRefusal(t *testing.T) {
+	a := newAccordOf(t, 2)
+	r, lender := a.requestFor(a.freeTime(1)[3].Start, 5), a.Nations[1]
+	if err := ledger.MarkRestored(lender.Store); err != nil {
+		t.Fatal(err)
+	}
+	halted, err := ledger.Load(a.Charter, 1, lender.Store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lender.Ledger, a.leaders[1].ledger = halted, halted
+	a.after(health.PartnerBeat, func() { a.Away(1) })
+	if d := a.order(0, r); !slices.Equal(d.Order.Missing.GetPartners(), []int32{1}) || d.waited > time.Second {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
 func TestAQueuedOrderHoldsUpNoOtherWhileLendersGiveNothing(t *testing.T) {
 	for _, answer := range []*msg.Answer{{Unwitnessed: true}, {}} {
 		a := newAccordOf(t, 3)

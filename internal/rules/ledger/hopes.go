@@ -140,6 +140,11 @@ func (l *Ledger) barred(ln *lane, hour int64) bool {
 	return l.life.shares(ln.satellite, hour) && !mayBeFenced || l.mayBeGivenAway(ln, hour) && l.awaitedWitnesses(ln, hour) == nil
 }
 
+// AwaitsClearing reports whether a slot is uncleared, but may yet be cleared.
+func (l *Ledger) AwaitsClearing(slot escrow.Slot) bool {
+	return l.Uncleared(slot.Satellite, slot.Hour) && !l.hoping(hopeWitnesses).barred(&l.lanes[slot.Satellite], slot.Hour)
+}
+
 // awaitedWitnesses returns those that may yet clear an uncleared hour. They have not testified, or may have named a deed
 // of the nation's own that is still pending. It returns nil if they are too few, so that the hour is lost for good.
 func (l *Ledger) awaitedWitnesses(ln *lane, hour int64) (awaited []int) {
