@@ -391,3 +391,10 @@ It is stricter, since it lost its mark and now demands the grant. The same revie
 The wait in `TestAnOrderThatNobodyLendsForIsRefusedThoughEachReplicaHasLostAnotherLender` went from 45 s to 135 s while it was being written. The reviewer found that sound.
 The order may wait 20 s for a lender in doubt and 20 s for a sibling, and again after an election, so 45 s was no promise. That test shows only that the wait ends.
 `TestAnOrderIsLeftToASiblingWithOtherLendersButNotForEver` holds the 20 s to the second, and fails without that limit.
+
+## The last order that `Submit` put off
+
+`Submit`, which only tests and `bench/month` send, had its own rule for an order that awaits news of a station or a key. It is gone, so these tests now send a desk's `Admit`,
+and demand that the order waits where they demanded an error: `TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost`, `TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange`,
+`TestNoOrderIsRefusedOnOldNewsOfAStation` and `TestNothingIsRefusedForAKeyUntilTheLeaderHasLookedForIt`. Their cases and other demands are the same.
+The story `return_after_revocation` lost the step that showed the error, which the last of those covers.

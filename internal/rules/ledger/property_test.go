@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"cmp"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -76,12 +75,10 @@ func (w *walk) step(t *rapid.T, n int) {
 			DurationS: rapid.Int64Range(1, 70).Draw(t, "duration"), EnergyJ: energyJ, StorageMb: 1,
 			Queue: rapid.Bool().Draw(t, "queue"), Acknowledge: ledger.Request_Acknowledge(rapid.IntRange(0, 2).Draw(t, "acknowledge")),
 		}}}}
-		err := w.do(n, submit).Err
-		if errors.Is(err, ledger.ErrNotReady) && w.nations[n].LacksKey(0) { // the leader has yet to look for a new key
+		if w.nations[n].SeeksKey(0) { // a desk's order would wait for the leader to look
 			w.tick(n)
-			err = w.do(n, submit).Err
 		}
-		w.must(err)
+		w.must(w.do(n, submit).Err)
 	case "cancel":
 		if orders := w.orders(n); len(orders) > 0 {
 			id := orders[rapid.IntRange(0, len(orders)-1).Draw(t, "which")].Request.Id

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -129,9 +128,9 @@ func TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost(t *testing.T) {
 	try := func(id string, unreachable, doubted []int32) ledger.Result {
 		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: unreachable, Doubted: doubted}}})
 		request := &ledger.Request{Id: id, NotAfter: w.now + 2*hourS, DurationS: 1}
-		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+		return w.unlent(request, w.do(0, admitting(request, false)))
 	}
-	if got := try("first", all, all); !errors.Is(got.Err, ledger.ErrNotReady) {
+	if got := try("first", all, all); got.Waits == 0 {
 		t.Errorf("before the siblings have answered, the order is %v (%v)", got.Order, got.Err)
 	}
 	if got := try("first", nil, nil); got.Order.GetState() != msg.State_ACCEPTED {
@@ -151,7 +150,7 @@ func TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange(t *testing.T) {
 	for name, c := range map[string]struct {
 		fromS, toS, energyJ int64
 		queue               bool
-		want                msg.State // STATE_UNKNOWN if the desk is told to try again
+		want                msg.State // STATE_UNKNOWN if it goes on waiting
 	}{
 		"only that station could take it up":  {toS: 49 * 60},
 		"no station could":                    {toS: 29 * 60, want: msg.State_REFUSED},
@@ -164,8 +163,8 @@ func TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange(t *testing.T) {
 		w.spreadNews()
 		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: []int32{0, 1}, Doubted: []int32{1}}}})
 		request := &ledger.Request{Id: "a", NotBefore: w.now + c.fromS, NotAfter: w.now + c.toS, DurationS: 1, EnergyJ: c.energyJ, Queue: c.queue}
-		got := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
-		if got.Order.GetState() != c.want || got.Order == nil && !errors.Is(got.Err, ledger.ErrNotReady) {
+		got := w.unlent(request, w.do(0, admitting(request, false)))
+		if got.Order.GetState() != c.want || got.Order == nil && got.Waits == 0 {
 			t.Errorf("%s: the order is %v (%v)", name, got.Order, got.Err)
 		}
 		if w.nations[0].Reachable(1) {
@@ -191,7 +190,7 @@ func TestNoOrderIsRefusedOnOldNewsOfAStation(t *testing.T) {
 		deadline := w.now + 29*60
 		order := func(gapS int64, id string) ledger.Result {
 			request := &ledger.Request{Id: id, NotAfter: deadline, DurationS: 1}
-			return after(gapS, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+			return w.unlent(request, after(gapS, admitting(request, false)))
 		}
 		tick(news)
 		want := msg.Reason_STATION_UNREACHABLE
@@ -201,11 +200,11 @@ func TestNoOrderIsRefusedOnOldNewsOfAStation(t *testing.T) {
 		if got := order(freshS, "a"); got.Order.GetReason() != want {
 			t.Errorf("%s: after an election, the order is %v (%v)", name, got.Order, got.Err)
 		}
-		if got := order(freshS+1, "b"); !errors.Is(got.Err, ledger.ErrNotReady) {
+		if got := order(freshS+1, "b"); got.Waits == 0 {
 			t.Errorf("%s: after an outage, it is %v (%v)", name, got.Order, got.Err)
 		}
 		tick(&ledger.Tick{NoticeS: 5})
-		if got := order(0, "b"); !errors.Is(got.Err, ledger.ErrNotReady) || w.nations[0].LastStart(0) != 0 {
+		if got := order(0, "b"); got.Waits == 0 || w.nations[0].LastStart(0) != 0 {
 			t.Errorf("%s: until the stations have been called, it is %v (%v)", name, got.Order, got.Err)
 		}
 		tick(&ledger.Tick{NoticeS: 5, Surveyed: true})

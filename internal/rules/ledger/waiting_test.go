@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func admitting(r *ledger.Request, follows bool) *ledger.Command {
@@ -13,6 +14,15 @@ func admitting(r *ledger.Request, follows bool) *ledger.Command {
 
 func deciding(d *ledger.Decide) *ledger.Command {
 	return &ledger.Command{Does: &ledger.Command_Decide{Decide: d}}
+}
+
+// unlent goes on from a desk's admitted order as a leader with no lenders would: it is decided at once, unless it awaits news.
+func (w *world) unlent(r *ledger.Request, admitted ledger.Result) ledger.Result {
+	if l := w.nations[0]; admitted.Waits == 0 || l.Place(r, nil).Reason != msg.Reason_NO_REASON && l.AwaitsNews(r, nil) {
+		return admitted
+	}
+	w.do(0, deciding(&ledger.Decide{Turn: admitted.Waits}))
+	return w.do(0, admitting(r, false))
 }
 
 // twoWaiting has a desk's batch wait: an order that is short, and one for the sixth hour that fits.
