@@ -18,6 +18,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
 - [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
+- [holds](holds.md): two designs for borrowing in one round trip, their models, a review and a plan. Neither is built.
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.

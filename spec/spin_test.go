@@ -2,6 +2,7 @@
 package spec_test
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,12 +11,18 @@ import (
 	"testing"
 )
 
+// With it, the searches take some minutes of processor time more. They are of holds, which are
+// not built (journal/holds.md). Turn it on after a change to one of their models.
+var allSearches = flag.Bool("all-searches", false, "also run the searches that CI leaves out")
+
 // A check is one exhaustive search of a model.
 type check struct {
 	defines string // such as "N=5 NO_FLOOR"
 	// violates is a part of the assertion that must fail. If it is empty, none may.
 	violates string
 	long     bool // runs only when BOREAL_LONG=1
+	small    bool // is long, but not worth optimizing
+	byHand   bool // runs only with -all-searches
 }
 
 var (
@@ -34,6 +41,9 @@ func checkModel(t *testing.T, model string, checks []check) {
 		t.Run(c.defines, func(t *testing.T) {
 			if c.long && os.Getenv("BOREAL_LONG") != "1" {
 				t.Skip("skipped unless BOREAL_LONG=1")
+			}
+			if c.byHand && !*allSearches {
+				t.Skip("skipped without -all-searches")
 			}
 			t.Parallel()
 			report := search(t, model, c)
@@ -73,7 +83,7 @@ func search(t *testing.T, model string, c check) string {
 	}
 	run("spin", append(defines, "-a", source)...)
 	optimize := "-O0" // a short search takes less time than optimizing it would
-	if c.long {
+	if c.long && !c.small || c.byHand {
 		optimize = "-O2"
 	}
 	run("gcc", optimize, "-w", "-DSAFETY", "-DMEMLIM=4000", "-o", "pan", "pan.c")
