@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/msg"
@@ -66,7 +67,7 @@ func (s *server) viewStatus() client.Status {
 		Ready: now.Ready, Waiting: now.Waiting, Halted: now.Halted, AsksSent: now.AsksSent, ClockLeadS: s.node.ClockLeadS(),
 		TooFewWitnesses: !s.node.WitnessesHeard(),
 		Raft: client.Raft{
-			Replica: s.node.Endpoint().Self().Index, Replicas: len(s.leaderHints), Leader: now.Leader,
+			Replica: s.node.Endpoint().Self().Index, Replicas: len(s.charter.Nations[s.nation].Replicas), Leader: now.Leader,
 			Term: now.Term, Committed: now.Commit, Applied: now.Applied, Down: s.node.SiblingsDown(),
 		},
 		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
@@ -90,7 +91,7 @@ func (s *server) viewStatus() client.Status {
 		for i, partner := range status.Partners {
 			status.Partners[i].Feeds.Deeds = l.DeedsGiven(partner.Nation)
 		}
-		for i, station := range s.charter.Stations {
+		for i, station := range l.Charter().StationsInService() {
 			if l.Reachable(i) {
 				status.StationsReached++
 			} else if station.Nation == s.nation && l.Lost(i) {
@@ -121,9 +122,10 @@ func (s *server) viewPartner(nation int) client.Partner {
 			Orders: uint64(heard.Orders),
 		},
 	}
-	if heard.Claims.Direct {
+	// After a cut a partner's log may come in a moment before its heartbeats do. An order could not count on it yet.
+	if heard.Claims.Direct && s.node.Partners()[nation].State != health.Down {
 		partner.Link = "direct"
-	} else if heard.Claims.Reachable {
+	} else if heard.Claims.Reachable && !heard.Claims.Direct {
 		partner.Link = "relayed"
 	}
 	if !heard.Claims.AsOf.IsZero() {

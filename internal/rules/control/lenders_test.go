@@ -84,6 +84,34 @@ func TestALenderThatLacksItsWitnessesSaysSoWithinTwoSecondsAndDebitsNoMore(t *te
 	}
 }
 
+// The lender debits the very seconds before it knows of the cut, so it has nothing left that is worth another ask.
+func TestAnOrderWhoseLoanIsCaughtByACutIsToldOfTheWitnessesWithinTwoSeconds(t *testing.T) {
+	a := newAccordOf(t, 3)
+	r := a.requestFor(a.freeTime(1)[3].Start, 5)
+	a.cutOff(2)
+	if d := a.order(0, r); d.Order.Reason != msg.Reason_WITNESSES_UNREACHABLE || d.waited > 2*time.Second {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
+// Its disks may be put back, or it may begin a new life.
+func TestAHaltedLendersAnswerIsNoReasonForAFinalRefusal(t *testing.T) {
+	a := newAccordOf(t, 2)
+	r, lender := a.requestFor(a.freeTime(1)[3].Start, 5), a.Nations[1]
+	if err := ledger.MarkRestored(lender.Store); err != nil {
+		t.Fatal(err)
+	}
+	halted, err := ledger.Load(a.Charter, 1, lender.Store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lender.Ledger, a.leaders[1].ledger = halted, halted
+	a.after(health.PartnerBeat, func() { a.Away(1) })
+	if d := a.order(0, r); !slices.Equal(d.Order.Missing.GetPartners(), []int32{1}) || d.waited > time.Second {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
 func TestAQueuedOrderHoldsUpNoOtherWhileLendersGiveNothing(t *testing.T) {
 	for _, answer := range []*msg.Answer{{Unwitnessed: true}, {}} {
 		a := newAccordOf(t, 3)
@@ -247,4 +275,14 @@ func TestAQueuedOrdersReasonFollowsItsLender(t *testing.T) {
 	expect(msg.Reason_PARTNER_UNREACHABLE)
 	a.heal(1)
 	expect(msg.Reason_NO_ENERGY)
+}
+
+// The lender has had a gift for that hour, and we have yet to hear that it bars us.
+func TestALenderThatWouldLendNothingIsBelievedAtOnce(t *testing.T) {
+	a := newAccordOf(t, 2)
+	a.Give(0, []*ledger.Give{{Receiver: 1, Hour: a.Slot.Hour, EnergyJ: 1}})
+	a.Apply(1, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RefusedPartners: []int32{0}, RetentionS: ledger.DefaultPolicy().RetentionS}}})
+	if d := a.order(0, a.beyondShare(1)); d.Order.Reason != msg.Reason_NO_ENERGY || d.waited > oneLoan {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
 }

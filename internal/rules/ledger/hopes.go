@@ -30,7 +30,7 @@ const (
 // noteHeardStations follows a survey.
 func (l *Ledger) noteHeardStations() {
 	heard := &l.totals.StationsHeardAt
-	for i, station := range l.charter.Stations {
+	for i, station := range l.charter.StationsInService() {
 		if station.Nation == l.self && !l.unreachable[i] {
 			*heard = append(*heard, make([]int64, max(i+1-len(*heard), 0))...)
 			(*heard)[i] = l.Now()
@@ -138,6 +138,11 @@ func (l *Ledger) barred(ln *lane, hour int64) bool {
 	}
 	mayBeFenced := l.life.unaware(ln.satellite) && hour >= firstFencedHour(l.Now())
 	return l.life.shares(ln.satellite, hour) && !mayBeFenced || l.mayBeGivenAway(ln, hour) && l.awaitedWitnesses(ln, hour) == nil
+}
+
+// AwaitsClearing reports whether a slot is uncleared, but may yet be cleared.
+func (l *Ledger) AwaitsClearing(slot escrow.Slot) bool {
+	return l.Uncleared(slot.Satellite, slot.Hour) && !l.hoping(hopeWitnesses).barred(&l.lanes[slot.Satellite], slot.Hour)
 }
 
 // awaitedWitnesses returns those that may yet clear an uncleared hour. They have not testified, or may have named a deed
