@@ -46,5 +46,18 @@ So the gap is 25 ms for each lender that is being asked, from 50 to 150 ms, afte
 - The market first read every partner's seconds along with the nation's own. A cut-off nation's search of 1,700 sightings then took 80 ms, and a batch of 1,000 missed its minute.
 - We hoped to keep the trials in which a lender stalls for 1.8 or 2 s and the first attempt is granted. No detector can do that and also answer within 2 s. See [the changed tests](replaced-tests-controller.md).
 
+## What new seeds and the check of promises found
+About 1% of new seeds named a partner that nothing had kept from answering. The borrower had given up on a quote that never became firm, and blamed whoever had sent it.
+
+| cause | mend |
+|---|---|
+| A lender that would lend nothing at all, by its policy, sent a quote that counted no credits. That looked like a quote from before a deed, and was asked for again and again | The quote says `refused`, which no deed can change |
+| A lender debited in a cut's first 0.3 s, and answered before it knew of the cut. The borrower waited 10 s for the named deed, and never asked again | A quote whose last deed is pending is provisional. The next ask is told of the witnesses, within 2 s of the cut |
+| A halted nation answered heartbeats, so it counted as a witness, and its empty quote gave a final no | Its heartbeats say that it has halted, and it counts as down |
+| Patience ran out for all lenders at once, and all that the order needed were named | One that answers is not named. If no other is, the reason is `search_incomplete` |
+
+A station that came back between the plan and the commit turned a retryable refusal into a final one. `Decide` now says that the leader saw someone missing, and the ledger turns it down if nobody is.
+One trial failed two times in eight because `status` called a link direct when the partner's log came in, up to a heartbeat before the detector agreed. `status` now asks the detector too.
+
 ## Left as it is
 One settlement is in the log at a time, which costs a borrowed grant up to one more commit. An order for a place holds up no later order, so one of those can move a lane past its booking, and it then books again.
