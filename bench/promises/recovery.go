@@ -12,7 +12,48 @@ func newLife(r *Play) {
 	r.fault(2, 50, hit("kill", replica(1, 0)))
 	r.fault(30, 0, hit("kill", replica(1, 1)))
 	r.until(14)
-	r.note(Fault{Do: "old_ledger", Nations: []int{0}, From: r.now(), To: r.now()})
+	r.loseDisks(0, "node", "found")
+	r.beginNewLife(2, 3, 4)
+	r.until(40)
+	r.carry(map[string]any{"kind": "grant", "nation": 4, "mandate": 2, "key": r.makeKey("fourth.key")}, 4, 0, 2)
+}
+
+// restoredLife has nation 0 lend and borrow in a crisis, lose every replica's disk during a cut, and come back from an early backup.
+func restoredLife(r *Play) {
+	r.load(0, 60, everyday(50))
+	r.load(0, 60, only(spread(30), 0))
+	r.until(3)
+	backup := r.insist(get("backup", 0, "/v1/backup"), 0)
+	check(os.WriteFile(r.path("backup"), backup.Answer, 0o600))
+	r.fault(15, 8, cut(0))
+	r.until(18)
+	r.loseDisks(backup.Sent, "restore", r.path("backup"), "--keep-token-file", r.path("token-0"))
+	r.note(Fault{Do: "restored", Nations: []int{0}, From: r.now(), To: r.now()})
+	r.insist(get("orders", 0, "/v1/orders?limit=20000").tagged("restored"), 0)
+	r.until(26)
+	r.beginNewLife(2, 3, 4)
+}
+
+// disaster is newLife among seven nations in a crisis, where nation 0 is the hungry one. Two stolen replica keys are
+// replaced as well: a partner's as the disks are lost, and one of nation 0's own in its new life.
+func disaster(r *Play) {
+	r.load(0, 60, everyday(50))
+	r.load(6, 44, only(everyday(40), 0))
+	r.fault(2, 50, hit("kill", replica(1, 0)))
+	r.fault(30, 0, hit("kill", replica(1, 1)))
+	r.at(12, func() { r.replace(2, r.leader(2), "wipe") })
+	r.until(14)
+	r.loseDisks(0, "node", "found")
+	r.beginNewLife(3, 4, 5, 6)
+	r.until(32)
+	r.replace(0, replica(0, 1), "wipe")
+	r.until(40)
+	r.carry(map[string]any{"kind": "grant", "nation": 4, "mandate": 2, "key": r.makeKey("fourth.key")}, 4, 0, 2, 5)
+}
+
+// loseDisks deletes the disks of all replicas of nation 0, and makes one anew with a command. That has what was saved by since.
+func (r *Play) loseDisks(since float64, command ...string) {
+	r.note(Fault{Do: "old_ledger", Nations: []int{0}, Since: since, From: r.now(), To: r.now()})
 	var restarts []func(...string)
 	for i := range replicas {
 		restarts = append(restarts, r.strike(hit("kill", replica(0, i))))
@@ -20,15 +61,16 @@ func newLife(r *Play) {
 	for i := range replicas {
 		check(os.RemoveAll(r.disk(replica(0, i))))
 	}
-	r.boreal("node", "found", "--data", r.disk(replica(0, 0)))
+	r.boreal(append(command, "--data", r.disk(replica(0, 0)))...)
 	for _, restart := range restarts {
 		restart()
 	}
+}
+
+func (r *Play) beginNewLife(voters ...int) {
 	asked := as[Status](r.insist(post("recover", 0, "/v1/recover", nil), 0).Answer, nil).Life.Asked
 	r.note(Fault{Do: "new_life", Nations: []int{0}, From: r.now(), To: r.now()})
-	r.carry(map[string]any{"kind": "grant", "nation": 0, "mandate": 2, "key": r.makeKey("life.key"), "new_life": asked}, 2, 3, 4)
-	r.until(40)
-	r.carry(map[string]any{"kind": "grant", "nation": 4, "mandate": 2, "key": r.makeKey("fourth.key")}, 4, 0, 2)
+	r.carry(map[string]any{"kind": "grant", "nation": 0, "mandate": 2, "key": r.makeKey("life.key"), "new_life": asked}, voters...)
 }
 
 // heardOfNewLife gives the time at which a satellite logged a nation's new life, or forever.

@@ -25,7 +25,9 @@ func (r *Play) newKeyFor(p Proc) string {
 func (r *Play) replace(nation int, p Proc, how string, more ...string) {
 	shutOut := r.note(Fault{Do: "kill", Proc: p, From: r.now(), To: forever})
 	r.roster(nation, append([]string{"change-" + p.Kind, fmt.Sprint(p.Index), "--key", r.newKeyFor(p)}, more...)...)
+	replaced := r.strike(hit("replaced", p))
 	sleep(r.ctx, 3)
+	replaced()
 	r.roster(nation, "save", r.path("charter.yaml"))
 	check(os.WriteFile(r.path(fmt.Sprint(p, ".yaml")), must(os.ReadFile(r.path("charter.yaml"))), 0o600))
 	r.strike(hit(how, p))()
@@ -65,4 +67,22 @@ func newStation(r *Play) {
 	r.up(station(1))
 	r.until(30)
 	r.roster(1, "heard")
+}
+
+// checkShutOut: from a second after its key was replaced, a replica that still runs on the old one is given no order and no read of the ledger.
+func checkShutOut(f *Facts, v *Finding) {
+	for _, x := range f.Faults {
+		if x.Do != "replaced" {
+			continue
+		}
+		for _, c := range slices.Concat(f.ByOp["order"], f.ByOp["batch"], f.ByOp["get"], f.ByOp["cancel"]) {
+			if x.Proc == replica(c.Nation, c.Replica) && c.Sent > x.From+1 && c.Sent < x.To {
+				v.expect(!c.ok() && c.Status != 409 || c.Got > x.To, "%v was served, %.1f s after that replica's key was replaced", c, c.Sent-x.From)
+			}
+		}
+	}
+}
+
+var rosterPlants = []Plant{
+	{"shut_out", "a replica serves on with a replaced key", func(f *Facts) { f.blame(Fault{Do: "replaced", Proc: replica(0, 0), From: 10, To: 20}) }},
 }
