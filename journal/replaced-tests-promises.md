@@ -10,17 +10,18 @@
 - `recovers` now judges a nation that has had a new life.
 - `deaf-leaders` gave a leader 8 s to hand over. It now gets 5 s to go through a sibling.
 - `new_life` now wants that no satellite runs an order of the former life once it has logged the new.
-- `fencing`, `final_refusals`, `prompt_no` and `copy_whole` are new, and so are the scenarios `stale-epoch`, `silences` and `early-restart`.
+- `fencing`, `final_refusals`, `prompt_no`, `copy_whole` and `shut_out` are new, and so are the scenarios `stale-epoch`, `silences`, `early-restart`, `restored-life` and `disaster`.
 
 ## Wrong, and replaced
 
-Each of these broke at d1352d74, seed 6101, and was traced in its record first.
+Each of these was traced in its record first. The first three broke at d1352d74, seed 6101.
 
 | check | what it said | why that was wrong | now |
 |---|---|---|---|
 | `names_missing`, in `crisis` | 16 refusals named the witnesses of nation 6, which could answer | Three of its six had voted to revoke it, so it had no quorum. The reason is documented as "can't have the deed countersigned" | A witness also counts as unable for a day after its own vote. A new plant blames witnesses that would sign |
 | `new_life` | 5 refusals of the new life were gone | A higher attempt had replaced each, as it should | The last attempt is judged. `attempts` doesn't judge this nation, so an earlier attempt from before the loss must still have had its successor by then |
 | `no_overlap`, in `new-life` | 2 grants of the new life overlapped orders from the last 0.31 s before the loss | No ledger can ever show a lost order's ending, so the check took it to be in force for good. Its satellite had logged the new life, and fenced it, before the second grant | A lost order is in force until its satellite logs the new life, and for good if it runs. A new plant grants its seconds before that |
+| `names_missing`, in `disaster` (c599c705, seed 6103) | 1 refusal named the witnesses of a nation in its new life | That hour was still `uncleared`, for which the API documents this reason | It is true until that satellite has logged the new life, and for the rest of that hour and the next |
 
 ## A scenario that proved more than it was meant to
 

@@ -85,6 +85,21 @@ func (f *Facts) heardOfNewLife(satellite, nation int) float64 {
 	return forever
 }
 
+// uncleared says whether a nation's new life may have barred it from some hour of a request, in the span. That lasts until
+// the satellite has heard, and covers the rest of that hour and the next.
+func (f *Facts) uncleared(nation int, req Request, from, to float64) bool {
+	if f.fault(0, to, about(nation, "new_life")) == nil {
+		return false
+	}
+	for s := range f.Satellites {
+		heard := f.heardOfNewLife(s, nation)
+		if (req.Satellite == nil || *req.Satellite == s) && (heard > from || max(req.NotBefore, f.mission(from)) < f.mission(heard+grace).Hour()+2*hour) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkNewLife: a nation that has come back has every order but the last second's, denies none that it had, and tasks again.
 // A satellite that has heard of the new life runs nothing of the former.
 func checkNewLife(f *Facts, v *Finding) {
