@@ -112,6 +112,20 @@ func TestAHaltedLendersAnswerIsNoReasonForAFinalRefusal(t *testing.T) {
 	}
 }
 
+// The lender has just been reinstated, and no witness has testified yet.
+func TestALenderWhoseHourMayYetBeClearedIsNoReasonForAFinalRefusal(t *testing.T) {
+	a := newAccordOf(t, 2)
+	r := a.requestFor(a.freeTime(1)[3].Start, 5)
+	grant, certificate := &msg.Motion{Kind: msg.Motion_GRANT, Nation: 1, Mandate: 2, Key: a.Charter.Nations[1].Key}, new(msg.Certificate)
+	for voter, key := range a.Keys.Nations {
+		certificate.Votes = append(certificate.Votes, msg.Accord(a.Charter.Fingerprint()).Sign(key, &msg.Vote{Motion: grant, Voter: int32(voter)}))
+	}
+	a.Apply(1, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
+	if d := a.order(0, r); !slices.Equal(d.Order.Missing.GetUnwitnessed(), []int32{1}) || d.waited > oneLoan {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
 func TestAQueuedOrderHoldsUpNoOtherWhileLendersGiveNothing(t *testing.T) {
 	for _, answer := range []*msg.Answer{{Unwitnessed: true}, {}} {
 		a := newAccordOf(t, 3)
