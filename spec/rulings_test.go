@@ -14,6 +14,9 @@ func TestSequence(t *testing.T) {
 		{defines: "LATE_COMMIT", violates: "carried"},
 		{defines: "ONE_STEP", violates: "carried"},
 		{defines: "ONE_BALLOT", violates: "willing"},
+		{defines: "LOST=1 BALLOTS=2"},
+		{defines: "LOST=2 LIARS=0 BALLOTS=2", long: true},
+		{defines: "LOST=2 LIARS=0 BALLOTS=2 FOLLOW_ONE", violates: "carried"},
 	})
 }
 

@@ -10,6 +10,9 @@
  * key is stolen, signs everything and shows it to whom it likes. So it needs no state: it is added
  * to every count.
  *
+ * LOST nations have lost their ledgers. Their former lives may go on, and their halted ledgers sign
+ * whatever all the others have signed.
+ *
  * Checked: no two texts carry; and from every state, one ballot in which the honest nations hear
  * each other carries a text without any liar's help. So no split vote blocks the sequence.
  *
@@ -19,12 +22,16 @@
  *   LATE_COMMIT   a nation commits in a ballot that it has left
  *   ONE_STEP      a quorum of PREPAREs is a ruling
  *   ONE_BALLOT    a nation signs one text for each place, and that is that
+ *   FOLLOW_ONE    a halted ledger signs what any one of the others has signed
  */
 #ifndef N
 #define N 4
 #endif
 #ifndef LIARS
 #define LIARS 1
+#endif
+#ifndef LOST
+#define LOST 0
 #endif
 #ifndef BALLOTS
 #define BALLOTS 3
@@ -37,6 +44,15 @@
 #define HONEST (N - LIARS)
 #define AT(b, t) (2 * (b) + (t))
 
+/* A count has all honest signers in its low four bits, and those that aren't lost in its high four. */
+#define WEIGHT (LOST > 0 && _pid >= LOST -> 17 : 1)
+#ifdef FOLLOW_ONE
+#define FOLLOWED(signers) ((signers) / 16 > 0)
+#else
+#define FOLLOWED(signers) ((signers) / 16 == HONEST - LOST)
+#endif
+#define ENOUGH(signers) ((signers) % 16 + LIARS >= QUORUM || LOST > 0 && FOLLOWED(signers))
+
 byte ballot[HONEST];     /* the highest in which it has assented */
 byte committed[HONEST];  /* the ballot of its last COMMIT */
 byte known[HONEST];      /* AT the highest quorum of PREPAREs that it has seen, or 0 */
@@ -47,9 +63,9 @@ hidden byte i, highest, willing;
 
 inline count(at) {
 #ifdef ONE_STEP
-	carried[(at) % 2] = carried[(at) % 2] || prepares[at] + LIARS >= QUORUM;
+	carried[(at) % 2] = carried[(at) % 2] || ENOUGH(prepares[at]);
 #endif
-	carried[(at) % 2] = carried[(at) % 2] || commits[at] + LIARS >= QUORUM;
+	carried[(at) % 2] = carried[(at) % 2] || ENOUGH(commits[at]);
 	assert(!(carried[0] && carried[1]))
 }
 
@@ -92,14 +108,14 @@ end:
 		if
 		:: at / 2 > ballot[_pid] && MAY_PREPARE(_pid, at % 2) ->
 			ballot[_pid] = at / 2;
-			prepares[at]++;
+			prepares[at] = prepares[at] + WEIGHT;
 			count(at)
-		:: at / 2 > known[_pid] / 2 && prepares[at] + LIARS >= QUORUM ->
+		:: at / 2 > known[_pid] / 2 && ENOUGH(prepares[at]) ->
 			known[_pid] = at
 		:: at == known[_pid] && at / 2 > committed[_pid] && STILL_IN(_pid, at / 2) ->
 			committed[_pid] = at / 2;
 			ballot[_pid] = (ballot[_pid] > at / 2 -> ballot[_pid] : at / 2);
-			commits[at]++;
+			commits[at] = commits[at] + WEIGHT;
 			count(at)
 		:: else
 		fi;

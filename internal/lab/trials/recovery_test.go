@@ -27,6 +27,11 @@ func (tr trial) awaitCopy(nation int) {
 // newLife takes a halted nation through the runbook. The first voter proposes.
 func (tr trial) newLife(nation int, voters ...int) {
 	tr.Helper()
+	tr.awaitLife(nation, tr.voteForLife(nation, voters...))
+}
+
+func (tr trial) voteForLife(nation int, voters ...int) (mandate uint32) {
+	tr.Helper()
 	status, err := tr.desks[nation].Recover(tr.ctx())
 	tr.must(err)
 	public, private := charter.NewKey()
@@ -36,8 +41,13 @@ func (tr trial) newLife(nation int, voters ...int) {
 	for _, voter := range voters[1:] {
 		tr.await(func(ctx context.Context) error { _, err := tr.desks[voter].Vote(ctx, motion.ID); return err })
 	}
+	return motion.Mandate
+}
+
+func (tr trial) awaitLife(nation int, mandate uint32) {
+	tr.Helper()
 	tr.awaitStatus(nation, "its new life", func(s client.Status) bool {
-		return s.Ready && s.Halted == "" && s.Life.Mandate == motion.Mandate && s.KeyMissingOn == 0
+		return s.Ready && s.Halted == "" && s.Life.Mandate == mandate && s.KeyMissingOn == 0
 	})
 }
 

@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/sequence"
@@ -18,19 +19,35 @@ var ErrOvertaken = errors.New("the assent is no longer the one to give")
 func (l *Ledger) Sequence() *sequence.Sequence { return l.sequence }
 
 // NextAssent returns the statement that the leader should sign and commit now, or nil. A halted ledger
-// gives none, since it may have forgotten what it has signed.
+// only follows the others, since it may have forgotten what it has signed.
 func (l *Ledger) NextAssent(timer *sequence.Timer, monotonicMs int64) *msg.Assents {
+	voices, lost := l.mandates.SigningVoices(), l.lostNations()
 	if l.halted() {
-		return nil
+		return l.sequence.Follow(voices, lost)
 	}
-	return l.sequence.Next(l.choice(), l.mandates.SigningVoices(), timer.Expired(l.sequence.Stalled(), monotonicMs))
+	return l.sequence.Next(l.choice(), voices, timer.Expired(l.sequence.Stalled(lost...), monotonicMs), lost...)
+}
+
+// awaitsPlace reports whether a motion has a majority's votes, and lacks only its place in the sequence.
+func (l *Ledger) awaitsPlace(m *Motion) bool {
+	return m.Ruling == nil && l.mandates.Sequenced(m.Motion) && l.majorityFor(m) != nil && !l.Failed(m.Motion)
+}
+
+// lostNations returns those whose new lives await a place.
+func (l *Ledger) lostNations() (lost []int) {
+	for _, m := range l.Motions() {
+		if nation := int(m.Motion.Nation); m.Motion.Life != 0 && l.awaitsPlace(m) && !slices.Contains(lost, nation) {
+			lost = append(lost, nation)
+		}
+	}
+	return lost
 }
 
 // choice returns the subject that the nation wants next, or nil: the first grant that has a majority's votes
 // and follows its nation's newest mandate, or else the first renewal that is due.
 func (l *Ledger) choice() []byte {
 	for _, m := range l.Motions() {
-		if m.Ruling == nil && l.mandates.Sequenced(m.Motion) && l.majorityFor(m) != nil && !l.Failed(m.Motion) {
+		if l.awaitsPlace(m) {
 			return escrow.Subject(m.Motion)
 		}
 	}
@@ -45,7 +62,8 @@ func (l *Ledger) choice() []byte {
 
 // assent records and publishes the nation's own assent, if it is still the one to give.
 func (l *Ledger) assent(own *msg.Assents) error {
-	if l.halted() || !l.sequence.Allows(own, l.choice(), l.mandates.SigningVoices()) {
+	voices, lost := l.mandates.SigningVoices(), l.lostNations()
+	if l.halted() && !l.sequence.IsOwn(own, l.sequence.Follow(voices, lost)) || !l.halted() && !l.sequence.Allows(own, l.choice(), voices, lost...) {
 		return ErrOvertaken
 	}
 	if !sequence.Genuine(l.charter, own) {

@@ -16,7 +16,8 @@ import (
 const MostOpenVotes = 256
 
 // OpenVotes returns every nation's votes for motions that have not carried. Nations take turns,
-// newest first, so that no flood of votes from one crowds out another's.
+// newest first, so that no flood of votes from one crowds out another's. A halted ledger shows only those
+// for new lives, since the ledger that goes on may never learn of its other votes.
 func (l *Ledger) OpenVotes() (votes []*msg.Signed) {
 	type dated struct {
 		vote     *msg.Signed
@@ -25,7 +26,7 @@ func (l *Ledger) OpenVotes() (votes []*msg.Signed) {
 	byVoter := make([][]dated, len(l.charter.Nations))
 	for _, m := range l.Motions() {
 		for voter, signed := range m.Votes {
-			if signed != nil && m.Ruling == nil {
+			if signed != nil && m.Ruling == nil && (!l.halted() || m.Motion.Life != 0) {
 				byVoter[voter] = append(byVoter[voter], dated{signed, decode(signed.Body, new(msg.Vote)).LastHour})
 			}
 		}

@@ -154,7 +154,7 @@ func (s *Sequence) Take(w store.Store, a *msg.Assents, voices [][]byte) (agreed 
 
 // Next returns the statement that the nation should sign now, or nil. The choice is the subject that it wants next,
 // or nil. Nations that know the same must choose the same. With moveOn it leaves a ballot that is Stalled.
-func (s *Sequence) Next(choice []byte, voices [][]byte, moveOn bool) *msg.Assents {
+func (s *Sequence) Next(choice []byte, voices [][]byte, moveOn bool, lost ...int) *msg.Assents {
 	if s.lock != nil {
 		choice = s.lock.Subject
 	}
@@ -170,7 +170,7 @@ func (s *Sequence) Next(choice []byte, voices [][]byte, moveOn bool) *msg.Assent
 	next.Ballot = max(1, s.reachedBy(Tolerated(s.charter)+1))
 	prepared := s.latest[msg.Assents_PREPARE][s.self]
 	ignored := prepared != nil && !sameVoices(prepared.Voices, voices) // a grant from before the sequence has come late
-	if ignored || moveOn && s.Stalled() != (Ballot{}) {
+	if ignored || moveOn && s.Stalled(lost...) != (Ballot{}) {
 		next.Ballot = max(next.Ballot, own+1)
 	}
 	if next.Ballot <= own {
@@ -180,17 +180,20 @@ func (s *Sequence) Next(choice []byte, voices [][]byte, moveOn bool) *msg.Assent
 }
 
 // Allows reports whether signed assents are the nation's own, and are what Next returns with or without moveOn.
-func (s *Sequence) Allows(a *msg.Assents, choice []byte, voices [][]byte) bool {
-	return slices.Equal(Signers(a), []int{s.self}) && slices.ContainsFunc([]bool{false, true}, func(moveOn bool) bool {
-		next := s.Next(choice, voices, moveOn)
-		return next != nil && bytes.Equal(statement(next), statement(a))
-	})
+func (s *Sequence) Allows(a *msg.Assents, choice []byte, voices [][]byte, lost ...int) bool {
+	return s.IsOwn(a, s.Next(choice, voices, false, lost...)) || s.IsOwn(a, s.Next(choice, voices, true, lost...))
 }
 
-// Stalled returns the nation's ballot if a quorum has reached it, and otherwise the zero Ballot.
+// IsOwn reports whether signed assents are the nation's own, to a statement that may be nil.
+func (s *Sequence) IsOwn(a, to *msg.Assents) bool {
+	return to != nil && slices.Equal(Signers(a), []int{s.self}) && bytes.Equal(statement(to), statement(a))
+}
+
+// Stalled returns the nation's ballot if a quorum has reached it, or all but the lost nations, and otherwise the zero Ballot.
 // If that lasts, the nations have prepared different subjects, or a liar is holding back.
-func (s *Sequence) Stalled() Ballot {
-	if own := s.ballot(s.self); own > 0 && s.reachedBy(Quorum(s.charter)) >= own {
+func (s *Sequence) Stalled(lost ...int) Ballot {
+	own := s.ballot(s.self)
+	if own > 0 && (s.reachedBy(Quorum(s.charter)) >= own || s.allBut(lost, func(nation int) bool { return s.ballot(nation) >= own })) {
 		return Ballot{s.place, own}
 	}
 	return Ballot{}
