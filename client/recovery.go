@@ -26,7 +26,7 @@ type Life struct {
 	WitnessFrom       time.Time `json:"witness_from,omitzero" doc:"It countersigns no partner's deed for an earlier hour"`
 }
 
-// Recover has a halted nation ask for a new life. A partner then proposes a grant with a new key, and with
+// Recover has a halted or revoked nation ask for a new life. A partner then proposes a grant with a new key, and with
 // the answer's Life.Asked as NewLife. Asking again gives the same number.
 func (c *Client) Recover(ctx context.Context) (Status, error) {
 	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/recover"})

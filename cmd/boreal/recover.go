@@ -16,10 +16,11 @@ import (
 
 func init() {
 	root.AddCommand(atDesk(&cobra.Command{
-		Use: "recover KEY_FILE", Short: "Ask for a new life for a halted nation", Args: cobra.ExactArgs(1),
+		Use: "recover KEY_FILE", Short: "Ask for a new life for a halted or revoked nation", Args: cobra.ExactArgs(1),
 		Long: `A nation halts when its ledger may be an old copy: after a restore, or when it is
 shown its own signature on something that it lacks. It goes on only as a new
-life, with a new key, once its partners have voted for that.
+life, with a new key, once its partners have voted for that. A nation that
+is revoked on every satellite may ask too, as after a theft, and halts until then.
 
 This makes the key, unless the file is there, and prints the motion for a partner
 to put. It is safe to run again, and while the old site still runs.

@@ -82,7 +82,7 @@ func (n *Node) CopyStatus() CopyStatus {
 	return s
 }
 
-// AskForLife has a halted ledger draw the number of its next life, unless it has one.
+// AskForLife has a halted or revoked ledger draw the number of its next life, unless it has one.
 func (n *Node) AskForLife(ctx context.Context, by string) error {
 	ask := &ledger.Recover{Step: &ledger.Recover_Ask{Ask: max(rand.Uint64(), 1)}}
 	_, err := n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_Recover{Recover: ask}})

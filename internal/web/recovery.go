@@ -12,8 +12,8 @@ import (
 
 func (s *server) mountRecovery(r *router) {
 	serve(r, route{pattern: "POST /v1/recover", id: "recover", role: client.Administer, tag: "administration",
-		summary: "Ask for a new life for a halted nation",
-		details: "The answer's life.asked is the number that a partner then proposes as new_life, with a new key. Asking again gives the same number."},
+		summary: "Ask for a new life for a halted or revoked nation",
+		details: "The answer's life.asked is the number that a partner then proposes as new_life, with a new key. Asking again gives the same number. A nation that is revoked on every satellite halts as it asks."},
 		func(ctx context.Context, _ *struct{}) (client.Status, error) {
 			if err := s.node.AskForLife(ctx, callerOf(ctx).Name); err != nil {
 				return client.Status{}, err

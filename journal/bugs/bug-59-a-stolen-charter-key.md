@@ -19,7 +19,7 @@ A grant on all satellites makes its key the nation's *voice* (`escrow/voices.go`
   The giver's log and every segment bring the certificate first. The old keys of a whole quorum, together with a lying giver, can still forge a deed.
 - A grant that names no key keeps the present one. It used to bring back the charter's.
 
-## Still open
+## What that left open
 - **The thief can complete a motion** whose other votes were all cast before the voters knew of the grant.
   That looks just like a true certificate that comes late. Whoever has not heard of the grant must take it, so the others must too, or they would differ for good.
   [A second round of signatures](bug-43-old-votes.md#fix) did stop it, but kept a majority's votes from revoking a thief once a voter was cut off, and was dropped.
@@ -27,11 +27,14 @@ A grant on all satellites makes its key the nation's *voice* (`escrow/voices.go`
   Take two runs. In one the nation's disks were rolled back, and only one partner, since cut off, has the head of the lost entries. In the other nothing was lost, and a thief signs that same head for that partner.
   The nation has the same ledger and gets the same bytes in both, and no other partner knows anything. So it halts in both or in neither. In neither, it would deny orders that it had saved, and call ones that ran expired.
   A halt costs one overruling, so we keep it. A deadline for the say would only choose "neither" for a long cut.
+  That still holds after a plain grant. But a new life assumes the loss, so it needs no say, and a revoked nation may now ask for one: that is the runbook's way after a theft.
+  To treat every reinstatement as a new life would not do: with no number drawn, a ledger from before the grant would begin the same life again.
+  We also found that the next routine change of key gave the charter key its say back. A say now needs a key of the present life.
 - **A replica's or a station's key can't be revoked.** They are the charter's, and to replace them is to amend it. We did not attempt that then. [Rosters](../rosters.md) have since done it.
 
 ## Tests
 `TestTheKeyOfAMandateThatHasEndedHaltsNobody`, the tests in `ledger/voices_test.go` and `panel_test.go`, and on real processes `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan`.
-`TestAReplacedKeyCompletesNoMotionFromBeforeTheGrant`, `TestAReplacedKeyHaltsNobodyThroughAnAccomplice` and `TestANewMandateShutsOutAStolenReplicaKey` are expected to fail.
+Also `TestAReplacedKeyCompletesNoMotionFromBeforeTheGrant`, `TestAReplacedKeyHaltsNobodyThroughAnAccomplice` and `TestARosterShutsOutAStolenReplicaKey`.
 
 ## Cost
 Nothing changes until a nation has a new key. Then:

@@ -31,7 +31,7 @@ const (
 )
 
 // ErrNotHalted means that the nation needs no new life.
-var ErrNotHalted = errors.New("this nation has not halted")
+var ErrNotHalted = errors.New("this nation has neither halted nor been revoked on every satellite")
 
 func loadLife(r store.Reader) *LifeState {
 	value, _ := r.Get(key(lifePrefix))
@@ -96,11 +96,13 @@ func (l *Ledger) MayLackOrders() bool {
 
 func (l *Ledger) recover(r *Recover, by string) error {
 	switch {
-	case !l.halted():
+	case !l.halted() && !(r.GetAsk() != 0 && l.revokedEverywhere()):
 		return ErrNotHalted
 	case !l.timed:
 		return errUntimed
 	}
+	// After a theft only a new life makes the old key's heads harmless, since it assumes whatever they could prove.
+	l.halt("it was revoked, and has asked for a new life")
 	switch step := r.GetStep().(type) {
 	case *Recover_Records:
 		l.takeRecords(step.Records)
@@ -114,6 +116,15 @@ func (l *Ledger) recover(r *Recover, by string) error {
 	}
 	l.life.save(l.store)
 	return nil
+}
+
+func (l *Ledger) revokedEverywhere() bool {
+	for satellite := range l.lanes {
+		if _, live := l.mandates.Current(l.self, satellite); live {
+			return false
+		}
+	}
+	return true
 }
 
 // checkLifeMotion refuses a new life under an old key, which could not disown the former life's logs.

@@ -4,9 +4,11 @@ package ledger
 // grant, and show that this ledger is a copy from before then. An honest partner takes no more such heads
 // once it knows of the grant, and shows what it holds whenever it calls. So each replica of each partner
 // has one say, which can halt the nation as any head did before. After that only the voice counts.
+// A new life assumes that the former lives have lost entries, so their keys have no say in it.
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"slices"
 
 	"accord.example/boreal/internal/world/msg"
@@ -37,11 +39,21 @@ func (l *Ledger) hearSay(say *Say) {
 	l.totals.SaysHad = append(slices.Clip(l.totals.SaysHad), sayer(int(say.Nation), int(say.Replica)))
 	for _, head := range say.Heads {
 		for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
-			if logOf(l.self, kind).Lost(l.store, l.charter, head) {
+			if logOf(l.self, kind).Lost(l.store, l.charter, head, l.keysOfThisLife()...) {
 				l.halt("a partner holds entries from before the nation's new key that its ledger lacks: it is an old copy, or its key was stolen")
 			}
 		}
 	}
+}
+
+// keysOfThisLife returns those that have been granted since a new life began. In the first life there are none, and the charter key is enough.
+func (l *Ledger) keysOfThisLife() (keys []ed25519.PublicKey) {
+	for _, r := range l.mandates.Concerning(l.self) {
+		if l.life.Mandate != 0 && r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate >= l.life.Mandate {
+			keys = append(keys, r.Motion.Key)
+		}
+	}
+	return keys
 }
 
 // showVoice adds an empty entry to both logs, once the nation has the key of a new voice. A partner's copy gets

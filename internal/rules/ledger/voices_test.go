@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
@@ -244,20 +243,35 @@ func TestAReplacedKeyCanCompleteARevocationWhoseVotesAreFromBeforeTheGrant(t *te
 	}
 }
 
-// Nation 2 keeps its say for days, and then shows a head that the thief has just signed.
+// The nation follows the runbook. Nation 2 keeps its say for days, and then shows a head that the thief has just signed.
+// It tries again after a routine change of key, which gives it another say.
 func TestAReplacedKeyHaltsNobodyThroughAnAccomplice(t *testing.T) {
-	if knownbug.Open(t, 59, `the accomplice halted the nation`) {
-		return
-	}
 	w := newWorld(t)
-	w.replaceKey()
-	w.wait(w.now + 2*dayS)
-	forged := w.nations[0].store.Clone()
-	authority(0).Append(forged, msg.Encode(new(msg.Notice)))
-	after, _ := authority(0).End(w.nations[0].store)
-	head := authority(0).Publish(forged, w.charter, w.keys.Nations[0], after, 0).Head
-	if w.do(0, &ledger.Command{Does: &ledger.Command_Say{Say: &ledger.Say{Nation: 2, Heads: []*msg.Signed{head}}}}); w.nations[0].Halted() != "" {
-		t.Error("the accomplice halted the nation")
+	halts := func(replica int32, voices ...ed25519.PrivateKey) bool {
+		forged := w.nations[0].store.Clone()
+		authority(0).Append(forged, msg.Encode(new(msg.Notice)))
+		after, _ := authority(0).End(w.nations[0].store)
+		head := authority(0).Publish(forged, w.charter, w.keys.Nations[0], after, 0, voices...).Head
+		w.do(0, &ledger.Command{Does: &ledger.Command_Say{Say: &ledger.Say{Nation: 2, Replica: replica, Heads: []*msg.Signed{head}}}})
+		return w.nations[0].Halted() != ""
+	}
+	ask := recovery(&ledger.Recover{Step: &ledger.Recover_Ask{Ask: lifeNumber}})
+	if err := w.do(0, ask).Err; !errors.Is(err, ledger.ErrNotHalted) || w.nations[0].Halted() != "" {
+		t.Fatalf("a nation in command asked for a new life, and got %v", err)
+	}
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.must(w.do(0, ask).Err)
+	w.newLife(0)
+	w.expectMandate(1, 0, 2, true)
+	if w.wait(w.now + 2*dayS); halts(0) {
+		t.Fatal("the accomplice halted the nation")
+	}
+	w.carry(w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: w.newKey(0)}, false, false))
+	if w.expectMandate(0, 0, 3, true); halts(0) {
+		t.Fatal("the accomplice halted the nation after its next change of key")
+	}
+	if !halts(1, lifeKey) {
+		t.Error("a loss of this life's entries did not halt the nation")
 	}
 }
 
