@@ -19,6 +19,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
 - [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
+- [holds](holds.md): two designs for borrowing in one round trip, their models, a review and a plan. Neither is built.
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.
@@ -89,7 +90,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [simulator](simulator.md): one seed drives the real rules through many faults.
 - [testing-the-tests](testing-the-tests.md): planted mistakes, and which test found each.
 - [replaced-tests](replaced-tests.md): each fault test that was replaced, and its review.
-- [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found between its first results and its latest.
+- [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found before its latest results, and [how it changed for ledger 41](replaced-tests-promises.md).
 - [two-drills-at-once](two-drills-at-once.md): CI plays two full-size drills side by side.
 
 ## Bugs
