@@ -33,3 +33,10 @@ Both models were written before the code. They are small, 102 to 207 states, and
 `ff3034a` made a log wait for the roster that its timetables need. Here a ledger stores a contact at any of a nation's own numbers, and counts on it only while that station is in service, so the two may come in any order.
 The price is that such an early timetable misses the check against the orbits, which gains a liar no more than a station that drops commands.
 A timetable can't be revised, so a new station waits two days for its first contact. We did not build revisions.
+
+## What the review found
+- **A new charter key could undo a confirmed change.** The leader's carry-over and an administrator's change could both follow one version. The ledger took the second as a chain that outranks the first.
+  One run in 20 of a trial showed it. The nation's own changes now have a command of their own, which only extends.
+- **A nation that was down could not change its roster** (bugs 278 and 279). A replica's key that nobody held, or a burnt site whose addresses a roster had set, then kept it down for good.
+  Proof of possession would have stopped only the slip, and not the loss. Letting a reclaim list keys needs a vote, for which partners must first reach the replicas. `roster relist` signs an ordinary change with key files, so no rule is new.
+  Its price is that an old file makes a rival version. So a process prefers what it has heard to its file.

@@ -11,9 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/rules/roster"
-	"accord.example/boreal/internal/world/charter"
-	"accord.example/boreal/internal/world/msg"
 )
 
 func init() {
@@ -22,7 +19,7 @@ func init() {
 	cmd.Flags().StringVar(&of, "of", "", "show a partner's instead, by `name` or number")
 	atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error { return d.showRoster(d.roster(ctx, of)) })
 	cmd.AddCommand(changeReplicaCommand(), changeStationCommand(), addStationCommand(), removeStationCommand(),
-		rosterHeardCommand(), rosterSaveCommand(), rosterReclaimCommand())
+		rosterHeardCommand(), rosterSaveCommand(), rosterRelistCommand(), rosterReclaimCommand())
 	root.AddCommand(cmd)
 }
 
@@ -184,68 +181,4 @@ nation's newest roster. A satellite hears at its next contact with any of them.`
 		}
 		return err
 	})
-}
-
-// editRosters changes the rosters in a charter's file.
-func editRosters(path string, edit func(*roster.Set, *msg.Rosters) (*roster.Set, error)) error {
-	c, err := charter.Load(path)
-	if err != nil {
-		return err
-	}
-	rosters, err := roster.InFile(c)
-	saved := new(msg.Rosters)
-	if err = errors.Join(err, saved.UnmarshalVT(c.Rosters)); err != nil {
-		return err
-	}
-	if rosters, err = edit(rosters, saved); err != nil {
-		return err
-	}
-	c.Rosters = msg.Encode(&msg.Rosters{Chains: rosters.All(), Grants: saved.Grants})
-	return c.Save(path)
-}
-
-func rosterSaveCommand() *cobra.Command {
-	return atDesk(&cobra.Command{
-		Use: "save CHARTER", Short: "Write the newest rosters into a charter's file", Args: cobra.ExactArgs(1),
-		Long: `Write every nation's newest roster into a charter's file, which keeps its
-fingerprint and signatures. A process needs that to start with a new key or
-address, and so does a client that takes its replicas from --charter.`,
-	}, func(ctx context.Context, d *desk, args []string) error {
-		signed, err := d.SignedRosters(ctx)
-		if err != nil {
-			return err
-		}
-		return editRosters(args[0], func(rosters *roster.Set, saved *msg.Rosters) (*roster.Set, error) {
-			if saved.Reset(); saved.UnmarshalVT(signed.Rosters) == nil {
-				if rosters, err = rosters.Merge(saved.Chains...); err == nil {
-					return rosters, nil
-				}
-			}
-			return nil, fmt.Errorf("%s is another Accord's, or has a roster that this nation doesn't go by: %w", args[0], err)
-		})
-	})
-}
-
-func rosterReclaimCommand() *cobra.Command {
-	var keyPath string
-	var version uint32
-	cmd := &cobra.Command{
-		Use: "reclaim CHARTER", Short: "Take a roster back from a thief, with a new charter key", Args: cobra.ExactArgs(1),
-		Long: `Undo the changes that a thief has made to a nation's roster. First have partners
-grant the nation a new key, and one of them run "boreal roster save" on the file.
-Afterwards start the nation's replicas with that file. They tell all others.`,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := charter.LoadKey(keyPath)
-			if err != nil {
-				return err
-			}
-			return editRosters(args[0], func(rosters *roster.Set, saved *msg.Rosters) (*roster.Set, error) {
-				return rosters.Reclaim(version, key, saved.Grants)
-			})
-		},
-	}
-	cmd.Flags().StringVar(&keyPath, "key", "", "the private key `file` of the nation's new mandate")
-	cmd.Flags().Uint32Var(&version, "version", 0, "the last `version` that was the nation's own")
-	needFlags(cmd, "key", "version")
-	return cmd
 }

@@ -115,8 +115,7 @@ func (k rosterKeeper) change(ctx context.Context, change *msg.RosterChange, by s
 	} else if err != nil {
 		return err
 	}
-	chain := &msg.RosterChain{Nation: change.Nation, Changes: []*msg.SignedRosterChange{signed}}
-	return n.duties.do(ctx, &ledger.Command{By: by, Does: &ledger.Command_Roster{Roster: chain}}).Err
+	return n.duties.do(ctx, &ledger.Command{By: by, Does: &ledger.Command_OwnRosterChange{OwnRosterChange: signed}}).Err
 }
 
 // gatherSignatures needs a majority without the replica that the change is about, which is shut out until it is started anew.

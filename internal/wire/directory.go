@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"accord.example/boreal/internal/platform/durable"
@@ -50,13 +52,44 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
+// savedPrefix begins the name of each file of rosters in a data folder.
+const savedPrefix = "rosters-"
+
 // load takes in the saved rosters. A file that is lost or damaged is done without, since the next handshake brings them again.
-func (d *directory) load() {
-	if saved, err := os.ReadFile(d.path); err == nil {
-		if d.rosters, err = d.rosters.MergeEncoded(saved); err != nil {
-			slog.Warn("some saved rosters are left out", "file", d.path, "error", err)
+// They win against a rival in the charter's file, which can only have been signed by hand after an old version.
+func (d *directory) load(c *charter.Charter) {
+	saved, err := os.ReadFile(d.path)
+	if err != nil {
+		return
+	}
+	heard, err := roster.Founding(c).MergeEncoded(saved)
+	if err != nil {
+		slog.Warn("some saved rosters are left out", "file", d.path, "error", err)
+	}
+	if d.rosters, err = heard.Merge(d.rosters.All()...); err != nil {
+		slog.Warn("a roster in the charter's file is left out", "error", err)
+	}
+}
+
+// WithSavedRosters adds to some rosters what the processes of a data folder have heard.
+func WithSavedRosters(rosters *roster.Set, dir string) (*roster.Set, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), savedPrefix) {
+			continue
+		}
+		saved, err := os.ReadFile(filepath.Join(dir, file.Name()))
+		if err == nil {
+			rosters, err = rosters.MergeEncoded(saved)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", filepath.Join(dir, file.Name()), err)
 		}
 	}
+	return rosters, nil
 }
 
 func (d *directory) save(rosters func() *roster.Set) {

@@ -175,6 +175,7 @@ type Command struct {
 	//	*Command_PartnerAssents
 	//	*Command_Assent
 	//	*Command_Roster
+	//	*Command_OwnRosterChange
 	//	*Command_SetTime
 	//	*Command_Say
 	//	*Command_Recover
@@ -405,6 +406,15 @@ func (x *Command) GetRoster() *msg.RosterChain {
 	return nil
 }
 
+func (x *Command) GetOwnRosterChange() *msg.SignedRosterChange {
+	if x != nil {
+		if x, ok := x.Does.(*Command_OwnRosterChange); ok {
+			return x.OwnRosterChange
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetTime() *SetTime {
 	if x != nil {
 		if x, ok := x.Does.(*Command_SetTime); ok {
@@ -574,7 +584,11 @@ type Command_Assent struct {
 }
 
 type Command_Roster struct {
-	Roster *msg.RosterChain `protobuf:"bytes,410,opt,name=roster,proto3,oneof"` // any nation's
+	Roster *msg.RosterChain `protobuf:"bytes,410,opt,name=roster,proto3,oneof"` // any nation's, which has been heard of
+}
+
+type Command_OwnRosterChange struct {
+	OwnRosterChange *msg.SignedRosterChange `protobuf:"bytes,411,opt,name=own_roster_change,json=ownRosterChange,proto3,oneof"` // which the replicas have just signed
 }
 
 type Command_SetTime struct {
@@ -654,6 +668,8 @@ func (*Command_PartnerAssents) isCommand_Does() {}
 func (*Command_Assent) isCommand_Does() {}
 
 func (*Command_Roster) isCommand_Does() {}
+
+func (*Command_OwnRosterChange) isCommand_Does() {}
 
 func (*Command_SetTime) isCommand_Does() {}
 
@@ -1145,7 +1161,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\x9d\v\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xe8\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1167,7 +1183,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x12;\n" +
 	"\x0fpartner_assents\x18\xe9\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x0epartnerAssents\x12*\n" +
 	"\x06assent\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x06assent\x12.\n" +
-	"\x06roster\x18\x9a\x03 \x01(\v2\x13.boreal.RosterChainH\x00R\x06roster\x123\n" +
+	"\x06roster\x18\x9a\x03 \x01(\v2\x13.boreal.RosterChainH\x00R\x06roster\x12I\n" +
+	"\x11own_roster_change\x18\x9b\x03 \x01(\v2\x1a.boreal.SignedRosterChangeH\x00R\x0fownRosterChange\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
 	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
@@ -1231,39 +1248,40 @@ func file_internal_rules_ledger_ledger_proto_rawDescGZIP() []byte {
 
 var file_internal_rules_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_rules_ledger_ledger_proto_goTypes = []any{
-	(*Batch)(nil),           // 0: boreal.ledger.Batch
-	(*Command)(nil),         // 1: boreal.ledger.Command
-	(*Say)(nil),             // 2: boreal.ledger.Say
-	(*SetTime)(nil),         // 3: boreal.ledger.SetTime
-	(*Tick)(nil),            // 4: boreal.ledger.Tick
-	(*Sealing)(nil),         // 5: boreal.ledger.Sealing
-	(*Downlink)(nil),        // 6: boreal.ledger.Downlink
-	(*Hear)(nil),            // 7: boreal.ledger.Hear
-	(*Drain)(nil),           // 8: boreal.ledger.Drain
-	(*Upgrade)(nil),         // 9: boreal.ledger.Upgrade
-	(*Submit)(nil),          // 10: boreal.ledger.Submit
-	(*msg.Timetable)(nil),   // 11: boreal.Timetable
-	(*Give)(nil),            // 12: boreal.ledger.Give
-	(*Publish)(nil),         // 13: boreal.ledger.Publish
-	(*msg.Signed)(nil),      // 14: boreal.Signed
-	(*Policy)(nil),          // 15: boreal.ledger.Policy
-	(*Token)(nil),           // 16: boreal.ledger.Token
-	(*msg.Certificate)(nil), // 17: boreal.Certificate
-	(*msg.Assents)(nil),     // 18: boreal.Assents
-	(*msg.RosterChain)(nil), // 19: boreal.RosterChain
-	(*Recover)(nil),         // 20: boreal.ledger.Recover
-	(*Resight)(nil),         // 21: boreal.ledger.Resight
-	(*Witness)(nil),         // 22: boreal.ledger.Witness
-	(*Fetched)(nil),         // 23: boreal.ledger.Fetched
-	(*Asked)(nil),           // 24: boreal.ledger.Asked
-	(*Admit)(nil),           // 25: boreal.ledger.Admit
-	(*Decide)(nil),          // 26: boreal.ledger.Decide
-	(*Restate)(nil),         // 27: boreal.ledger.Restate
-	(*PassOutcome)(nil),     // 28: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),    // 29: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),      // 30: boreal.Report
-	(*Pass)(nil),            // 31: boreal.ledger.Pass
-	(*msg.Chunk)(nil),       // 32: boreal.Chunk
+	(*Batch)(nil),                  // 0: boreal.ledger.Batch
+	(*Command)(nil),                // 1: boreal.ledger.Command
+	(*Say)(nil),                    // 2: boreal.ledger.Say
+	(*SetTime)(nil),                // 3: boreal.ledger.SetTime
+	(*Tick)(nil),                   // 4: boreal.ledger.Tick
+	(*Sealing)(nil),                // 5: boreal.ledger.Sealing
+	(*Downlink)(nil),               // 6: boreal.ledger.Downlink
+	(*Hear)(nil),                   // 7: boreal.ledger.Hear
+	(*Drain)(nil),                  // 8: boreal.ledger.Drain
+	(*Upgrade)(nil),                // 9: boreal.ledger.Upgrade
+	(*Submit)(nil),                 // 10: boreal.ledger.Submit
+	(*msg.Timetable)(nil),          // 11: boreal.Timetable
+	(*Give)(nil),                   // 12: boreal.ledger.Give
+	(*Publish)(nil),                // 13: boreal.ledger.Publish
+	(*msg.Signed)(nil),             // 14: boreal.Signed
+	(*Policy)(nil),                 // 15: boreal.ledger.Policy
+	(*Token)(nil),                  // 16: boreal.ledger.Token
+	(*msg.Certificate)(nil),        // 17: boreal.Certificate
+	(*msg.Assents)(nil),            // 18: boreal.Assents
+	(*msg.RosterChain)(nil),        // 19: boreal.RosterChain
+	(*msg.SignedRosterChange)(nil), // 20: boreal.SignedRosterChange
+	(*Recover)(nil),                // 21: boreal.ledger.Recover
+	(*Resight)(nil),                // 22: boreal.ledger.Resight
+	(*Witness)(nil),                // 23: boreal.ledger.Witness
+	(*Fetched)(nil),                // 24: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 25: boreal.ledger.Asked
+	(*Admit)(nil),                  // 26: boreal.ledger.Admit
+	(*Decide)(nil),                 // 27: boreal.ledger.Decide
+	(*Restate)(nil),                // 28: boreal.ledger.Restate
+	(*PassOutcome)(nil),            // 29: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 30: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 31: boreal.Report
+	(*Pass)(nil),                   // 32: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 33: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1286,28 +1304,29 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	18, // 17: boreal.ledger.Command.partner_assents:type_name -> boreal.Assents
 	18, // 18: boreal.ledger.Command.assent:type_name -> boreal.Assents
 	19, // 19: boreal.ledger.Command.roster:type_name -> boreal.RosterChain
-	3,  // 20: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	2,  // 21: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	20, // 22: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
-	21, // 23: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	22, // 24: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	23, // 25: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	24, // 26: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	25, // 27: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	26, // 28: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	27, // 29: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 30: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 31: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	28, // 32: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	29, // 33: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	30, // 34: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	31, // 35: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	32, // 36: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	20, // 20: boreal.ledger.Command.own_roster_change:type_name -> boreal.SignedRosterChange
+	3,  // 21: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 22: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	21, // 23: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
+	22, // 24: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	23, // 25: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	24, // 26: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	25, // 27: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	26, // 28: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	27, // 29: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	28, // 30: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 31: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 32: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	29, // 33: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	30, // 34: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	31, // 35: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	32, // 36: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	33, // 37: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1342,6 +1361,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_PartnerAssents)(nil),
 		(*Command_Assent)(nil),
 		(*Command_Roster)(nil),
+		(*Command_OwnRosterChange)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),
 		(*Command_Recover)(nil),

@@ -25,7 +25,15 @@ func (l *Ledger) loadRosters(r store.Reader) {
 	l.rosters, l.charter = rosters, rosters.Charter()
 }
 
-// takeRoster takes in changes of any nation's roster. Of two that follow the same version, the log's order lets only one through.
+// changeOwnRoster lets only the first through of two changes that follow the same version. The second would undo it, if it brought a new charter key.
+func (l *Ledger) changeOwnRoster(signed *msg.SignedRosterChange, by string) error {
+	if _, err := l.rosters.OpenProposal(l.self, signed.GetChange()); err != nil {
+		return err
+	}
+	return l.takeRoster(&msg.RosterChain{Nation: int32(l.self), Changes: []*msg.SignedRosterChange{signed}}, by)
+}
+
+// takeRoster takes in changes of any nation's roster.
 func (l *Ledger) takeRoster(offered *msg.RosterChain, by string) error {
 	before, nation := l.rosters, int(offered.Nation)
 	after, err := before.Merge(offered)

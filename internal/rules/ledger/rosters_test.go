@@ -49,3 +49,17 @@ func TestAStationsContactsCountOnlyWhileItIsInService(t *testing.T) {
 	w.must(w.takeRoster(1, n.Make(rostertest.Removal(station))))
 	expect("after the removal", false)
 }
+
+// The leader carries the roster over to a new charter key just as an administrator replaces a stolen replica key.
+func TestANewCharterKeyUndoesNoChangeOfTheRosterThatWasConfirmed(t *testing.T) {
+	w := newWorld(t)
+	administrator, leader := rostertest.New(t, w.charter, w.keys, 0), rostertest.New(t, w.charter, w.keys, 0)
+	commit := func(chain *msg.RosterChain) error {
+		return w.do(0, &ledger.Command{Does: &ledger.Command_OwnRosterChange{OwnRosterChange: chain.Changes[0]}}).Err
+	}
+	w.must(commit(administrator.Make(administrator.NewReplicaKey(0))))
+	if err := commit(leader.Make(leader.NewCharterKey(2))); !errors.Is(err, roster.ErrOutranked) || w.nations[0].Rosters().Digest() != administrator.Set.Digest() {
+		t.Fatalf("the second change got %v, and the roster is %v", err, w.nations[0].Rosters().Changes(0))
+	}
+	w.must(commit(administrator.Make(administrator.NewCharterKey(2))))
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -89,6 +90,28 @@ func (s *Set) Reclaim(version uint32, key ed25519.PrivateKey, grants []*msg.Cert
 		return s.Merge(&msg.RosterChain{Nation: grant.Nation, Changes: []*msg.SignedRosterChange{{Change: signed}}})
 	}
 	return nil, errors.New("no grant of that key is saved, or it has signed a roster already: have a new key voted for, and run `boreal roster save` at a nation that has heard")
+}
+
+// SignWith makes a nation's next change with no running replica. Among the keys must be the charter key that signed its last, and most replicas'.
+func (s *Set) SignWith(keys []ed25519.PrivateKey, change *msg.RosterChange) (*Set, error) {
+	signer, err := s.Propose(change)
+	if err != nil {
+		return nil, err
+	}
+	sign := func(public ed25519.PublicKey) *msg.Signed {
+		if i := slices.IndexFunc(keys, func(key ed25519.PrivateKey) bool { return public.Equal(key.Public()) }); i >= 0 {
+			return msg.Accord(s.founding.Fingerprint()).Sign(keys[i], change)
+		}
+		return nil
+	}
+	signed := &msg.SignedRosterChange{Change: sign(signer)}
+	if signed.Change == nil {
+		return nil, fmt.Errorf("none of the keys is that of the nation's mandate %d", s.Head(int(change.Nation)).Mandate)
+	}
+	for _, replica := range s.edition.Nations[change.Nation].Replicas {
+		signed.ByReplicas = append(signed.ByReplicas, sign(replica.Key).GetSignature())
+	}
+	return s.Merge(&msg.RosterChain{Nation: change.Nation, Changes: []*msg.SignedRosterChange{signed}})
 }
 
 // Describe says what a change does.
