@@ -14,7 +14,7 @@ A halted nation showed partners nothing, not even its vote for its own life. And
 | **It signs what all that await no new life have signed** | Chosen. Every earlier quorum has one of those. While they are a quorum by themselves it changes nothing. |
 
 The others must then leave a split ballot without a quorum, so a ballot counts as stalled once all of them have reached it.
-A halted nation now answers the poll for certificates, with its assents and the votes for new lives.
+A halted nation that has asked for a life now answers the poll for certificates, with its assents and the votes for new lives.
 
 ## Still a limit
 A life needs a majority's votes, and a halted nation casts only its own. So three of four, or five of seven, need a new Accord.

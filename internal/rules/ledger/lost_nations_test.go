@@ -49,8 +49,11 @@ func (w *world) confer(nations ...int) {
 
 // loseLedger restores a nation, which asks for a new life. It and some partners then vote for that, without hearing each other.
 func (w *world) loseLedger(n int, voters ...int) {
+	w.voteFor(n, w.motion(msg.Motion_REVOKE, voters[0]))
 	w.restoreMarked(n, w.nations[n].store)
-	w.askForLife(n, lifeNumber)
+	if w.askForLife(n, lifeNumber); len(w.nations[n].OpenVotes()) > 0 {
+		w.t.Fatal("a halted ledger passes on a vote that is for no new life")
+	}
 	grant := w.nations[voters[0]].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: int32(n), Key: w.newKey(n), Life: lifeNumber}, false, false)
 	for _, voter := range append(voters, n) {
 		w.must(w.tryVote(voter, grant, w.possession(grant, 0, 1)))
