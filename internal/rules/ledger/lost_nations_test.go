@@ -52,7 +52,7 @@ func (w *world) loseLedger(n int, voters ...int) {
 	w.voteFor(n, w.motion(msg.Motion_REVOKE, voters[0]))
 	w.restoreMarked(n, w.nations[n].store)
 	if w.askForLife(n, lifeNumber); len(w.nations[n].OpenVotes()) > 0 {
-		w.t.Fatal("a halted ledger passes on a vote that is for no new life")
+		w.t.Fatalf("a halted ledger passes on a vote that is for no new life")
 	}
 	grant := w.nations[voters[0]].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: int32(n), Key: w.newKey(n), Life: lifeNumber}, false, false)
 	for _, voter := range append(voters, n) {
