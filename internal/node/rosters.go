@@ -40,6 +40,12 @@ type rosterKeeper struct {
 // Rosters returns those that this replica's ledger has. It takes no lock.
 func (n *Node) Rosters() *roster.Set { return n.machine.rosters.Load() }
 
+// NewestRosters also has those that this replica has heard of, and that its ledger has yet to commit.
+func (n *Node) NewestRosters() *roster.Set {
+	rosterKeeper{node: n}.publish()
+	return n.endpoint.Rosters()
+}
+
 // ChangeRoster has a change of the nation's own roster signed, commits it, and starts passing it on.
 func (n *Node) ChangeRoster(ctx context.Context, change *msg.RosterChange, by string) error {
 	k := rosterKeeper{node: n}

@@ -41,7 +41,7 @@ type timekeeper struct {
 	askAll  clock.Bell // has every station asked at once
 	unsaved sync.Once  // warns that a file could not be saved
 
-	stations []int // the nation's own, at the start
+	stations []int // the nation's own, in the keeper's order. Only followStations uses it
 
 	mu     sync.Mutex
 	keeper *timekeeping.Keeper

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,10 +21,26 @@ func (n *Node) ownStations() (own []int) {
 	return own
 }
 
-// followStations asks the nation's stations for their uptimes: one at each beat, or all while there is a question to settle.
+// followStations keeps asking those that the nation's roster lists.
 func (t *timekeeper) followStations(ctx context.Context) {
+	for ctx.Err() == nil {
+		t.askStations(ctx)
+		var former []int
+		own := t.node.ownStations()
+		for _, station := range own {
+			former = append(former, slices.Index(t.stations, station))
+		}
+		t.with(func(k *timekeeping.Keeper, _ timekeeping.Moment) { k.ChangeStations(former) })
+		t.stations = own
+	}
+}
+
+// askStations asks for their uptimes, until the roster has others: one at each beat, or all while there is a question to settle.
+func (t *timekeeper) askStations(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	defer stop()
 	var bells []clock.Bell
 	for i, station := range t.stations {
 		conn, err := t.node.endpoint.Dial(wire.Identity{Role: wire.Station, Index: station})
@@ -46,7 +63,7 @@ func (t *timekeeper) followStations(ctx context.Context) {
 	}
 	beats := time.NewTicker(compareEvery)
 	defer beats.Stop()
-	for beat, all := 0, true; ; beat++ {
+	for beat, all := 0, true; slices.Equal(t.stations, t.node.ownStations()); beat++ {
 		for i, bell := range bells {
 			if all || i == beat%len(bells) {
 				bell.Ring()

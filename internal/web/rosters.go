@@ -109,7 +109,7 @@ func (s *server) rosterHeard(ctx context.Context, _ *struct{}) (page client.Page
 	if err := s.catchUp(ctx); err != nil {
 		return page, err
 	}
-	rosters := s.node.Rosters()
+	rosters := s.node.NewestRosters()
 	for nation, members := range s.charter.Nations {
 		for replica := range members.Replicas {
 			page.Items = append(page.Items, client.Heard{Nation: nation, Role: "replica", Number: replica})

@@ -31,6 +31,24 @@ func (k *Keeper) ResumeAnchors(era uint64, anchors []Anchor) {
 	copy(k.anchors, anchors)
 }
 
+// ChangeStations follows a change of the nation's stations. For each that it now has, former gives its place among the old ones, or -1.
+func (k *Keeper) ChangeStations(former []int) {
+	k.stations, k.anchors = reordered(k.stations, former), reordered(k.anchors, former)
+	if k.cold != nil {
+		k.cold.restarts = reordered(k.cold.restarts, former)
+	}
+}
+
+func reordered[T any](old []T, former []int) []T {
+	now := make([]T, len(former))
+	for i, was := range former {
+		if was >= 0 {
+			now[i] = old[was]
+		}
+	}
+	return now
+}
+
 func (k *Keeper) dropAnchors() {
 	clear(k.anchors)
 	clear(k.stations)

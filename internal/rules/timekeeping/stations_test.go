@@ -59,6 +59,23 @@ func TestANationWhoseEveryClockWasStoppedIsRightOnceItHearsItsStations(t *testin
 	}
 }
 
+// Two of three are removed, and later one is added.
+func TestTheStationsThatARosterListsTellOfAFreeze(t *testing.T) {
+	g := withStations(t, 3)
+	change := func(stations []groundStation, former ...int) {
+		g.stations = stations
+		for _, r := range g.replicas {
+			r.ChangeStations(former)
+		}
+	}
+	change(g.stations[2:], 2)
+	change(append(g.stations, groundStation{boot: 7, lostS: 50}), 0, -1)
+	g.wait(8)
+	g.freeze(frozenS)
+	g.wait(2)
+	g.expect(0, 0)
+}
+
 func TestStationsEndTheDoubtThatALeapBrings(t *testing.T) {
 	for _, stations := range []int{1, 3} {
 		g := withStations(t, stations)
