@@ -21,6 +21,9 @@ a former life is a thief who means no harm. A new key fences its commands and di
 With the vote scripted, the first grant came 3.9 s after the loss. That run also found a wrong answer: the new life granted nothing in an hour that it had lent,
 but still listed that quota as held. An uncleared hour now shows as none held, after a theft too.
 
+A ledger that takes up a satellite's boot after a gap in its time bars every window up to its last sealed order. A new life seals all that it inherits, so one far order kept two days of new ones from running.
+`TestANationComesBackFromItsCopyAlone` showed that only when its replicas started over a second apart. Inherited orders can't run again, and no longer count there.
+
 **What it costs.** Among three nations a deed needs both witnesses, so the partners can't transfer the next four days' hours. That now follows a thief's false proof too, which an overruling used to end for nothing.
 A nation that comes back with no backup loses the use of every hour of a satellite in which it had lent anything. Copying its deeds would mend that.
 A vote of the last second is lost like an order, and is then the one hidden vote that safe mode allows for among seven.

@@ -53,9 +53,10 @@ func (l *Ledger) allowForGaps(ln *lane, uptimeS int64) {
 
 // sentTo returns a time after which no order starts that the satellite may have been sent. It leaves out
 // those that were sealed when the time was set back, which have a rule of their own; see untraceable.
+// Nor does it count a former life's, or a halted ledger's, which no boot runs again. New orders would be kept from running for nothing.
 func (l *Ledger) sentTo(ln *lane) int64 {
 	for b := range ln.before(ln.sealedTo) {
-		if !b.unsealed() && !b.setBack {
+		if !b.unsealed() && !b.setBack && b.mandate >= l.life.Mandate && !l.halted() {
 			return max(b.Start, l.Now())
 		}
 	}

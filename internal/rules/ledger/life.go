@@ -81,6 +81,12 @@ func (life *LifeState) unaware(satellite int) bool { return life.shares(satellit
 // inherited reports whether a former life granted an order.
 func (life *LifeState) inherited(o *Order) bool { return o.Mandate < life.Mandate }
 
+// cannotDateBoots reports whether the ledger can't tell which earlier boots of its satellite may have reached an order.
+// For a former life's, that takes a time which most nations have borne out, since sentTo makes no allowance for those.
+func (l *Ledger) cannotDateBoots(o *Order) bool {
+	return l.halted() || l.life.inherited(o) && l.totals.AloneSinceGap
+}
+
 // WitnessFromHour is the first hour for which no former life can have countersigned a deed.
 func (life *LifeState) WitnessFromHour(horizonS int64) int64 {
 	if life.Mandate == 0 {

@@ -324,3 +324,24 @@ func TestAnOldLedgerKeepsTheLaneNumbersOfItsCopy(t *testing.T) {
 	}
 	w.compareTwins()
 }
+
+// The ledger has had a gap in its time, as on new machines, and only then hears which boot its satellite is in.
+func TestAFormerLifesFarOrderKeepsNoNewOneFromRunning(t *testing.T) {
+	w := newWorld(t)
+	w.reboot(w.disk) // a ledger knows of the first boot from the start
+	far := w.order(0, w.inHour(10, 1))
+	elsewhere := w.copyOf(0)
+	w.restore(0, store.NewMemory())
+	w.readBack(0, elsewhere)
+	w.now += 60
+	w.commit(0, &ledger.Batch{Now: w.now, CountedFrom: w.now})
+	w.newLife(0)
+	w.passes(0, 1, 2)
+	next := w.order(0, w.inHour(2, 1))
+	w.passes(0, 1, 2)
+	w.wait(next.Start + 60)
+	w.passes(0, 1, 2)
+	if far, next = w.findOrder(0, far.Request.Id), w.findOrder(0, next.Request.Id); far.Reason != msg.Reason_SUPERSEDED || next.State != msg.State_EXECUTED {
+		t.Errorf("they are %v, and %v", far, next)
+	}
+}

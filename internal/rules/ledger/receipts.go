@@ -146,7 +146,7 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing)
 		// A receipt that was written two or more boots ago comes from an old disk, and a boot
 		// in between may have run the order. A cancellation needs no such care, because every
 		// later boot was sent it too. A halted ledger can't know which boots were sent the order.
-		if !started(receipt) && (receipt.EndedBy != nil && (*receipt.EndedBy != ln.FormerBoot || l.life.inherited(o)) || l.halted()) {
+		if !started(receipt) && (receipt.EndedBy != nil && (*receipt.EndedBy != ln.FormerBoot || l.life.inherited(o)) || l.cannotDateBoots(o)) {
 			o.Reason = msg.Reason_NO_RECORD
 		}
 	default:
