@@ -17,7 +17,9 @@ The log is a hash chain like the two public ones. So the head on a keeper's newe
 **Smaller choices.**
 - *The key.* A recovery key that is kept offline was the plan. But the copy must be on by default, and a nation needs its own keys to start at all. So it is derived from the newest of those.
 - *Every start checks,* and not only a cold one. Telling them apart would save a round trip within the nation, and add a rule.
-- *Dead stations.* Waiting for most of them for ever would let a station's outage stop a sound nation's reads. We wait 2 s. A grant needs a station anyway.
+- *Dead stations.* Waiting for most of them for ever would let a station's outage stop a sound nation's reads. We wait 2 s.
+  We first thought that enough, since a grant needs a station. But a briefly silent one still counts for far windows, so a nation that was rolled back in the dark granted a saved order's seconds again.
+  A start now takes and denies no order until it has heard one keeper or partner.
 - *One replica of a partner,* with no failover. A second would be sent the whole week again.
 - *Pieces are shared.* Made for each of eleven keepers apart, they would cost eleven reads of each order. They all end at the same positions, so one serves all that are level.
 - *Keepers sync within 2 s,* and not before they answer. Their loss of power is independent of the loss of three replicas' disks, and an fsync for each piece would be some 150 a second on a machine that runs a whole Accord.

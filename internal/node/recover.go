@@ -67,6 +67,23 @@ func (n *Node) awaitChecked(ctx context.Context) error {
 	}
 }
 
+// CheckCorroborated fails while this start has heard neither a keeper nor a partner. Nothing then shows that its
+// disks have not all gone back in time, so it must neither save an order nor deny one. It could send none up anyway.
+func (n *Node) CheckCorroborated() error {
+	if n.corroborated.Load() {
+		return nil
+	}
+	heard := n.copy.HeardAKeeper()
+	for nation := range n.charter.Nations {
+		heard = heard || nation != n.Nation() && n.feed.Hears(nation)
+	}
+	if !heard {
+		return fmt.Errorf("%w, or has heard none of its stations or partners since it started, and so can't tell whether its ledger is current", ErrUnavailable)
+	}
+	n.corroborated.Store(true)
+	return nil
+}
+
 // A CopyStatus says how the nation's copy stands, by its leader's last word.
 type CopyStatus struct {
 	Keepers, Reached int

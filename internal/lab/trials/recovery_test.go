@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -91,4 +92,29 @@ func TestANationComesBackFromItsCopyAlone(t *testing.T) {
 	}
 	tr.awaitClaim(1, 0, far.Serial, client.Expired)
 	tr.awaitOrder(0, "next", client.Executed, "")
+}
+
+// One loss of power takes the nation's link, its station and what its disks had cached.
+func TestANationThatIsRolledBackInTheDarkGrantsAndDeniesNothing(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Stations: 2, Replicas: 1}})
+	tr.awaitPartners()
+	old, err := tr.accord.Snapshot(tr.ctx(), launch.AllReplicas(0))
+	tr.must(err)
+	tr.granted(0, during("saved", tr.hour(30), tr.shareJ()))
+	tr.awaitCopy(0)
+	tr.fault(tr.accord.Cut([]int{0}, links.Reset))
+	restartStation := tr.kill(launch.Station(0))
+	tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), old))()
+
+	desk := tr.awaitApplied(0, 0)
+	if order, err := desk.Submit(tr.ctx(), during("twice", tr.hour(30), tr.shareJ())); client.CodeOf(err) != client.CodeUnavailable {
+		t.Errorf("an order for the same energy got %+v, %v", order, err)
+	}
+	if order, err := desk.Order(tr.ctx(), "saved"); client.CodeOf(err) != client.CodeUnavailable {
+		t.Errorf("asked for the order that it has lost, it says %+v, %v", order, err)
+	}
+	restartStation()
+	tr.awaitStatus(0, "that it has read its copy", func(s client.Status) bool { return s.Life.ReadFrom > 0 })
+	tr.checkSaved()
 }

@@ -14,12 +14,23 @@ import (
 // Checked is closed once Check has heard enough. Until then the replica must decide and deny nothing.
 func (c *Copy) Checked() <-chan struct{} { return c.checked }
 
+// HeardAKeeper reports whether this start has compared the ledger with any keeper at all, or has none.
+func (c *Copy) HeardAKeeper() bool { return c.heardOne.Load() || c.Keepers() == 0 }
+
 // Check is for a replica that has just started. All the nation's disks may have gone back in time, which no roll call
 // shows. So it asks the keepers for their newest heads, and has the ledger halt if it lacks one.
 //
 // It waits for most of the counted keepers, but only for answerWithin, so that dead stations stop no sound nation.
-// The leader judges each of the others as soon as that answers.
+// The leader judges each of the others as soon as that answers. Check returns only once it has heard one.
 func (c *Copy) Check(ctx context.Context) {
+	checked, heardAll := sync.OnceFunc(func() { close(c.checked) }), sync.OnceFunc(func() { close(c.heardAll) })
+	for again := true; again; again = !c.HeardAKeeper() && ctx.Err() == nil {
+		c.checkWith(ctx, c.keepers(), checked, heardAll)
+	}
+}
+
+// checkWith gives up on hearing one only if a roster changes the keepers.
+func (c *Copy) checkWith(ctx context.Context, keepers *keeperList, checked, heardAll func()) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -28,7 +39,6 @@ func (c *Copy) Check(ctx context.Context) {
 		heads   []*msg.Signed
 		counted bool
 	}
-	keepers := c.keepers()
 	answers := make(chan answer, len(keepers.all))
 	for _, k := range keepers.all {
 		asking.Go(func() {
@@ -40,7 +50,7 @@ func (c *Copy) Check(ctx context.Context) {
 	patience, stop := context.WithTimeout(ctx, answerWithin)
 	defer stop()
 	heard, counted := 0, 0
-	hearUntil := func(enough func() bool, done chan struct{}) {
+	hearUntil := func(enough func() bool, done func()) {
 		for len(answers) > 0 || !enough() && patience.Err() == nil {
 			select {
 			case a := <-answers:
@@ -48,16 +58,20 @@ func (c *Copy) Check(ctx context.Context) {
 					counted++
 				}
 				c.compare(ctx, a.heads)
+				c.heardOne.Store(ctx.Err() == nil)
 			case <-patience.Done():
 			}
 		}
 		if ctx.Err() == nil {
-			close(done)
+			done()
 		}
 	}
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
-	hearUntil(func() bool { return 2*counted > len(keepers.counted) || heard == len(keepers.all) }, c.checked)
-	hearUntil(func() bool { return heard == len(keepers.all) }, c.heardAll)
+	hearUntil(func() bool { return 2*counted > len(keepers.counted) || heard == len(keepers.all) }, checked)
+	hearUntil(func() bool { return heard == len(keepers.all) }, heardAll)
+	for !c.HeardAKeeper() && c.keepers() == keepers && clock.Pause(ctx, backlogEvery) {
+		hearUntil(c.HeardAKeeper, heardAll)
+	}
 }
 
 func askHeads(ctx context.Context, client wire.KeeperClient) []*msg.Signed {

@@ -55,8 +55,10 @@ type Copy struct {
 	Config
 	changes chain.Log
 	checked chan struct{}
-	// heardAll is closed once Check has ended. An old ledger that sent its own changes sooner could make the newer disks halt.
+	// heardAll is closed once Check has heard every keeper, or run out of patience.
+	// An old ledger that sent its own changes sooner could make the newer disks halt.
 	heardAll chan struct{}
+	heardOne atomic.Bool
 
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter

@@ -120,10 +120,11 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 		Log:     slog.New(slog.NewTextHandler(r.Output(), nil)),
 	})
 	ctx, cancel := context.WithCancel(r.Context())
-	c.Check(ctx)
-	var leading sync.WaitGroup
-	leading.Go(func() { c.Lead(ctx) })
-	return c, func() { cancel(); leading.Wait() }
+	var running sync.WaitGroup
+	running.Go(func() { c.Check(ctx) })
+	<-c.heardAll
+	running.Go(func() { c.Lead(ctx) })
+	return c, func() { cancel(); running.Wait() }
 }
 
 func (r *rig) locked(do func()) {
@@ -199,8 +200,8 @@ func TestDeadStationsStopNoStartAndAreJudgedWhenTheyReturn(t *testing.T) {
 		began := time.Now()
 		c, stop := r.start(old)
 		defer stop()
-		if took := time.Since(began); took > answerWithin || c.Halted() {
-			r.Errorf("the check took %v, and halted: %v", took, c.Halted())
+		if took := time.Since(began); took > answerWithin || c.Halted() || c.HeardAKeeper() {
+			r.Errorf("the check took %v; halted: %v; heard a keeper: %v", took, c.Halted(), c.HeardAKeeper())
 		}
 		r.serve(2, func(*wire.KeptPieces) {})
 		if r.pass(time.Second); !c.Halted() {
