@@ -191,6 +191,11 @@ func checkCutOffGrants(f *Facts, v *Finding) {
 	}
 }
 
+// lacksQuota says whether an order was turned down for want of quota, with nobody named as silent.
+func (o *Order) lacksQuota() bool {
+	return slices.Contains([]string{"no_time", "no_energy", "no_storage", "search_incomplete"}, o.Reason)
+}
+
 // checkShareKept: a cut-off nation that has granted under a quarter of its share of an hour must find room on some imager.
 func checkShareKept(f *Facts, v *Finding) {
 	tried, refused := map[[2]int64]map[int]bool{}, map[[2]int64]map[int]bool{}
@@ -204,7 +209,7 @@ func checkShareKept(f *Facts, v *Finding) {
 		if tried[key] == nil {
 			tried[key], refused[key] = map[int]bool{}, map[int]bool{}
 		}
-		if tried[key][*req.Satellite] = true; slices.Contains([]string{"no_time", "no_energy", "no_storage"}, t.Order.Reason) {
+		if tried[key][*req.Satellite] = true; t.Order.lacksQuota() || t.Order.Missing.Partners != nil || t.Order.Missing.Unwitnessed != nil {
 			refused[key][*req.Satellite] = true
 		}
 	}

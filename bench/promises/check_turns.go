@@ -57,7 +57,7 @@ func checkBorrows(f *Facts, v *Finding) {
 		if t == nil || l.Request.Satellite == nil {
 			continue
 		}
-		if v.Examined++; !slices.Contains([]string{"no_time", "no_energy", "no_storage"}, t.Order.Reason) || t.Order.Window != nil {
+		if v.Examined++; !t.Order.lacksQuota() || t.Order.Window != nil {
 			continue
 		}
 		idle, s := f.room(l, t).Lendable, *l.Request.Satellite
