@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/rules/control"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -22,6 +23,7 @@ type replica struct {
 	term       uint64        // 0 unless it believes that it leads
 	wakeAt     time.Duration // of the tick that is planned, or 0
 	calls      []func(*msg.Answer)
+	signers    map[string]signers // by the deed's body
 }
 
 // startReplicas gives the nation a new failure detector, a leader and a follower.
@@ -29,7 +31,7 @@ func (n *nation) startReplicas() {
 	n.detector, n.replicas, n.released = health.NewDetector(n.now, len(n.charter.Nations), health.PartnerBeat), nil, map[uint64][]func(ledger.Result){}
 	n.saysHalted = make([]bool, len(n.charter.Nations))
 	for _, term := range []uint64{1, 0} {
-		r := &replica{nation: n, controller: control.New(), term: term}
+		r := &replica{nation: n, controller: control.New(), term: term, signers: map[string]signers{}}
 		n.replicas = append(n.replicas, r)
 		r.wake(n.now)
 	}
@@ -155,9 +157,36 @@ func (r *replica) plead(a control.Plead) {
 	witness, plea := r.nations[a.Witness], r.accord.Sign(key, a.Plea)
 	r.send(r.index, a.Witness, witness.whileUp(func() {
 		witness.countersign(plea, func(signatures [][]byte) {
-			r.send(a.Witness, r.index, func() { r.step(a.Open(signatures)) }, nil)
+			r.send(a.Witness, r.index, func() {
+				pleaded := a.Open(signatures)
+				r.countSigners(a, pleaded)
+				r.step(pleaded)
+			}, nil)
 		})
 	}), nil)
+}
+
+// signers is the witnesses whose countersignatures of one deed a replica has had, all good on one panel.
+type signers struct {
+	panel     *escrow.Panel
+	witnesses map[int]bool
+}
+
+// countSigners judges a deed as soon as it has a quorum, since a giver that lies would not wait for its turn to publish it.
+func (r *replica) countSigners(a control.Plead, pleaded control.Pleaded) {
+	for i, body := range a.Plea.Deeds {
+		s, known := r.signers[string(body)]
+		if !known || !a.Panel.Agrees(s.panel) {
+			s = signers{a.Panel, map[int]bool{}}
+		}
+		if pleaded.Signatures[i] == nil || s.witnesses[a.Witness] {
+			continue
+		}
+		s.witnesses[a.Witness], r.signers[string(body)] = true, s
+		if len(s.witnesses) == r.charter.Quorum() {
+			r.checkOneChain(&msg.Signed{Body: body}, a.Plea.Mandate)
+		}
+	}
 }
 
 func (r *replica) publish(a control.Publish) {

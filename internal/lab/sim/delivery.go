@@ -36,7 +36,7 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 			case f.Do == record.Skew && slices.Contains(f.Satellites, satellite):
 				// A leap ends what is on board, however far off its window.
 				return f.From <= max(ended, to)+margin && (f.To >= from || n.endedDuring(f, o))
-			case n.marked && len(n.nations) == 2 && f.Do == record.Rollback && len(f.Nations) > 0:
+			case n.marked && len(n.nations) == 2 && f.Do == record.Rollback && len(f.Nations) > 0 && n.inSafeMode(satellite, to):
 				return f.From <= to // the restored nation is down for good, and the other alone is no majority to end safe mode
 			case f.To < from:
 				return false
@@ -65,6 +65,16 @@ func (n *nation) endedOnBoardForItsMandate(o *ledger.Order) bool {
 			return v.Nation == n.index && (v.Revokes || v.Mandate > o.Mandate)
 		})
 	})
+}
+
+// inSafeMode reports whether a satellite's boot of some moment had yet to resume the nation's orders.
+func (n *nation) inSafeMode(satellite int, at time.Duration) (safe bool) {
+	for _, e := range n.record.SatelliteLog {
+		if e.Satellite == satellite && n.record.Run.Logged(e.WallMs, e.At) <= at {
+			safe = e.Event == onboard.Booted || safe && (e.Event != onboard.OwnerResumed || e.Nation != n.index)
+		}
+	}
+	return safe
 }
 
 // endedDuring reports whether its satellite gave up on an order while a fault lasted.
