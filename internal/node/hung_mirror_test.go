@@ -171,6 +171,9 @@ func TestANationWhoseMirrorsAllHangGrantsItsOwnQuotaAndLends(t *testing.T) {
 	for i := range p.hangs {
 		p.hangs[i].Store(false)
 	}
+	for _, n := range group {
+		until(t, "its mirror is current again", func() bool { return !n.feed.Unusable() && n.Partners()[1].Mirror == health.Up })
+	}
 	p.hour++
 	p.grantsAtOnce(group[0], p.shareJ*5/4)
 }

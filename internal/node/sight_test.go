@@ -26,8 +26,11 @@ func TestSightingsThatAreFoundInStepsAreThoseOfOneSearch(t *testing.T) {
 	}
 	sky, day := c.NewSky(), escrow.Run{Start: c.Start.Unix(), End: c.Start.Unix() + 24*escrow.HourS}
 	for _, latDeg := range []float64{0, 65, 80, 90} {
-		sight := control.Sight{Request: &ledger.Request{Target: &msg.Point{LonDeg: 15, LatDeg: latDeg}}, Within: day, Limit: 1 << 30}
-		all := sight.Find(sky).Sightings
+		sight := control.Sight{Request: &ledger.Request{Target: &msg.Point{LonDeg: 15, LatDeg: latDeg}}, Within: day}
+		var all []*ledger.Sighting
+		for _, o := range sky.Opportunities(15, latDeg, day.Start, day.End, 1<<30) {
+			all = append(all, control.SightingOf(o))
+		}
 		for sight.Limit = 64; sight.Limit < 3*len(all); sight.Limit *= 3 {
 			same := func(a, b *ledger.Sighting) bool {
 				return a.Satellite == b.Satellite && a.Start == b.Start && a.End == b.End

@@ -33,22 +33,22 @@ func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
 
 	synctest.Test(t, func(t *testing.T) {
 		w := termRig{stations: newStations(n)}
+		var request *ledger.Request
 		order := func(id string, heard ...int) ledger.Result {
 			tick, _ := w.tickFor(health.DownAfter-tickInterval, tickInterval, heard...)
 			tick.NoticeS = leastNoticeS
 			apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
-			request := &ledger.Request{Id: id, DurationS: 1, NotAfter: now + escrow.HourS, Acknowledge: ledger.Request_NOW}
-			return apply(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}})
+			request = &ledger.Request{Id: id, DurationS: 1, NotAfter: now + escrow.HourS, Acknowledge: ledger.Request_NOW}
+			return apply(&ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: request}}})
 		}
 		if result := order("before", 0, 1); result.Order.GetStart() == 0 {
 			t.Fatalf("while the station is heard, an order gets %+v", result)
 		}
-		during := order("during", 0)
+		if result := order("during", 0); result.Waits == 0 || !l.AwaitsNews(request, nil) {
+			t.Errorf("after 1.5 s of silence, an order does not wait for the station: %+v", result)
+		}
 		if result := order("after", 0, 1); result.Order.GetStart() == 0 {
 			t.Fatalf("once the station is heard again, an order gets %+v", result)
-		}
-		if during.Order.GetState() == msg.State_REFUSED {
-			t.Errorf("the order was refused, %v, after 1.5 s of silence", during.Order.Reason)
 		}
 	})
 }

@@ -62,8 +62,8 @@ func TestACutInTheMiddleOfABookingIsSoonToldAndEndsTheLine(t *testing.T) {
 				t.Fatalf("%v into the cut, the station says that it heard the owner %d ms ago", time.Since(cutAt), beat.UnheardMs)
 			}
 		}
-		if !strings.Contains(err.Error(), "fell silent") {
-			t.Error(err)
+		if !strings.Contains(err.Error(), "fell silent") || time.Since(cutAt) > 31*time.Second {
+			t.Errorf("%v into the cut: %v", time.Since(cutAt), err)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package trials
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,7 +57,7 @@ func (tr trial) grantedDespiteStall(request client.Request, resumed <-chan struc
 	if order.Window != nil {
 		return
 	}
-	if !order.Retryable || order.Reason != "partner_unreachable" {
+	if !order.Retryable || order.Reason != "partner_unreachable" || !slices.Equal(order.Missing.Partners, []int{1}) {
 		tr.Fatalf("order %s is %s %s", order.ID, order.State, order.Reason)
 	}
 	<-resumed

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -102,6 +103,17 @@ func TestAPartnerIsNotDownDuringItsElection(t *testing.T) {
 		r.reachesLeader()
 		r.leaders[1].Store(-1)
 		r.want(health.Down, health.UnknownAtMost+health.PartnerBeat)
+	})
+}
+
+func TestAPartnerThatNamesNoReplicaAsItsLeaderIsDown(t *testing.T) {
+	simulate(t, 3, nil, func(r *rig) {
+		for _, leader := range []int32{math.MaxInt32, math.MinInt32} {
+			r.leaders[1].Store(leader)
+			r.want(health.Down, health.UnknownAtMost+time.Second)
+			r.leaders[1].Store(0)
+			r.want(health.Up, time.Second)
+		}
 	})
 }
 

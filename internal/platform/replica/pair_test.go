@@ -85,6 +85,7 @@ func stoppedDiskReturnsAfterACopy(g *group) {
 	}
 	side(near, far)
 	running := g.copyDisk(b)
+	g.add(b, "orders", 1) // which the copy and the far ones lack
 	g.stop(b)
 	stopped := g.copyDisk(b)
 
@@ -98,7 +99,7 @@ func stoppedDiskReturnsAfterACopy(g *group) {
 	g.disks[b] = stopped
 	g.start(b)
 	g.network.heal()
-	g.expect("orders", 0, g.all()...)
+	g.expect("orders", 1, g.all()...)
 }
 
 func TestACopyOfAStoppedDiskSavesNothingBehindItsBackAmongFive(t *testing.T) {

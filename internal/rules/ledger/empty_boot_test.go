@@ -107,3 +107,26 @@ func TestAnEmptyBootRunsNothingThatTheFirstIsBelievedToHaveRefused(t *testing.T)
 		t.Errorf("it ran, and is reported %s (%s)", o.State.Word(), o.Reason.Word())
 	}
 }
+
+// The same, but the next boot leaves safe mode and loads the order before that refusal comes.
+func TestAFormerBootsRefusalEndsNoOrderThatTheNextWillRun(t *testing.T) {
+	w := newWorld(t)
+	logged := w.logged(0)
+	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 1})
+	w.tick(0)
+	w.skewS = 2 * hourS
+	refusal := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+	w.wait(w.now + 5)
+	w.skewS = 0
+	w.reboot(onboard.Disk{})
+	w.passes(0, 1)
+	w.downlink(0, refusal)
+	if o := w.orders(0)[0]; o.State.Ended() {
+		t.Errorf("before its window, it is reported %s (%s)", o.State.Word(), o.Reason.Word())
+	}
+	w.wait(o.Start + 60)
+	w.passes(0)
+	if o := w.orders(0)[0]; logged[onboard.Executed] != 1 || o.State != msg.State_EXECUTED {
+		t.Errorf("it ran %d times, and is reported %s (%s)", logged[onboard.Executed], o.State.Word(), o.Reason.Word())
+	}
+}

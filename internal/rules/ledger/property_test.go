@@ -182,8 +182,12 @@ func (w *walk) checkOutcome(n int, o *ledger.Order) {
 	if runs > 1 || runs == 1 && !mayHaveRun || runs == 0 && o.Reason == msg.Reason_CUT_SHORT {
 		w.t.Fatalf("the satellite ran this %d times: %v", runs, o)
 	}
+	// This is no refusal: the order ran, and its report was late or met a leap of the nation's time.
+	if o.Reason == msg.Reason_TIME_UNSURE && runs == 1 && o.Started.Earliest <= o.Start && o.Start <= o.Started.Latest {
+		return
+	}
 	// Without a revocation, ground and satellite never disagree on who may do what.
-	if !w.disputed && o.Missing == nil && o.Reason >= msg.Reason_REVOKED && o.Reason != msg.Reason_MISSED && !o.Reason.MayHaveRun() {
+	if !w.disputed && (o.Start != 0 || o.Missing == nil) && o.Reason >= msg.Reason_REVOKED && o.Reason != msg.Reason_MISSED && !o.Reason.MayHaveRun() {
 		w.t.Fatalf("nation %d granted what the satellite refused: %v", n, o)
 	}
 }

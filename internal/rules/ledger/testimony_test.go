@@ -229,6 +229,22 @@ func TestARestoredWitnessDoesNotTestifyEvenInItsNewLife(t *testing.T) {
 	w.expectOrder("new life", w.start/hourS+2, msg.Reason_UNCLEARED)
 }
 
+// A witness testifies as it hears of a ruling, so here the rulings come after its halt has ended.
+func TestANewLifeDoesNotTestifyOnALaterRuling(t *testing.T) {
+	w := newWorld(t)
+	backup := w.nations[2].store.Clone()
+	w.must(ledger.MarkRestored(backup))
+	w.restore(2, backup)
+	w.newLife(2)
+	for _, kind := range []msg.Motion_Kind{msg.Motion_REVOKE, msg.Motion_GRANT} {
+		w.voteFor(0, w.motion(kind, 0))
+		w.voteFor(1, w.motion(kind, 0))
+		w.spreadNews()
+	}
+	w.fetchKey()
+	w.expectOrder("new life", w.start/hourS+2, msg.Reason_UNCLEARED)
+}
+
 // No deed can be countersigned there, so no thief can have had one.
 func TestANationThatHasNoWitnessesWaitsForNone(t *testing.T) {
 	c, keys, err := charter.Reference(charter.Size{Nations: 1, Stations: 1, Satellites: 1})

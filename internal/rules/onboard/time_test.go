@@ -103,6 +103,30 @@ func TestTwoOwnersOrdersNeverRunAtOnce(t *testing.T) {
 	}
 }
 
+// The owners have signed the true time, and stations set the clock right at any second around the two windows.
+func TestTwoOwnersOrdersNeverRunAtOnceThoughTheClockIsCorrectedTwice(t *testing.T) {
+	const behindS = 15
+	g := newGround(t)
+	for setAt := int64(-20); setAt < 40; setAt++ {
+		c, start := clockBehind(t, g, behindS)
+		var starts []int64 // by the true time, from the first window
+		for at := int64(-20); at < 60; at++ {
+			m := Moment{Now: start + at - behindS}
+			if at >= setAt {
+				m = Moment{Now: start + at, SetS: behindS}
+			}
+			for _, e := range c.Advance(m).Log {
+				if e.Event == Executed {
+					starts = append(starts, at)
+				}
+			}
+		}
+		if len(starts) != 2 || starts[0] < 0 || starts[1] < starts[0]+20 {
+			t.Errorf("with the clock set at %d, the orders of 20 s started at %v", setAt, starts)
+		}
+	}
+}
+
 func TestAClockThatGainsASecondCostsNoOrder(t *testing.T) {
 	c, start := clockBehind(t, newGround(t), 0)
 	c.Advance(Moment{Now: start})

@@ -125,7 +125,7 @@ func TestPartnersAloneMoveNothingAndStopNothing(t *testing.T) {
 			g.wait(3)
 			g.expect(0, doubtS)
 			g.outage(3 * dayS)
-			g.wait(1 + askAroundMs/1000)
+			g.wait(1 + 3)                               // a cold start asks around for 3 s
 			if liars > nations/2 && aheadS == -2*dayS { // which can't be told from a bad time server, and expires nothing
 				g.expect(aheadS, -aheadS)
 			} else {

@@ -1,6 +1,10 @@
 package timekeeping
 
-import "testing"
+import (
+	"testing"
+
+	"accord.example/boreal/internal/platform/knownbug"
+)
 
 const frozenS = 6 * 3600
 
@@ -38,6 +42,17 @@ func (g *group) powerCut(forS int64) {
 	g.outage(forS)
 	for i, r := range g.replicas {
 		r.ResumeAnchors(g.era, saved[i])
+	}
+}
+
+func TestANationWhoseEveryClockWasStoppedDecidesNothingByTheOldTime(t *testing.T) {
+	if knownbug.Open(t, 173, `it decides by a time that is 21600 s old`) {
+		return
+	}
+	g := withStations(t, 3)
+	g.freeze(frozenS)
+	if told := g.tell(0); told.Now != 0 && !told.Premature && apart(told.Now, g.nowMs/1000) > 1 {
+		t.Errorf("it decides by a time that is %d s old", g.nowMs/1000-told.Now)
 	}
 }
 
