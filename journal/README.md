@@ -89,7 +89,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [judging-a-drill](judging-a-drill.md): the auditor bounds each event in time, and doesn't guess.
 - [simulator](simulator.md): one seed drives the real rules through many faults.
 - [testing-the-tests](testing-the-tests.md): planted mistakes, and which test found each.
-- [replaced-tests](replaced-tests.md): each fault test that was replaced, and its review.
+- [replaced-tests](replaced-tests.md): each fault test that was replaced, and its review ([up to `164d889`](replaced-tests-earlier.md)).
 - [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found before its latest results, and [how it changed for ledger 41](replaced-tests-promises.md).
 - [two-drills-at-once](two-drills-at-once.md): CI plays two full-size drills side by side.
 
@@ -303,7 +303,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 239](bugs/bug-239-a-deed-that-waits-past-its-hour.md): a deed that waited for another until its hour was forgotten stayed in transit for good.
 - [Bug 241](bugs/bug-241-places-wait-for-every-silent-station.md): a refusal of an order for a place waited for stations that could not have helped it.
 - [Bug 230](bugs/bug-230-liars-take-turns.md): lying relays, one after another, could hide a partner's orders for more than 10 s, and one could hide its deeds.
-- [Bug 242](bugs/bug-242-a-slow-link-never-came-back.md): at a round trip of over 3.3 s, a link never came back after a cut (partly open).
+- [Bug 242](bugs/bug-242-a-slow-link-never-came-back.md): at a round trip of over 3.3 s, a link never came back after a cut.
 - [Bug 243](bugs/bug-243-side-calls-hung-up-too-soon.md): on a thin link, a lying relay could still hide a partner's deeds, and honest relays that shared one were slowed.
 - [Bug 245](bugs/bug-245-a-watch-that-never-opens.md): at a round trip of over 333 ms, a watch that needed a new connection never opened.
 - [Bug 249](bugs/bug-249-a-timer-for-each-owner-and-relay.md): the fix of bug 230 kept starved replicas of a large Accord from hearing each other.

@@ -57,3 +57,10 @@ The other tests of `lending` keep their assertions, and call the new API.
   retryable refusal that names the lender, if the next attempt is granted. What they guarded against, a final no, still fails them. `TestAnOrderIsNotRefusedWhileItsLendersWitnessesComeBack`, now `…NotRefusedForGood…`, does likewise.
   It cuts whole nations, since pleas now go round a cut link.
 - **Impostors** echo heartbeats, and lie in the new answer's terms. `TestAPartnerThatNeverLendsDoesNotStandInTheOthersWay` makes the honest lenders poorer, so that the liar is still asked first.
+
+## The last order that `Submit` put off
+
+`Submit`, which only tests and `bench/month` send, had its own rule for an order that awaits news of a station or a key. It is gone, so these tests now send a desk's `Admit`,
+and demand that the order waits where they demanded an error: `TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost`, `TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange`,
+`TestNoOrderIsRefusedOnOldNewsOfAStation` and `TestNothingIsRefusedForAKeyUntilTheLeaderHasLookedForIt`. Their cases and other demands are the same.
+The story `return_after_revocation` lost the step that showed the error, which the last of those covers.

@@ -159,6 +159,6 @@ nothing about the node's number of asks, its waits, or which orders it refuses f
 or the node's borrower. The tests of `lending`, the trials and the drills have those. We have left the difference as it is.
 
 ## After satellites stopped trusting their clocks
-Of 10,080 new seeds on `049b640`, three failed, all by the auditor's mistake ([replaced-tests.md](replaced-tests.md)). One blamed a deed that
+Of 10,080 new seeds on `049b640`, three failed, all by the auditor's mistake ([replaced-tests-earlier.md](replaced-tests-earlier.md)). One blamed a deed that
 rested on a restored nation's fork. Two blamed orders whose satellite was struck in the very beat in which they were to start. With those
 checks replaced, the same 10,080 pass on `98ddd95`. Another 10,000, from 1851065890 on, pass on `e153c8a`.

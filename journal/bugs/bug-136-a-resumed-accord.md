@@ -12,7 +12,7 @@ An Accord resumes with its clock stopped, at a time that the launcher has measur
 ## Tests
 `TestAnAccordThatIsResumedHasNoGapInItsTime` fails without the fix. With it, all 60 orders ran again.
 
-Two trials let days pass at once while a nation is down, and so gave it a gap without saying so. They now remove its saved times (`powerOff`), which keeps that fault. [A reviewer](../replaced-tests.md#a-review-of-poweroff-and-of-the-jump) found them as strict.
+Two trials let days pass at once while a nation is down, and so gave it a gap without saying so. They now remove its saved times (`powerOff`), which keeps that fault. [A reviewer](../replaced-tests-earlier.md#a-review-of-poweroff-and-of-the-jump) found them as strict.
 
 ## Cost
 None. Off Linux no time is saved, so there a resumed Accord still has a gap.

@@ -39,7 +39,7 @@ We tried it there too. `TestManyLendersAtTheirFloorsTakeFewRoundTrips` then took
 
 ## Review
 Of the remainders among few nations: the test fails without the fix, and fails if a lender goes below its floor. A least amount of 1 J gets a borrower only what it could have asked for alone.
-[The changed test](../replaced-tests.md#the-tests-that-the-fix-of-bugs-153-and-195-changed) is accepted. With real processes we ran only random orders, and built no order from remainders on purpose.
+[The changed test](../replaced-tests-earlier.md#the-tests-that-the-fix-of-bugs-153-and-195-changed) is accepted. With real processes we ran only random orders, and built no order from remainders on purpose.
 
 ## Fixed later
 The remainders are lent at any size of Accord, since a lender now says exactly what its floor allows. See [one controller](../one-controller.md).

@@ -15,7 +15,7 @@ A witness that has a gap below a pending deed, or a thief's deed in its run, sti
 
 ## Tests
 `TestPendingDeedsOfTheNationsOwnBarNoHour` fails without the fix. `TestAThiefsDeedCannotHideBehindAPendingOne` fails if a pending deed is simply struck.
-`TestAGapBelowAPendingDeedBarsItsHourOnlyUntilThatIsPublished` has the rest. They [replace one](../replaced-tests.md) that wanted the refusal.
+`TestAGapBelowAPendingDeedBarsItsHourOnlyUntilThatIsPublished` has the rest. They [replace one](../replaced-tests-earlier.md) that wanted the refusal.
 
 ## Cost
 A testimony grows by 34 bytes for each hour that has several deeds, and its witness hashes once for each deed. The ledger's version rises to 30.

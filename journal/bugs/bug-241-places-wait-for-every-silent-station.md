@@ -17,7 +17,7 @@ With real processes, 162 places were ordered during each of six pauses of statio
 
 At first a sighting that lacked only quota still waited for every station in doubt, as the `no_time` order probably did. Now the ledger says whether it is short anyway (`ShortAnyway`).
 It is, unless such a station has a contact that would widen the range in which to borrow, or the range has free quota that the search passed over because its last contact had no room.
-The test of bug 145 for places demanded the old wait, and was [replaced](../replaced-tests.md#the-test-that-bug-241-replaced). Seed 4101 held in both of two more runs.
+The test of bug 145 for places demanded the old wait, and was [replaced](../replaced-tests-earlier.md#the-test-that-bug-241-replaced). Seed 4101 held in both of two more runs.
 
 ## Tests
 `TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp` fails without the first part, and `TestAnOrderForAPlaceThatLacksQuotaWaitsForNoStationThatCannotHelp`, which only lost its mark, without the second.

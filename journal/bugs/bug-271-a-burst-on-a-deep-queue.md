@@ -1,6 +1,7 @@
 # Bug 271: a burst on a link with a deep queue looks like a cut
 
-What this entry leaves open was later closed, or bounded, by [one failure detector](../one-failure-detector.md).
+What this entry leaves open was mostly closed by [one failure detector](../one-failure-detector.md). A burst that is sudden enough
+still looks like a cut: `TestASuddenBurstOnALinkWithADeepQueueIsNotTakenForACut` is expected to fail.
 
 ## How it showed
 A tester's case for [bug 268](bug-268-a-large-booking-looked-like-silence.md) still failed after that fix. Its links carry 250 kbit/s, and each has one queue with no limit.

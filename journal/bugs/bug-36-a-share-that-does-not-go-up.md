@@ -34,4 +34,4 @@ and no satellite has 2,100 that are due. The count is the seconds from the end o
 | 450 s: and the grants come two wall seconds late | 45,362 |
 
 So the floor measures how fast the host is in the flood's first seconds. On four overloaded cores we saw 45,737 and 50,727, and 48,182 from before these fixes.
-In the one run that we broke down, 98% of the due orders were granted in the first four seconds, before the rate fell. The test has since been [changed](../replaced-tests.md#the-flood-of-grants).
+In the one run that we broke down, 98% of the due orders were granted in the first four seconds, before the rate fell. The test has since been [changed](../replaced-tests-earlier.md#the-flood-of-grants).
