@@ -53,7 +53,9 @@ func TestAnAskIsNotSettledWhileItsLoanWaitsForAThirdNationsDeed(t *testing.T) {
 	}
 	lender.commit(&ledger.Command{Does: &ledger.Command_Fetched{Fetched: &ledger.Fetched{Checked: true, Deeds: give(third, 1, 1000)}}})
 	loan := give(lender, 0, shareJ+1000)
-	lender.answers = func(*msg.Ask) *msg.Answer { return &msg.Answer{Deeds: loan, Spare: []*msg.Spare{{LastDeed: 1, Credits: 1}}} }
+	lender.answers = func(*msg.Ask) *msg.Answer {
+		return &msg.Answer{Deeds: loan, Spare: []*msg.Spare{{LastDeed: 1, Credits: 1}}}
+	}
 	a.after(4*time.Second, func() { a.Spread(2) })
 	if d := a.order(0, a.beyondShare(1000)); !d.granted() || d.waited < 4*time.Second {
 		t.Errorf("after %v, the order is %v", d.waited, d.Order)
