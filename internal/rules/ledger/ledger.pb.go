@@ -37,6 +37,7 @@ type Batch struct {
 	Upgrade       *Upgrade               `protobuf:"bytes,301,opt,name=upgrade,proto3" json:"upgrade,omitempty"`                            // likewise
 	Era           uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
 	CountedFrom   int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
+	BridgedS      int64                  `protobuf:"varint,43,opt,name=bridged_s,json=bridgedS,proto3" json:"bridged_s,omitempty"`          // and the stations' uptimes for so long before that
 	Alone         bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
 	FreshS        int64                  `protobuf:"varint,244,opt,name=fresh_s,json=freshS,proto3" json:"fresh_s,omitempty"`               // news of the stations is old if the last batch came longer ago than this; 0 for never
 	unknownFields protoimpl.UnknownFields
@@ -136,6 +137,13 @@ func (x *Batch) GetCountedFrom() int64 {
 	return 0
 }
 
+func (x *Batch) GetBridgedS() int64 {
+	if x != nil {
+		return x.BridgedS
+	}
+	return 0
+}
+
 func (x *Batch) GetAlone() bool {
 	if x != nil {
 		return x.Alone
@@ -175,6 +183,7 @@ type Command struct {
 	//	*Command_PartnerAssents
 	//	*Command_Assent
 	//	*Command_Roster
+	//	*Command_OwnRosterChange
 	//	*Command_SetTime
 	//	*Command_Say
 	//	*Command_Recover
@@ -405,6 +414,15 @@ func (x *Command) GetRoster() *msg.RosterChain {
 	return nil
 }
 
+func (x *Command) GetOwnRosterChange() *msg.SignedRosterChange {
+	if x != nil {
+		if x, ok := x.Does.(*Command_OwnRosterChange); ok {
+			return x.OwnRosterChange
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetTime() *SetTime {
 	if x != nil {
 		if x, ok := x.Does.(*Command_SetTime); ok {
@@ -574,7 +592,11 @@ type Command_Assent struct {
 }
 
 type Command_Roster struct {
-	Roster *msg.RosterChain `protobuf:"bytes,410,opt,name=roster,proto3,oneof"` // any nation's
+	Roster *msg.RosterChain `protobuf:"bytes,410,opt,name=roster,proto3,oneof"` // any nation's, which has been heard of
+}
+
+type Command_OwnRosterChange struct {
+	OwnRosterChange *msg.SignedRosterChange `protobuf:"bytes,411,opt,name=own_roster_change,json=ownRosterChange,proto3,oneof"` // which the replicas have just signed
 }
 
 type Command_SetTime struct {
@@ -654,6 +676,8 @@ func (*Command_PartnerAssents) isCommand_Does() {}
 func (*Command_Assent) isCommand_Does() {}
 
 func (*Command_Roster) isCommand_Does() {}
+
+func (*Command_OwnRosterChange) isCommand_Does() {}
 
 func (*Command_SetTime) isCommand_Does() {}
 
@@ -811,8 +835,10 @@ type Tick struct {
 	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
-	LastStarts    []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
-	Copy          *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
+	LastStarts []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
+	Copy       *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The satellites, in order, whose segments could not be sent again for some seconds, however urgently.
+	Backlogged    []int32 `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +939,13 @@ func (x *Tick) GetLastStarts() []int64 {
 func (x *Tick) GetCopy() *CopyProgress {
 	if x != nil {
 		return x.Copy
+	}
+	return nil
+}
+
+func (x *Tick) GetBacklogged() []int32 {
+	if x != nil {
+		return x.Backlogged
 	}
 	return nil
 }
@@ -1133,7 +1166,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1143,9 +1176,10 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x05drain\x18\xac\x02 \x01(\v2\x14.boreal.ledger.DrainR\x05drain\x121\n" +
 	"\aupgrade\x18\xad\x02 \x01(\v2\x16.boreal.ledger.UpgradeR\aupgrade\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
+	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\x9d\v\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xe8\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1167,7 +1201,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fpartner_vote\x186 \x01(\v2\x0e.boreal.SignedH\x00R\vpartnerVote\x12;\n" +
 	"\x0fpartner_assents\x18\xe9\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x0epartnerAssents\x12*\n" +
 	"\x06assent\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x06assent\x12.\n" +
-	"\x06roster\x18\x9a\x03 \x01(\v2\x13.boreal.RosterChainH\x00R\x06roster\x123\n" +
+	"\x06roster\x18\x9a\x03 \x01(\v2\x13.boreal.RosterChainH\x00R\x06roster\x12I\n" +
+	"\x11own_roster_change\x18\x9b\x03 \x01(\v2\x1a.boreal.SignedRosterChangeH\x00R\x0fownRosterChange\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
 	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
@@ -1186,7 +1221,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xec\x02\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\x8c\x03\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
@@ -1198,7 +1233,10 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
 	"\vlast_starts\x18\x13 \x03(\x03R\n" +
 	"lastStarts\x120\n" +
-	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\"q\n" +
+	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18q \x03(\x05R\n" +
+	"backlogged\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -1231,39 +1269,40 @@ func file_internal_rules_ledger_ledger_proto_rawDescGZIP() []byte {
 
 var file_internal_rules_ledger_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_rules_ledger_ledger_proto_goTypes = []any{
-	(*Batch)(nil),           // 0: boreal.ledger.Batch
-	(*Command)(nil),         // 1: boreal.ledger.Command
-	(*Say)(nil),             // 2: boreal.ledger.Say
-	(*SetTime)(nil),         // 3: boreal.ledger.SetTime
-	(*Tick)(nil),            // 4: boreal.ledger.Tick
-	(*Sealing)(nil),         // 5: boreal.ledger.Sealing
-	(*Downlink)(nil),        // 6: boreal.ledger.Downlink
-	(*Hear)(nil),            // 7: boreal.ledger.Hear
-	(*Drain)(nil),           // 8: boreal.ledger.Drain
-	(*Upgrade)(nil),         // 9: boreal.ledger.Upgrade
-	(*Submit)(nil),          // 10: boreal.ledger.Submit
-	(*msg.Timetable)(nil),   // 11: boreal.Timetable
-	(*Give)(nil),            // 12: boreal.ledger.Give
-	(*Publish)(nil),         // 13: boreal.ledger.Publish
-	(*msg.Signed)(nil),      // 14: boreal.Signed
-	(*Policy)(nil),          // 15: boreal.ledger.Policy
-	(*Token)(nil),           // 16: boreal.ledger.Token
-	(*msg.Certificate)(nil), // 17: boreal.Certificate
-	(*msg.Assents)(nil),     // 18: boreal.Assents
-	(*msg.RosterChain)(nil), // 19: boreal.RosterChain
-	(*Recover)(nil),         // 20: boreal.ledger.Recover
-	(*Resight)(nil),         // 21: boreal.ledger.Resight
-	(*Witness)(nil),         // 22: boreal.ledger.Witness
-	(*Fetched)(nil),         // 23: boreal.ledger.Fetched
-	(*Asked)(nil),           // 24: boreal.ledger.Asked
-	(*Admit)(nil),           // 25: boreal.ledger.Admit
-	(*Decide)(nil),          // 26: boreal.ledger.Decide
-	(*Restate)(nil),         // 27: boreal.ledger.Restate
-	(*PassOutcome)(nil),     // 28: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),    // 29: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),      // 30: boreal.Report
-	(*Pass)(nil),            // 31: boreal.ledger.Pass
-	(*msg.Chunk)(nil),       // 32: boreal.Chunk
+	(*Batch)(nil),                  // 0: boreal.ledger.Batch
+	(*Command)(nil),                // 1: boreal.ledger.Command
+	(*Say)(nil),                    // 2: boreal.ledger.Say
+	(*SetTime)(nil),                // 3: boreal.ledger.SetTime
+	(*Tick)(nil),                   // 4: boreal.ledger.Tick
+	(*Sealing)(nil),                // 5: boreal.ledger.Sealing
+	(*Downlink)(nil),               // 6: boreal.ledger.Downlink
+	(*Hear)(nil),                   // 7: boreal.ledger.Hear
+	(*Drain)(nil),                  // 8: boreal.ledger.Drain
+	(*Upgrade)(nil),                // 9: boreal.ledger.Upgrade
+	(*Submit)(nil),                 // 10: boreal.ledger.Submit
+	(*msg.Timetable)(nil),          // 11: boreal.Timetable
+	(*Give)(nil),                   // 12: boreal.ledger.Give
+	(*Publish)(nil),                // 13: boreal.ledger.Publish
+	(*msg.Signed)(nil),             // 14: boreal.Signed
+	(*Policy)(nil),                 // 15: boreal.ledger.Policy
+	(*Token)(nil),                  // 16: boreal.ledger.Token
+	(*msg.Certificate)(nil),        // 17: boreal.Certificate
+	(*msg.Assents)(nil),            // 18: boreal.Assents
+	(*msg.RosterChain)(nil),        // 19: boreal.RosterChain
+	(*msg.SignedRosterChange)(nil), // 20: boreal.SignedRosterChange
+	(*Recover)(nil),                // 21: boreal.ledger.Recover
+	(*Resight)(nil),                // 22: boreal.ledger.Resight
+	(*Witness)(nil),                // 23: boreal.ledger.Witness
+	(*Fetched)(nil),                // 24: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 25: boreal.ledger.Asked
+	(*Admit)(nil),                  // 26: boreal.ledger.Admit
+	(*Decide)(nil),                 // 27: boreal.ledger.Decide
+	(*Restate)(nil),                // 28: boreal.ledger.Restate
+	(*PassOutcome)(nil),            // 29: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 30: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 31: boreal.Report
+	(*Pass)(nil),                   // 32: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 33: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1286,28 +1325,29 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	18, // 17: boreal.ledger.Command.partner_assents:type_name -> boreal.Assents
 	18, // 18: boreal.ledger.Command.assent:type_name -> boreal.Assents
 	19, // 19: boreal.ledger.Command.roster:type_name -> boreal.RosterChain
-	3,  // 20: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	2,  // 21: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	20, // 22: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
-	21, // 23: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	22, // 24: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	23, // 25: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	24, // 26: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	25, // 27: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	26, // 28: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	27, // 29: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 30: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 31: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	28, // 32: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	29, // 33: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	30, // 34: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	31, // 35: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	32, // 36: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	20, // 20: boreal.ledger.Command.own_roster_change:type_name -> boreal.SignedRosterChange
+	3,  // 21: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 22: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	21, // 23: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
+	22, // 24: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	23, // 25: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	24, // 26: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	25, // 27: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	26, // 28: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	27, // 29: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	28, // 30: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 31: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 32: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	29, // 33: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	30, // 34: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	31, // 35: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	32, // 36: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	33, // 37: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1342,6 +1382,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_PartnerAssents)(nil),
 		(*Command_Assent)(nil),
 		(*Command_Roster)(nil),
+		(*Command_OwnRosterChange)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),
 		(*Command_Recover)(nil),

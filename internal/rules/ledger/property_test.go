@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"cmp"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -76,12 +75,10 @@ func (w *walk) step(t *rapid.T, n int) {
 			DurationS: rapid.Int64Range(1, 70).Draw(t, "duration"), EnergyJ: energyJ, StorageMb: 1,
 			Queue: rapid.Bool().Draw(t, "queue"), Acknowledge: ledger.Request_Acknowledge(rapid.IntRange(0, 2).Draw(t, "acknowledge")),
 		}}}}
-		err := w.do(n, submit).Err
-		if errors.Is(err, ledger.ErrNotReady) && w.nations[n].LacksKey(0) { // the leader has yet to look for a new key
+		if w.nations[n].SeeksKey(0) { // a desk's order would wait for the leader to look
 			w.tick(n)
-			err = w.do(n, submit).Err
 		}
-		w.must(err)
+		w.must(w.do(n, submit).Err)
 	case "cancel":
 		if orders := w.orders(n); len(orders) > 0 {
 			id := orders[rapid.IntRange(0, len(orders)-1).Draw(t, "which")].Request.Id
@@ -185,8 +182,12 @@ func (w *walk) checkOutcome(n int, o *ledger.Order) {
 	if runs > 1 || runs == 1 && !mayHaveRun || runs == 0 && o.Reason == msg.Reason_CUT_SHORT {
 		w.t.Fatalf("the satellite ran this %d times: %v", runs, o)
 	}
+	// This is no refusal: the order ran, and its report was late or met a leap of the nation's time.
+	if o.Reason == msg.Reason_TIME_UNSURE && runs == 1 && o.Started.Earliest <= o.Start && o.Start <= o.Started.Latest {
+		return
+	}
 	// Without a revocation, ground and satellite never disagree on who may do what.
-	if !w.disputed && o.Missing == nil && o.Reason >= msg.Reason_REVOKED && o.Reason != msg.Reason_MISSED && !o.Reason.MayHaveRun() {
+	if !w.disputed && (o.Start != 0 || o.Missing == nil) && o.Reason >= msg.Reason_REVOKED && o.Reason != msg.Reason_MISSED && !o.Reason.MayHaveRun() {
 		w.t.Fatalf("nation %d granted what the satellite refused: %v", n, o)
 	}
 }
