@@ -333,3 +333,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 269](bugs/bug-269-seen-only-within-the-cutoff.md): a place that was seen only within the cutoff was refused as not visible.
 - [Bug 270](bugs/bug-270-a-station-that-started-ahead.md): a station that started with its clock ahead, while its nation was down, forgot its next contacts.
 - [Bug 271](bugs/bug-271-a-burst-on-a-deep-queue.md): on a thin link with one deep queue, a burst of orders looked like a cut, and redials kept it so.
+- [Bug 281](bugs/bug-281-superseded-during-a-halt.md): an order that was superseded just before a new life began ended as `no_record`.

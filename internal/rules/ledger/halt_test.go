@@ -88,9 +88,33 @@ func TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone(t *tes
 	w.downlink(0, &msg.Report{Receipts: []*msg.Receipt{{
 		Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.Start - w.start, State: msg.State_EXPIRED, Reason: msg.Reason_BATTERY_LOW,
 	}}})
-	if o := w.orders(0)[0]; o.Reason != msg.Reason_NO_RECORD {
+	if o := w.orders(0)[0]; o.State.Ended() {
 		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
 	}
+}
+
+// A partner takes the ruling up, and the satellite's report reaches the nation before its life has begun.
+func TestAnOrderThatIsSupersededDuringAHaltEndsSoInTheNewLife(t *testing.T) {
+	w := newWorld(t)
+	o := w.order(0, w.inHour(2, 1))
+	w.wait(w.start + hourS)
+	if w.passes(0); w.orders(0)[0].State != msg.State_ON_BOARD {
+		t.Fatalf("it is %v", w.orders(0)[0])
+	}
+	w.restoreMarked(0, w.nations[0].store)
+	motion := w.askForLife(0, lifeNumber)
+	w.voteFor(1, motion)
+	w.voteFor(2, motion)
+	w.must(w.hear(1, 2, false))
+	w.pass(1)
+	w.downlink(0, w.uplink(0, w.sign(1, w.nations[1].Draft(0, w.contact()))))
+	w.tick(0)
+	w.passes(0)
+	w.wait(w.start + 5*hourS)
+	if o = w.findOrder(0, o.Request.Id); o.Reason != msg.Reason_SUPERSEDED || o.LaneNumber != 0 {
+		t.Errorf("it is %v", o)
+	}
+	w.compareTwins()
 }
 
 func TestARestoredLedgerDoesNothingUntilItsNewLife(t *testing.T) {

@@ -142,11 +142,14 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing)
 	case msg.State_EXECUTED, msg.State_CANCELLED:
 		o.Reason, o.Started = run.reason, run.started
 	case msg.State_EXPIRED:
+		if l.halted() && !receipt.Reason.MayHaveRun() {
+			return // it can't know which boots were sent the order, and its new life will ask again
+		}
 		o.Reason = receipt.Reason
 		// A receipt that was written two or more boots ago comes from an old disk, and a boot
 		// in between may have run the order. A cancellation needs no such care, because every
-		// later boot was sent it too. A halted ledger can't know which boots were sent the order.
-		if !started(receipt) && (receipt.EndedBy != nil && (*receipt.EndedBy != ln.FormerBoot || l.life.inherited(o)) || l.halted()) {
+		// later boot was sent it too.
+		if !started(receipt) && receipt.EndedBy != nil && (*receipt.EndedBy != ln.FormerBoot || l.life.inherited(o)) {
 			o.Reason = msg.Reason_NO_RECORD
 		}
 	default:
