@@ -37,6 +37,7 @@ type Batch struct {
 	Upgrade       *Upgrade               `protobuf:"bytes,301,opt,name=upgrade,proto3" json:"upgrade,omitempty"`                            // likewise
 	Era           uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
 	CountedFrom   int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
+	BridgedS      int64                  `protobuf:"varint,43,opt,name=bridged_s,json=bridgedS,proto3" json:"bridged_s,omitempty"`          // and the stations' uptimes for so long before that
 	Alone         bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
 	FreshS        int64                  `protobuf:"varint,244,opt,name=fresh_s,json=freshS,proto3" json:"fresh_s,omitempty"`               // news of the stations is old if the last batch came longer ago than this; 0 for never
 	unknownFields protoimpl.UnknownFields
@@ -132,6 +133,13 @@ func (x *Batch) GetEra() uint64 {
 func (x *Batch) GetCountedFrom() int64 {
 	if x != nil {
 		return x.CountedFrom
+	}
+	return 0
+}
+
+func (x *Batch) GetBridgedS() int64 {
+	if x != nil {
+		return x.BridgedS
 	}
 	return 0
 }
@@ -827,8 +835,10 @@ type Tick struct {
 	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
-	LastStarts    []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
-	Copy          *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
+	LastStarts []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
+	Copy       *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The satellites, in order, whose segments could not be sent again for some seconds, however urgently.
+	Backlogged    []int32 `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +939,13 @@ func (x *Tick) GetLastStarts() []int64 {
 func (x *Tick) GetCopy() *CopyProgress {
 	if x != nil {
 		return x.Copy
+	}
+	return nil
+}
+
+func (x *Tick) GetBacklogged() []int32 {
+	if x != nil {
+		return x.Backlogged
 	}
 	return nil
 }
@@ -1149,7 +1166,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xde\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1159,7 +1176,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x05drain\x18\xac\x02 \x01(\v2\x14.boreal.ledger.DrainR\x05drain\x121\n" +
 	"\aupgrade\x18\xad\x02 \x01(\v2\x16.boreal.ledger.UpgradeR\aupgrade\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12!\n" +
-	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x14\n" +
+	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
+	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
 	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xe8\v\n" +
 	"\aCommand\x12\x0e\n" +
@@ -1203,7 +1221,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xec\x02\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\x8c\x03\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
@@ -1215,7 +1233,10 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
 	"\vlast_starts\x18\x13 \x03(\x03R\n" +
 	"lastStarts\x120\n" +
-	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\"q\n" +
+	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18q \x03(\x05R\n" +
+	"backlogged\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
