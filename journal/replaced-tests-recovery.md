@@ -46,3 +46,5 @@
 | `TestAForkIsBlamedOnItsOwnerAfterARelayBroughtTheFirstHistory` | the same | The owner is made to sign its fork in another way. |
 | `TestARestoreBringsNoRevokedTokenBack` | the same | It ends with a lone nation's new life and the token's refusal, and no longer with a grant, which would need a pass. |
 | `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan` | the same, and `TestANationIsAWitnessUnderItsNewKey` | A new life ends the halt, so the clock runs and the open order expires. A new life is no witness, so that part has a test of its own. |
+
+`TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone` demanded `no_record`, and now demands that the order stays open ([bug 281](bugs/bug-281-superseded-during-a-halt.md)). Either way the refusal is not believed.

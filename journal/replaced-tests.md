@@ -398,5 +398,3 @@ The order may wait 20 s for a lender in doubt and 20 s for a sibling, and again 
 and demand that the order waits where they demanded an error: `TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost`, `TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange`,
 `TestNoOrderIsRefusedOnOldNewsOfAStation` and `TestNothingIsRefusedForAKeyUntilTheLeaderHasLookedForIt`. Their cases and other demands are the same.
 The story `return_after_revocation` lost the step that showed the error, which the last of those covers.
-
-`TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone` demanded `no_record`, and now demands that the order stays open ([bug 281](bugs/bug-281-superseded-during-a-halt.md)). Either way the refusal is not believed.
