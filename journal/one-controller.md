@@ -54,6 +54,7 @@ About 1% of new seeds named a partner that nothing had kept from answering. The 
 | A lender that would lend nothing at all, by its policy, sent a quote that counted no credits. That looked like a quote from before a deed, and was asked for again and again | The quote says `refused`, which no deed can change |
 | A lender debited in a cut's first 0.3 s, and answered before it knew of the cut. The borrower waited 10 s for the named deed, and never asked again | A quote whose last deed is pending is provisional. The next ask is told of the witnesses, within 2 s of the cut |
 | A halted nation answered heartbeats, so it counted as a witness, and its empty quote gave a final no | Its heartbeats say that it has halted, and it counts as down |
+| A lender whose mission time was ahead denied every second that it took for past, which gave a final no | It denies no such second, and its word on an hour outside its own range is provisional. The order waits out its patience, and may be tried again |
 | Patience ran out for all lenders at once, and all that the order needed were named | One that answers is not named. If no other is, the reason is `search_incomplete` |
 
 A station that came back between the plan and the commit turned a retryable refusal into a final one. `Decide` now says that the leader saw someone missing, and the ledger turns it down if nobody is.

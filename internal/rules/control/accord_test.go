@@ -42,6 +42,7 @@ type leader struct {
 	desks      map[uint64][]*desk // by turn
 
 	lag     time.Duration              // of its answers and its log, beyond the link's
+	aheadS  int64                      // of its time
 	silent  bool                       // it answers nobody, whatever the detector says
 	answers func(*msg.Ask) *msg.Answer // in its controller's place, if set
 	keeps   bool                       // its log to itself
@@ -161,7 +162,7 @@ func (a *accord) heal(i int) {
 }
 
 func (n *leader) commit(commands ...*ledger.Command) []ledger.Result {
-	outcome := n.ledger.Apply(n.Nations[n.index].Store, &ledger.Batch{Now: n.Now, Commands: commands})
+	outcome := n.ledger.Apply(n.Nations[n.index].Store, &ledger.Batch{Now: n.Now + n.aheadS, Commands: commands})
 	n.commits = append(n.commits, commands)
 	for _, released := range outcome.Released {
 		for _, d := range n.desks[released.Turn] {

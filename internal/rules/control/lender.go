@@ -180,6 +180,8 @@ func (c *call) answer(s *step, b *broker) *msg.Answer {
 func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 	headroom, atFloor := errors.AsType[*ledger.Headroom](want.err)
 	switch {
+	case !s.rules.Timely(want.slot):
+		return &msg.Spare{Later: true}
 	case !want.lendable:
 		return &msg.Spare{Spent: true, Refused: true}
 	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):

@@ -126,6 +126,18 @@ func TestALenderWhoseHourMayYetBeClearedIsNoReasonForAFinalRefusal(t *testing.T)
 	}
 }
 
+func TestALenderWhoseTimeIsAheadIsNoReasonForAFinalRefusal(t *testing.T) {
+	for _, pastS := range []int64{-30, 60, 24 * 3600} {
+		a := newAccordOf(t, 2)
+		r := a.requestFor(a.freeTime(1)[3].Start, 5)
+		a.leaders[1].aheadS = r.NotAfter + pastS - a.Now
+		a.leaders[1].commit(&ledger.Command{Does: &ledger.Command_Publish{Publish: new(ledger.Publish)}})
+		if d := a.order(0, r); !d.granted() && !d.Order.Retryable() || d.waited > 11*time.Second {
+			t.Errorf("%d s past the window: after %v, the order is %v", pastS, d.waited, d.Order)
+		}
+	}
+}
+
 func TestAQueuedOrderHoldsUpNoOtherWhileLendersGiveNothing(t *testing.T) {
 	for _, answer := range []*msg.Answer{{Unwitnessed: true}, {}} {
 		a := newAccordOf(t, 3)
