@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -100,6 +99,30 @@ func TestTwoOwnersOrdersNeverRunAtOnce(t *testing.T) {
 	}
 	if second {
 		t.Errorf("nation 1's order started %d s into the 20 s of nation 0's", 20-behindS)
+	}
+}
+
+// The owners have signed the true time, and stations set the clock right at any second around the two windows.
+func TestTwoOwnersOrdersNeverRunAtOnceThoughTheClockIsCorrectedTwice(t *testing.T) {
+	const behindS = 15
+	g := newGround(t)
+	for setAt := int64(-20); setAt < 40; setAt++ {
+		c, start := clockBehind(t, g, behindS)
+		var starts []int64 // by the true time, from the first window
+		for at := int64(-20); at < 60; at++ {
+			m := Moment{Now: start + at - behindS}
+			if at >= setAt {
+				m = Moment{Now: start + at, SetS: behindS}
+			}
+			for _, e := range c.Advance(m).Log {
+				if e.Event == Executed {
+					starts = append(starts, at)
+				}
+			}
+		}
+		if len(starts) != 2 || starts[0] < 0 || starts[1] < starts[0]+20 {
+			t.Errorf("with the clock set at %d, the orders of 20 s started at %v", setAt, starts)
+		}
 	}
 }
 
@@ -206,14 +229,22 @@ func TestALeapThatIsUndoneRunsNoLaneOutOfOrder(t *testing.T) {
 	expectOutcome(t, c, 0, Executed)
 }
 
-// In a fast trial, the host wakes the satellite only when two windows have opened.
-func TestALateHostStartsNoTwoOrdersTogether(t *testing.T) {
-	if knownbug.Open(t, 12, `both started at`) {
-		return
-	}
-	c, start := clockBehind(t, newGround(t), 0)
-	if log := c.Advance(Moment{Now: start + 20, GraceS: 118}).Log; len(log) > 1 && log[0].Event == Executed && log[len(log)-1].Event == Executed {
-		t.Errorf("two owners' orders of 20 s both started at %d", log[0].At)
+// The host wakes the satellite only when two windows have opened. Only a fast trial gives any grace for that.
+func TestALateHostStartsOrdersOnlyWithinItsGraceAndSaysHowLate(t *testing.T) {
+	const lateS = 20
+	for graceS, want := range map[int64][]Event{0: {Expired, Executed}, lateS - 1: {Expired, Executed}, 118: {Executed, Finished, Executed}} {
+		c, start := clockBehind(t, newGround(t), 0)
+		var events []Event
+		for _, entry := range c.Advance(Moment{Now: start + lateS, GraceS: graceS}).Log {
+			events = append(events, entry.Event)
+		}
+		if !slices.Equal(events, want) {
+			t.Errorf("with %d s of grace it logged %v, want %v", graceS, events, want)
+		}
+		first := c.owners[0].lane(1).orders[1]
+		if ran := first.Run != nil; ran && first.Run.EarliestS != lateS || !ran && first.Reason != msg.Reason_MISSED {
+			t.Errorf("with %d s of grace the first order is %+v, with the run %+v", graceS, first, first.Run)
+		}
 	}
 }
 
