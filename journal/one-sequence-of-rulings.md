@@ -46,3 +46,5 @@ So a renewal keeps the number, and voids one motion by its id. If no liar acts i
 
 The model has the two rules that keep a renewal from voiding votes that stand: a nation whose own vote stands signs none (`RENEW_STANDING`), and none votes for a motion that is to be voided (`VOTE_CLOSED`).
 Among seven, two honest votes and two liars still make a certificate that no renewal voids. To renew after two votes would let two liars fill every satellite with rulings.
+
+On real processes, four nations at 10,000 times real speed cast two of the three votes for a revocation. All four had the renewal by day 40, and both satellites logged it. The old motion took no more votes, and a new revocation carried.

@@ -26,6 +26,16 @@ The model also fails if answers outlast the news (`KEEP_ANSWERS`), or if a repli
 
 The first reclaim failed in 5 of 20 trials on three crowded cores: the question about the new key got no answer in time. Every connection to or from a shut-out replica was redialling four times a second, each time with a whole handshake.
 Such a pair of processes now tries once a second, and the question is asked again after a failed handshake.
+That pause at first came after the dial, so the dials went on. It now comes before.
+
+| nine replicas, of which three are shut out | cores |
+|---|---|
+| before the theft | 0.7 |
+| with no pause | 1.9 |
+| with the pause after the dial | 1.2 |
+| with the pause before it | 0.8 |
+
+Five such trials at once on four cores pass. Seven on two cores still fail 3 times in 7, for plain want of processors: there a proposal takes up to 4.7 s with no roster at all, and the API waits for 5.
 
 Both models were written before the code. They are small, 102 to 207 states, and leave out pairs and groups of five.
 

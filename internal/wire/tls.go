@@ -55,6 +55,16 @@ func provenKey(state tls.ConnectionState) ed25519.PublicKey {
 // connections to that peer would otherwise try four times a second.
 const futileFor = time.Second
 
+// unlessFutile returns a path that fails during that pause.
+func (e *Endpoint) unlessFutile(path Path, to Identity) Path {
+	return func(ctx context.Context) (net.Conn, error) {
+		if since, held := e.directory.futile.Load(to); held && time.Since(since.(time.Time)) < futileFor {
+			return nil, fmt.Errorf("%v and this process have just found that a key of theirs is replaced", to)
+		}
+		return path(ctx)
+	}
+}
+
 var errNotItsKey = errors.New("the address answers without the key")
 
 // pinned is a caller's credentials, which accept one process only, by the key that it has at the time.
@@ -67,9 +77,6 @@ type pinned struct {
 
 func (p *pinned) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	e := p.endpoint
-	if since, held := e.directory.futile.Load(p.peer); held && p.former == nil && time.Since(since.(time.Time)) < futileFor {
-		return nil, nil, fmt.Errorf("%v and this process have just found that a key of theirs is replaced", p.peer)
-	}
 	c, err := e.shakeHands(ctx, raw, p.peer, p.former)
 	if p.former == nil && (e.Replaced() || errors.Is(err, errNotItsKey) && e.Rosters().Head(p.peer.Nation).Version > 0) {
 		e.directory.futile.Store(p.peer, time.Now())
