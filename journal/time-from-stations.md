@@ -28,3 +28,6 @@ The check of promises found a nation eight minutes ahead with no fault. Its cloc
 A count now has no speed until the clock runs, and counts are dropped when the speed changes.
 
 On overloaded cores a cold start once believed a bad clock though its station was up. It then gave stations only 3 s, and took a ledger whose log was not yet replayed for a new nation's. We could not tell which it was, and mended both.
+
+A cold start at first asked nobody if its ledger was empty, since a new nation has nothing to lose. But a nation that has lost its disks is founded anew too, and on new machines. With clocks 40 days ahead it read its copy,
+gave up its open orders and refused every new one, though all its partners were heard (bug 281). Only a founding within ten minutes of the charter's start now skips the question.

@@ -68,7 +68,7 @@ func (t *timekeeper) with(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	dated, steady := t.node.machine.dated.Load(), t.steady.Read()
 	use(t.keeper, timekeeping.Moment{
 		UptimeMs: time.Since(t.started).Milliseconds(), ClockMs: t.node.config.Clock.NowMilli(), SteadyMs: steady.MissionMs - steady.SetMs,
-		Speed: t.node.Speed(), LedgerS: dated.now, Era: dated.era,
+		Speed: t.node.Speed(), LedgerS: dated.now, Era: dated.era, CharterS: t.node.charter.Start.Unix(),
 	})
 }
 

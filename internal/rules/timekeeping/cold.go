@@ -8,6 +8,9 @@ import "cmp"
 // stationsForMs is how long a cold start waits for stations that may know the time. It could grant little without them.
 const stationsForMs = 30_000
 
+// foundingMs is how long after the charter's start a new ledger still asks nobody for the time.
+const foundingMs = 600_000
+
 // A coldStart is the state of a replica that has had no time since it started.
 type coldStart struct {
 	sinceMs  int64  // the uptime at which it began to wait, or 0
@@ -17,9 +20,13 @@ type coldStart struct {
 
 // startCold sets the kept clock by the partners, if a majority of all the nations agree that the machines' clocks are ahead.
 // They can't put it forward, since that would let them expire orders. It reports whether to go on waiting for them or for
-// the stations. A new nation has nothing to lose, and a trial's clock that stands still comes from no time server.
+// the stations. A trial's clock that stands still comes from no time server.
 func (k *Keeper) startCold(m Moment, shown span) (waits bool) {
-	if k.cold == nil || m.LedgerS == 0 && !k.cold.hadTime || m.Speed == 0 {
+	if k.cold == nil || m.Speed == 0 {
+		return false
+	}
+	// At the Accord's founding nobody has a time to tell. A ledger that is founded later may be about to read a lost one's copy.
+	if m.LedgerS == 0 && !k.cold.hadTime && shown.earliest <= m.CharterS*1000+foundingMs {
 		return false
 	}
 	k.cold.sinceMs = cmp.Or(k.cold.sinceMs, m.UptimeMs)

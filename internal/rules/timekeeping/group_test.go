@@ -67,7 +67,7 @@ func (g *group) skew(aheadS int64, replicas ...int) {
 func (g *group) moment(r *replica) Moment {
 	return Moment{
 		UptimeMs: g.nowMs - r.startedMs, ClockMs: g.nowMs + r.aheadS*1000, SteadyMs: g.nowMs - r.startedMs - r.steadyLagS*1000,
-		Speed: 1, LedgerS: g.ledgerS, Era: g.era,
+		Speed: 1, LedgerS: g.ledgerS, Era: g.era, CharterS: began,
 	}
 }
 

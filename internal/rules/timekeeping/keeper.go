@@ -44,6 +44,7 @@ type Moment struct {
 	Speed    float64 // mission seconds to a wall second
 	LedgerS  int64   // the time of its copy of the ledger
 	Era      uint64  // how often an administrator has set that
+	CharterS int64   // when the Accord began
 }
 
 // toleranceMs is how far apart two clocks may be and still agree.

@@ -19,7 +19,7 @@ func TestTheTrueTimeIsWithinTheDoubt(t *testing.T) {
 		"two behind, two unheard":  {5, []int64{-900, -600}, 900, 900},
 		"one each way, one silent": {5, []int64{-900, 0, 900}, 0, 0},
 	} {
-		k, m := New(c.replicas, nations, 0), Moment{UptimeMs: siblingFreshMs, ClockMs: began * 1000, Speed: 1}
+		k, m := New(c.replicas, nations, 0), Moment{UptimeMs: siblingFreshMs, ClockMs: began * 1000, Speed: 1, CharterS: began}
 		for i, aheadS := range c.aheadS {
 			k.HearSibling(m, i+1, Reading{ClockMs: m.ClockMs + aheadS*1000, Speed: 1}, 0)
 		}

@@ -237,3 +237,22 @@ func TestStationsMeasureNoOutageOfATimeThatTheyNeverSaw(t *testing.T) {
 		t.Error("the stations have seen its time now, and still measure nothing")
 	}
 }
+
+// The nation has lost its disks, and its new machines' clocks are 40 days ahead. Its partners answer after 2 s.
+func TestALedgerThatIsFoundedLateAsksItsPartnersBeforeItBelievesItsMachines(t *testing.T) {
+	g := newGroup(t, 40*dayS, 40*dayS, 40*dayS)
+	g.ledgerS = 0
+	if g.wait(2); g.ledgerS != 0 {
+		t.Error("it decided before anyone could answer")
+	}
+	g.partners, g.theirDoubtS = times(4, 0), 0
+	g.wait(10)
+	g.expect(0, 0)
+}
+
+func TestANationThatIsFoundedWithItsAccordWaitsForNobody(t *testing.T) {
+	g := newGroup(t, 0, 0, 0)
+	g.ledgerS = 0
+	g.wait(1)
+	g.expect(0, 0)
+}
