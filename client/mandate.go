@@ -50,11 +50,11 @@ type Motion struct {
 	Voters        []int    `json:"voters"`
 	Needed        int      `json:"needed"`
 	Carried       bool     `json:"carried"`
-	Follows       uint32   `json:"follows,omitempty" doc:"For a grant: the nation's newest mandate when it was put"`
-	Failed        bool     `json:"failed,omitempty" doc:"It takes no more votes, since another ruling came first or its votes have lapsed. Propose it again if it is still wanted"`
-	SignersNeeded int      `json:"signers_needed,omitempty" doc:"How many nations must be in touch to sign it, once it has its votes. Left out: votes alone carry it"`
+	Follows       uint32   `json:"follows,omitzero" doc:"For a grant: the nation's newest mandate when it was put"`
+	Failed        bool     `json:"failed,omitzero" doc:"It takes no more votes, since another ruling came first or its votes have lapsed. Propose it again if it is still wanted"`
+	SignersNeeded int      `json:"signers_needed,omitzero" doc:"How many nations must be in touch to sign it, once it has its votes. Left out: votes alone carry it"`
 	Signers       []int    `json:"signers,omitempty" doc:"The nations that signed it, once it has carried"`
-	Place         uint64   `json:"place,omitempty" doc:"Its place in the Accord's sequence of rulings, once it has carried"`
+	Place         uint64   `json:"place,omitzero" doc:"Its place in the Accord's sequence of rulings, once it has carried"`
 }
 
 // A Mandate is a nation's right to command some satellites.

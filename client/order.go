@@ -123,6 +123,8 @@ type Order struct {
 	Cancelling bool      `json:"cancelling,omitzero" doc:"A cancellation waits for the satellite's word"`
 	Overdue    bool      `json:"overdue,omitzero" doc:"Its window passed over two hours ago, and the satellite has not reported yet"`
 	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
+
+	SatelliteSilent bool `json:"satellite_silent,omitzero" doc:"Its satellite has stopped answering, so it runs only if that comes back in time"`
 }
 
 // A Window is the seconds from Start up to, but without, End.

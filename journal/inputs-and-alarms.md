@@ -13,3 +13,11 @@ Each fault was met by following the documents with default flags, or with a file
 | The console gave up on an order after four tries, and stayed in doubt | It sends each order until it has an answer | Disabling the buttons meanwhile, which one order in doubt would do for as long as the outage lasts |
 
 Dates such as 08/01/2027 and decimal commas in an orbit file are refused with the field and its value, and not guessed.
+
+## Files as people save them
+We wrote an OMM table, an OMM in JSON, a TLE file, a charter and a file of orders again in 196 ways: other encodings, separators, line ends, dates and numbers. None was misread.
+Each was read as before, or refused with its cause. The only ordinary form that is refused is a time with a space for its `T`, in a charter or an order.
+
+## What screenshots showed
+An open motion had a stray `0`: four of its fields were sent as zero where the API says that they are left out, since `omitempty` keeps a zero number in the second JSON package.
+The console had no word of the copy, the release, a missing key, a wrong clock or the bounds on a late start. And 15 of the 20 alerts had no case in which they fire.

@@ -172,7 +172,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 		s.row("why", o.Advice)
 	}
 	if o.Satellite != nil {
-		s.row("satellite", *o.Satellite)
+		s.row("satellite", fmt.Sprint(*o.Satellite)+wordIf(o.SatelliteSilent, ", which has stopped answering: the order runs only if it comes back in time"))
 	}
 	if o.Target != nil {
 		s.row("target", fmt.Sprintf("%g,%g", o.Target[0], o.Target[1]))
@@ -192,7 +192,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 
 // describeState is the state with whatever qualifies it, as in "expired (revoked)".
 func describeState(o client.Order) string {
-	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Overdue, " overdue"))
+	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent"))
 	return string(o.State) + wordIf(len(remarks) > 0, " ("+strings.Join(remarks, ", ")+")")
 }
 

@@ -61,6 +61,9 @@ func (n *Node) Bootstraps() ledger.Bootstraps { return *n.machine.bootstraps.Loa
 // Restored reports whether the ledger is halted as a backup's copy. Like Token, it takes no lock.
 func (n *Node) Restored() bool { return n.machine.restored.Load() }
 
+// SilentSatellites lists those that have stopped answering the stations, in order. It takes no lock either.
+func (n *Node) SilentSatellites() []int { return *n.machine.silent.Load() }
+
 // A Status is whether a replica can serve.
 type Status struct {
 	replica.Status

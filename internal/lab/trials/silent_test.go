@@ -55,10 +55,13 @@ func TestADeadSatelliteIsShownAsSilentAndIsTheLastChoice(t *testing.T) {
 	} {
 		r := c.request
 		r.Target, r.NotBefore, r.DurationS, r.Acknowledge = &place, its.Start, 1, client.InTurn
-		if order := tr.granted(0, r); (*order.Satellite == dead) != c.onDead {
-			t.Errorf("order %s went to satellite %d", order.ID, *order.Satellite)
+		if order := tr.granted(0, r); (*order.Satellite == dead) != c.onDead || order.SatelliteSilent != c.onDead {
+			t.Errorf("order %s went to satellite %d, which it calls silent: %t", order.ID, *order.Satellite, order.SatelliteSilent)
 		}
 	}
 	restart()
 	awaitFleet(false)
+	if order, err := tr.desks[0].Order(tr.ctx(), "named"); err != nil || order.SatelliteSilent {
+		t.Errorf("once its satellite is back, the order is %+v (%v)", order, err)
+	}
 }

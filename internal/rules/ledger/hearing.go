@@ -47,7 +47,23 @@ func (l *Ledger) notePasses(passes []*PassOutcome) {
 			l.hearings.note(l.store, pass, l.charter.Station(int(pass.Station)).Nation, l.Now())
 		}
 	}
+	if len(passes) > 0 {
+		l.listSilent()
+	}
 }
+
+func (l *Ledger) listSilent() {
+	l.silent = nil
+	for satellite := range l.hearings {
+		if l.Silent(satellite) {
+			l.silent = append(l.silent, satellite)
+		}
+	}
+	slices.Sort(l.silent)
+}
+
+// SilentSatellites lists all that are Silent, in order. The caller may keep the list, but not change it.
+func (l *Ledger) SilentSatellites() []int { return l.silent }
 
 // LastHeard returns when a station last said that a satellite had answered, or 0, and how many contacts it has missed since.
 func (l *Ledger) LastHeard(satellite int) (at int64, missed int) {

@@ -49,6 +49,20 @@ func TestAVoterIsToldWhichKeyAGrantNames(t *testing.T) {
 	b.expect(t, "asked.split('?')[0]", "Vote to grant Corvany its next mandate, with its present key")
 }
 
+func TestTheAccordPageShowsTheCopyTheReleaseAndOnlyWhatAMotionHas(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'accord'")
+	b.see(t, ".partners .facts", "of its 4 keepers reached")
+	b.see(t, ".partners .facts", "every replica runs build")
+	b.eval(t, `(form => {
+		[form.elements.kind.value, form.elements.nation.value] = ['revoke', 2];
+		form.requestSubmit();
+	})(document.querySelector('.votes form'))`)
+	b.see(t, ".votes article", "1 vote, 2 needed")
+	b.expect(t, "document.querySelector('.votes article').textContent", "openRevoke Corvany’s mandate 1 on every satellite.1 vote, 2 needed: Aldmark.")
+	b.expect(t, "trouble", "")
+}
+
 // A node may end any page early. Here each ends after two items.
 func TestATimelineHasTheOrdersOfEveryPage(t *testing.T) {
 	if os.Getenv("BOREAL_LONG") != "1" {

@@ -10,7 +10,7 @@ export const title = 'Accord';
 export function open(root, _, signal) {
   const [partners, lending, votes, trail] = [1, 2, 3, 4].map(() => h('div.scroll'));
   const group = h('span.readout'), lent = h('span.readout'), complaint = h('p.wrong', { role: 'alert' });
-  let mandates = [];
+  let mandates = [], versions;
 
   const hurry = poll(signal, 2000, async () => {
     const [motions, acts, fresh] = await Promise.all([list('motions'), first('audit', { limit: 30 }), list('mandates')]);
@@ -24,6 +24,8 @@ export function open(root, _, signal) {
     show(lending, loanTable(loans));
     show(lent, `${partial ? 'the first ' : ''}${sum('deeds')} deeds for this hour and later, ${sum('in_transit')} in transit`);
   });
+
+  poll(signal, 5000, async () => { versions = await get('upgrade'); });
 
   async function cast(path, body, question) {
     if (!confirm(`${question} A vote can’t be taken back.`)) return;
@@ -42,8 +44,16 @@ export function open(root, _, signal) {
   tick(signal, 500, () => {
     const { replica, replicas, leader, term } = live.status.raft;
     show(group, `seen from replica ${replica} of ${replicas}; ${leader < 0 ? 'no leader' : `replica ${leader} leads`} in term ${term}; ${plural(live.status.asks_sent, 'ask')} sent`);
-    show(partners, nationTable(mandates));
+    show(partners, nationTable(mandates), h('dl.facts', h('dt', 'Our copy'), h('dd', describeCopy(live.status.copy)), versions && [h('dt', 'Release'), h('dd', describeRelease(versions))]));
   });
+}
+
+const describeCopy = ({ keepers, reached, unsent, lag_s }) =>
+  `${reached} of its ${plural(keepers, 'keeper')} reached; ${unsent ? `most stations lack ${plural(unsent, 'commit')}, of the last ${length(lag_s)}` : 'up to date'}`;
+
+function describeRelease({ ledger, replicas }) {
+  const programs = replicas.map(program => program.answers ? `build ${program.commit}` + (program.ledger === ledger ? '' : ` (ledger ${program.ledger})`) : 'no answer');
+  return `ledger ${ledger}; ${new Set(programs).size === 1 ? `every replica runs ${programs[0]}` : programs.map((program, i) => `replica ${i}: ${program}`).join(', ')}`;
 }
 
 function nationTable(mandates) {

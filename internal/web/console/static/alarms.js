@@ -2,9 +2,10 @@
 
 import { failures } from './api.js';
 import { isCutOff, live, silentForMs } from './live.js';
-import { nationName, plural, satelliteName, sentence, stationName, together } from './words.js';
+import { length, nationName, plural, satelliteName, sentence, stationName, together } from './words.js';
 
 const staleAfterMs = 6000;
+const copyLagsAfterS = 60; // of wall time
 
 export function alarms() {
   const { status, satellites } = live;
@@ -46,6 +47,12 @@ export function alarms() {
       works: `${rest ? `orders on the other ${plural(rest, 'satellite')}, ` : ''}receipts, voting, and carrying partners’ commands. The quota is frozen, not lost, until a majority grants the next mandate.`,
     });
   }
+  if (status.key_missing_on) {
+    raised.push({
+      level: 'grave', title: 'Key missing', what: `The leader lacks the private key of ${us}’s mandate on ${plural(status.key_missing_on, 'satellite')}, so nothing is granted there.`,
+      works: 'commands that are on board. Put the key in every replica’s folder of mandate keys.',
+    });
+  }
   // If it isn't, another alarm says what little works.
   const granting = status.ready && !status.halted && status.stations_reached > 0;
   const lost = status.partners.filter(p => p.link === 'none').map(p => nationName(p.nation));
@@ -69,19 +76,32 @@ export function alarms() {
 
 const few = names => together(names.length > 5 ? [...names.slice(0, 4), `${names.length - 4} more`] : names);
 
-function outages({ ready, raft, stations_reached, stations_down, silent_satellites }, granting) {
+function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, stations_down, silent_satellites }, granting) {
   const raised = [];
   if (raft.down) {
     const isLast = raft.down.length === Math.floor(raft.replicas / 2);
     raised.push({
       level: 'warning', title: 'Replica down', works: granting && 'ordering, through the others.',
-      what: `${sentence(`${together(raft.down.map(replica => `replica ${replica}`))} can’t be counted on`)}${isLast ? ' One more failure stops the nation.' : ''}`,
+      what: `${sentence(`${together(raft.down.map(replica => `replica ${replica}`))} can’t be counted on`)}${isLast ? ' One more failure stops the nation.' : ''}` +
+        (raft.pair ? ' The rest have paired up, so any of them can restart without it.' : ''),
     });
   }
   if (ready && !stations_reached) {
     raised.push({ level: 'grave', title: 'No station', what: 'No station can be reached, so no order is granted or sent up, and no receipt comes down.', works: 'commands that are already on board.' });
   } else if (stations_down) {
     raised.push({ level: 'warning', title: 'Station down', what: `Our own ${few(stations_down.map(stationName))} can’t be reached.`, works: granting && `sending up through ${plural(stations_reached, 'other station')}.` });
+  }
+  if (ready && copy.lag_s > copyLagsAfterS * Math.max(speed, 1)) {
+    raised.push({
+      level: 'warning', title: 'Copy lags', what: `Most of our stations lack the records of the last ${length(copy.lag_s)}, so a loss of the replicas’ disks would cost orders.`,
+      works: granting && 'ordering. Every order is still saved by the replicas.',
+    });
+  }
+  if (clock_lead_s) {
+    raised.push({
+      level: 'warning', title: 'Wrong clock', what: `This machine’s clock is ${length(clock_lead_s)} ${clock_lead_s > 0 ? 'ahead of' : 'behind'} the nation’s time.`,
+      works: granting && 'ordering, by the nation’s time.',
+    });
   }
   if (silent_satellites) {
     raised.push({

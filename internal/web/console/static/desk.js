@@ -5,7 +5,7 @@ import { field, form, h, panel, select, show, table } from './dom.js';
 import { mayTask, now, remember, seconds, stamp, tick } from './live.js';
 import { followOrder } from './order.js';
 import * as outbox from './outbox.js';
-import { badge, place, satelliteLink, time } from './words.js';
+import { badge, place, satelliteLink, spaced, time } from './words.js';
 
 const firstReach = { rows: 40, spanS: 12 * 3600, words: 'in the next 12 hours' };
 const wholeReach = { spanS: 366 * 86400, words: 'as far as orders reach' }; // the node stops at its horizon
@@ -66,7 +66,7 @@ export function openDesk(root, parameters, scene, signal) {
 
   function row(o, target) {
     if (o.silent) o = { ...o, availability: 'none', reason: 'silent' };
-    const lack = lacks[o.reason] ?? o.reason;
+    const lack = lacks[o.reason] ?? spaced(o.reason ?? '');
     return h('tr', { 'data-key': `${o.satellite} ${o.end}`, class: o.availability },
       h('td.time', time(o.start)), h('td', satelliteLink(o.satellite)),
       h('td', badge(o.availability, o.availability === 'none' && lack ? lack : availabilities[o.availability])),

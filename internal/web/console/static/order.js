@@ -16,6 +16,7 @@ const meanings = {
   executed: 'The satellite’s signed receipt says that it ran.',
   cancelled: 'It did not run, and never will.',
 };
+const runs = { yes: 'yes', no: 'no, so it is safe to order again', partly: 'it started, and may not have finished', unknown: 'nobody knows' };
 
 export const orderLink = order => h('a', { href: address('orders', { order: order.id }), title: order.id }, order.id);
 
@@ -23,8 +24,9 @@ export const orderLink = order => h('a', { href: address('orders', { order: orde
 export const mayHaveRun = order => ['no_record', 'cut_short'].includes(order.reason);
 
 export const stateOf = order => [
-  badge(order.state), mayHaveRun(order) && badge('doubt', 'may have run'), order.state === 'executed' && order.reason && badge('doubt', spaced(order.reason)),
+  badge(order.state), mayHaveRun(order) && badge('doubt', order.ran === 'partly' ? 'ran partly' : 'may have run'), order.state === 'executed' && order.reason && badge('doubt', spaced(order.reason)),
   order.retryable && badge('doubt', 'for now'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
+  order.satellite_silent && badge('lost', 'satellite silent'),
 ];
 
 // followOrder keeps root showing an order. It returns the function that says
@@ -85,12 +87,13 @@ function describe(order) {
   const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
   const fact = (name, ...value) => [h('dt', name), h('dd', value)];
   return [
-    h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), order.advice ?? meanings[order.state]),
+    h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), order.advice ?? meanings[order.state],
+      order.satellite_silent && ' Its satellite has stopped answering, so it runs only if that comes back in time.'),
     order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name))),
     h('dl.facts',
       order.window ? fact('Window', `${time(order.window.start)} for ${order.duration_s} s, ${until(order.window.start)}`)
         : fact('Asked for', `${order.duration_s} s, from ${order.not_before ? time(order.not_before) : 'now'}`, order.not_after && ` to ${time(order.not_after)}`),
-      order.ran && order.window && fact('Ran', order.ran),
+      order.ran && order.window && fact('Ran', runs[order.ran], order.started && `, starting between ${time(order.started.earliest)} and ${time(order.started.latest)}`),
       order.attempt && fact('Tried again', plural(order.attempt, 'time')),
       fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
       order.target && fact('Target', place(order.target)),
