@@ -44,6 +44,15 @@ func TestAlertsAreWellFormedAndFire(t *testing.T) {
 	promtool(t, nil, "test", "rules", "testdata/alerts_test.yaml")
 }
 
+func TestEveryAlertIsSeenToFire(t *testing.T) {
+	cases := read(t, "testdata/alerts_test.yaml")
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllSubmatch(read(t, "alerts.yaml"), -1) {
+		if !bytes.Contains(cases, fmt.Appendf(nil, "alertname=%q", alert[1])) {
+			t.Errorf("no case makes %s fire", alert[1])
+		}
+	}
+}
+
 func TestAlertsPointIntoTheRunbook(t *testing.T) {
 	runbook := bytes.ToLower(read(t, "../docs/runbook.md"))
 	for _, link := range regexp.MustCompile(`runbook.md#(\S+)`).FindAllSubmatch(read(t, "alerts.yaml"), -1) {
