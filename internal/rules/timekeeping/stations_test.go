@@ -1,6 +1,10 @@
 package timekeeping
 
-import "testing"
+import (
+	"testing"
+
+	"accord.example/boreal/internal/platform/knownbug"
+)
 
 const frozenS = 6 * 3600
 
@@ -41,6 +45,17 @@ func (g *group) powerCut(forS int64) {
 	}
 }
 
+func TestANationWhoseEveryClockWasStoppedDecidesNothingByTheOldTime(t *testing.T) {
+	if knownbug.Open(t, 173, `it decides by a time that is 21600 s old`) {
+		return
+	}
+	g := withStations(t, 3)
+	g.freeze(frozenS)
+	if told := g.tell(0); told.Now != 0 && !told.Premature && apart(told.Now, g.nowMs/1000) > 1 {
+		t.Errorf("it decides by a time that is %d s old", g.nowMs/1000-told.Now)
+	}
+}
+
 func TestANationWhoseEveryClockWasStoppedIsRightOnceItHearsItsStations(t *testing.T) {
 	g := withStations(t, 3)
 	g.freeze(frozenS)
@@ -57,6 +72,23 @@ func TestANationWhoseEveryClockWasStoppedIsRightOnceItHearsItsStations(t *testin
 		g.wait(seconds)
 		g.expect(0, 0)
 	}
+}
+
+// Two of three are removed, and later one is added.
+func TestTheStationsThatARosterListsTellOfAFreeze(t *testing.T) {
+	g := withStations(t, 3)
+	change := func(stations []groundStation, former ...int) {
+		g.stations = stations
+		for _, r := range g.replicas {
+			r.ChangeStations(former)
+		}
+	}
+	change(g.stations[2:], 2)
+	change(append(g.stations, groundStation{boot: 7, lostS: 50}), 0, -1)
+	g.wait(8)
+	g.freeze(frozenS)
+	g.wait(2)
+	g.expect(0, 0)
 }
 
 func TestStationsEndTheDoubtThatALeapBrings(t *testing.T) {
