@@ -12,6 +12,7 @@ type Copy struct {
 	Reached int    `json:"reached" doc:"How many of them are taking it"`
 	Unsent  uint64 `json:"unsent" doc:"How many commits most of the stations lack, and the loss of every replica's disk could cost"`
 	LagS    int64  `json:"lag_s" doc:"Mission time since the first of those"`
+	Unread  int    `json:"unread,omitzero" doc:"How many keepers may hold orders of a former life that the new one has yet to read"`
 }
 
 // Life says how a nation stands that has halted, or has come back from a halt.

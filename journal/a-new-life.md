@@ -24,6 +24,13 @@ but still listed that quota as held. An uncleared hour now shows as none held, a
 A ledger that takes up a satellite's boot after a gap in its time bars every window up to its last sealed order. A new life seals all that it inherits, so one far order kept two days of new ones from running.
 `TestANationComesBackFromItsCopyAlone` showed that only when its replicas started over a second apart. Inherited orders can't run again, and no longer count there.
 
+**When the reading ends.** At first a halted ledger read each keeper once, and a new life read none. Three runs lost confirmed orders that the keepers held:
+52 that an old site sent between the reading and the vote, 37 at stations that returned a moment after the life began, and 33 under a key that was given as late.
+One more reading before the life begins would mend only the first, and waiting for every keeper would let one burnt station stop the nation. So the new life reads on.
+A keeper appends only after the head that its caller names, so once it has a piece of the new life's, one more reading is complete. The ledger notes that, and later leaders don't read it again.
+A late order's seconds may have been granted again. But that happens only in hours which the satellite had fenced, where the order can't have run, so it ends as `superseded` at once and is never booked.
+A ledger that went on before it knew that it was old has used serials again. The copy's grant now takes its serial back from a refusal. Against another grant it is still dropped, and its id is `unknown`.
+
 **What it costs.** Among three nations a deed needs both witnesses, so the partners can't transfer the next four days' hours. That now follows a thief's false proof too, which an overruling used to end for nothing.
 A nation that comes back with no backup loses the use of every hour of a satellite in which it had lent anything. Copying its deeds would mend that.
 A vote of the last second is lost like an order, and is then the one hidden vote that safe mode allows for among seven.

@@ -64,6 +64,9 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 	default:
 		add("copy", "at %d of %d keepers; up to date", kept.Reached, kept.Keepers)
 	}
+	if kept.Unread > 0 {
+		add("former life", "%d keepers are unread, and may hold more of its orders; if they are up, see the leader's log for a missing key", kept.Unread)
+	}
 	switch {
 	case life.Asked != "":
 		add("new life", "%s waits for the partners' vote", life.Asked)

@@ -25,6 +25,11 @@ func (n *Node) newCopy() *offsite.Copy {
 		View: n.machine.view, Barrier: n.raftBarrier, Log: n.log,
 		Voice:  func() []ed25519.PublicKey { return n.machine.voices.Load().Of(n.Nation()) },
 		Halted: n.halted,
+		Wants: func(keeper int32) bool {
+			wants := true // until there is a ledger to say
+			n.look(func(l *ledger.Ledger) { wants = l.WantsCopyAt(keeper) })
+			return wants
+		},
 		Commit: func(ctx context.Context, command *ledger.Command) error {
 			results, err := n.proposeUnchecked(ctx, command)
 			if err != nil {
@@ -97,6 +102,9 @@ func (n *Node) CopyStatus() CopyStatus {
 	n.machine.view(func(r store.Reader) { s.Reached, s.Unsent, s.Since = ledger.Archive{Reader: r}.CopyLag(n.Nation()) })
 	return s
 }
+
+// UnreadKeepers counts those that a new life has yet to read to the end.
+func (n *Node) UnreadKeepers(l *ledger.Ledger) int { return n.copy.Unread(l) }
 
 // AskForLife has a halted ledger draw the number of its next life, unless it has one.
 func (n *Node) AskForLife(ctx context.Context, by string) error {

@@ -88,6 +88,7 @@ func (s *server) viewStatus() client.Status {
 	_ = s.peek(func(l *ledger.Ledger) {
 		_, status.Feeds.Orders, _ = l.Counts()
 		status.Feeds.Deeds, status.Life = l.LastDeed(s.nation), viewLife(l)
+		status.Copy.Unread = s.node.UnreadKeepers(l)
 		for i, partner := range status.Partners {
 			status.Partners[i].Feeds.Deeds = l.DeedsGiven(partner.Nation)
 		}

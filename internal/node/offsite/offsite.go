@@ -1,7 +1,7 @@
 // Package offsite keeps a copy of a nation's own records at its stations and at two partners, and reads it back after a loss.
 //
 // No grant waits for it. Keepers can neither read nor forge it: they can only withhold it. send.go streams it, check.go
-// compares a ledger that has just started with it, and read.go gives a halted ledger what it lacks.
+// compares a ledger that has just started with it, and read.go gives a halted ledger, and then its new life, what that lacks.
 package offsite
 
 import (
@@ -44,6 +44,8 @@ type Config struct {
 	// View lends the ledger's store, if there is one just now.
 	View   func(func(store.Reader))
 	Halted func() bool
+	// Wants reports whether a keeper, by the ledger's number for it, may hold orders that the ledger lacks.
+	Wants func(keeper int32) bool
 	// Barrier and Commit go through Raft, and don't wait for Check.
 	Barrier func(context.Context) error
 	Commit  func(context.Context, *ledger.Command) error
@@ -76,6 +78,16 @@ type keeper struct {
 	// As the leader last found it:
 	answers  atomic.Bool
 	position atomic.Uint64
+	// tookOurs says that it has taken a piece from this ledger since any halt. A former life can then add no more.
+	tookOurs atomic.Bool
+}
+
+// number is how the ledger names a keeper.
+func (k *keeper) number() int32 {
+	if k.Role == wire.Station {
+		return int32(k.Index)
+	}
+	return int32(-1 - k.Nation)
 }
 
 // New does nothing until Check and Lead are called.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,11 +38,16 @@ type rig struct {
 	mu     sync.Mutex
 	disk   *store.Memory
 	ledger *ledger.Ledger
+
+	voices atomic.Pointer[[]ed25519.PrivateKey] // the nation's later keys that the replica holds, newest first
+	voice  atomic.Pointer[[]ed25519.PublicKey]
 }
 
 func withRig(t *testing.T, test func(*rig)) {
 	memnet.Test(t, func(t *testing.T) {
 		r := &rig{T: t}
+		r.hold()
+		r.voice.Store(new([]ed25519.PublicKey))
 		var err error
 		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 3, Satellites: 1})
 		r.must(err)
@@ -61,6 +67,8 @@ func (r *rig) must(err error) {
 		r.Fatal(err)
 	}
 }
+
+func (r *rig) hold(keys ...ed25519.PrivateKey) { r.voices.Store(&keys) }
 
 func (r *rig) pass(d time.Duration) { clock.Pause(r.Context(), d) }
 
@@ -106,15 +114,22 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 	r.must(err)
 	c = New(Config{
 		Charter: r.charter, Endpoint: r.endpoint(wire.Identity{Role: wire.Replica}, r.keys.Replicas[0][0]), Key: r.keys.Nations[0],
-		Voices: func() []ed25519.PrivateKey { return nil }, Voice: func() []ed25519.PublicKey { return nil },
+		Voices: func() []ed25519.PrivateKey { return *r.voices.Load() },
+		Voice:  func() []ed25519.PublicKey { return *r.voice.Load() },
 		FindKey: func(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
-			if !public.Equal(r.keys.Nations[0].Public()) {
-				return nil, errors.New("no such key")
+			for _, key := range append(slices.Clip(*r.voices.Load()), r.keys.Nations[0]) {
+				if public.Equal(key.Public()) {
+					return key, nil
+				}
 			}
-			return r.keys.Nations[0], nil
+			return nil, errors.New("no such key")
 		},
-		View:    func(read func(store.Reader)) { r.locked(func() { read(disk) }) },
-		Halted:  func() (halted bool) { r.locked(func() { halted = r.ledger.Halted() != "" }); return halted },
+		View:   func(read func(store.Reader)) { r.locked(func() { read(disk) }) },
+		Halted: func() (halted bool) { r.locked(func() { halted = r.ledger.Halted() != "" }); return halted },
+		Wants: func(keeper int32) (wants bool) {
+			r.locked(func() { wants = r.ledger.WantsCopyAt(keeper) })
+			return wants
+		},
 		Barrier: func(context.Context) error { return nil },
 		Commit:  func(_ context.Context, command *ledger.Command) error { return r.commit(command) },
 		Log:     slog.New(slog.NewTextHandler(r.Output(), nil)),

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
@@ -15,6 +16,8 @@ import (
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
+
+var errNoKey = errors.New("it needs a key")
 
 // cipherOf derives the copy's cipher from one of the nation's signing keys, so that there is no further key to keep.
 func (c *Copy) cipherOf(key ed25519.PrivateKey) cipher.AEAD {
@@ -43,7 +46,7 @@ func (c *Copy) seal(records *ledger.Records, head *msg.Head) *wire.Piece {
 func (c *Copy) open(piece *wire.Piece) ([]byte, error) {
 	key, err := c.FindKey(piece.Key)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errNoKey, err)
 	}
 	packed, err := c.cipherOf(key).Open(nil, nil, piece.Sealed, nil)
 	if err != nil {

@@ -30,18 +30,27 @@ const (
 
 var errStartOver = errors.New("the keeper's newest head must be judged again")
 
-// Lead sends the copy, or reads it back while the ledger is halted, until ctx ends.
+// Lead sends the copy unless the ledger is halted, and reads back what the ledger may lack, until ctx ends.
 func (c *Copy) Lead(ctx context.Context) {
 	for ctx.Err() == nil {
 		phase, end := context.WithCancel(ctx)
 		halted, keepers := c.Halted(), c.keepers()
-		var work sync.WaitGroup
-		if halted {
-			work.Go(func() { c.readBack(phase) })
-		} else {
-			work.Go(func() { c.sendAll(phase) })
+		for _, k := range keepers.all {
+			k.tookOurs.Store(false)
 		}
-		for clock.Pause(ctx, backlogEvery) && c.Halted() == halted && c.keepers() == keepers {
+		var work sync.WaitGroup
+		work.Go(func() { c.readBack(phase, keepers.all) })
+		goOnWhile := func(haltedIs bool) bool {
+			for clock.Pause(ctx, backlogEvery) && c.keepers() == keepers {
+				if c.Halted() != haltedIs {
+					return true
+				}
+			}
+			return false
+		}
+		if !halted || goOnWhile(true) { // the reading goes on into the new life
+			work.Go(func() { c.sendAll(phase) })
+			goOnWhile(false)
 		}
 		end()
 		work.Wait()
@@ -126,7 +135,9 @@ func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pi
 		if !bytes.Equal(newest.Head.GetSignature(), head.GetSignature()) {
 			return errStartOver
 		}
-		k.position.Store(position)
+		if k.position.Store(position); next.Piece != nil {
+			k.tookOurs.Store(true)
+		}
 		took := time.Since(calledAt)
 		if pause = clock.UntilBeat(sendEvery, 0); next.full {
 			pause = backlogEvery

@@ -141,17 +141,20 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 	})
 }
 
-// takeRecords adds to a halted ledger what it lacks of a piece. Pieces may come in any order, and any number of times.
+// takeRecords adds what the ledger lacks of a piece. A new life takes only a former life's orders. Pieces may come in any order, and any number of times.
 func (l *Ledger) takeRecords(piece *Records) {
+	orders := slices.DeleteFunc(slices.Clone(piece.Orders), func(o *Order) bool {
+		return !l.wellFormed(o) || !l.halted() && o.Serial > l.life.formerSerials()
+	})
 	for _, live := range []bool{false, true} { // an ending may have freed the seconds of a grant
-		for _, o := range piece.Orders {
+		for _, o := range orders {
 			if l.live(o) == live {
 				l.takeOrder(o)
 			}
 		}
 	}
 	for _, t := range piece.Timetables {
-		if l.archive().Timetable(l.self, t.Hour) != nil || l.addTimetable(l.self, t) != nil {
+		if !l.halted() || l.archive().Timetable(l.self, t.Hour) != nil || l.addTimetable(l.self, t) != nil {
 			continue
 		}
 		if t.Hour >= l.hour()-1 {
@@ -168,34 +171,61 @@ func (l *Ledger) takeRecords(piece *Records) {
 		}
 	}
 	for _, t := range piece.Revoked {
-		if !l.tokens[[sha256.Size]byte(t.Hash)].GetRevoked() {
+		if len(t.Hash) == sha256.Size && !l.tokens[[sha256.Size]byte(t.Hash)].GetRevoked() {
 			l.saveToken(t)
 		}
 	}
 }
 
+// wellFormed keeps out what only the thief of an old key would have sealed, and no ledger could hold.
+func (l *Ledger) wellFormed(o *Order) bool {
+	if o.Request == nil || len(o.History) == 0 || len(o.History) > maxHistory {
+		return false
+	}
+	if o.Start == 0 {
+		return o.State == msg.State_QUEUED || o.State.Ended() && o.State != msg.State_EXECUTED
+	}
+	return o.State > msg.State_QUEUED && o.Satellite >= 0 && int(o.Satellite) < len(l.lanes) &&
+		o.Start > 0 && o.Start < maxTime && o.Request.DurationS > 0 && o.Request.DurationS <= MaxDurationS
+}
+
 // takeOrder saves the copy's version of an order, if that is the later one.
 func (l *Ledger) takeOrder(o *Order) {
 	mine, namesake := l.archive().Order(o.Serial), l.archive().Find(o.Request.Id)
+	refusal := mine // that used the serial again, and yields it to a grant
+	if mine.GetState() != msg.State_REFUSED || mine.Request.Id == o.Request.Id || o.Start == 0 {
+		refusal = nil
+	} else {
+		mine = nil
+	}
+	if !l.halted() && mine.GetStart() == 0 {
+		l.endIfFenced(o)
+	}
+	compared := 2
+	if !l.halted() {
+		compared = 1 // only the stage, since this life has added to the history
+	}
 	switch {
 	case mine == nil && o.Serial <= l.totals.SweptThrough:
 		return
 	case mine != nil && (mine.Request.Id != o.Request.Id || mine.Start != 0 && (mine.Start != o.Start || mine.Satellite != o.Satellite)):
 		return // the ledger went on before it knew that it was old, and used the serial again
-	case mine != nil && slices.Compare(o.progress(), mine.progress()) <= 0:
+	case mine != nil && slices.Compare(o.progress()[:compared], mine.progress()[:compared]) <= 0:
 		if mine.LaneNumber != 0 || o.LaneNumber == 0 {
 			return
 		}
 		mine.LaneNumber, o = o.LaneNumber, mine
-	case mine == nil && namesake != nil && (namesake.State != msg.State_REFUSED || namesake.Serial > o.Serial):
+	case mine == nil && namesake != nil && (namesake.State != msg.State_REFUSED || namesake.Serial > o.Serial && o.Start == 0):
 		return
 	case o.Start != 0 && l.live(o) && l.lanes[o.Satellite].clashes(o):
 		return // the end of the other is still to be read, and this one is named again after it
 	}
-	if namesake != nil && namesake.State.Ended() {
-		l.forget(namesake)
-		l.store.Delete(key(stragglerPrefix, namesake.Serial))
-		l.store.Delete(key(submittedPrefix, o.Serial))
+	for _, replaced := range []*Order{refusal, namesake} {
+		if replaced.GetState().Ended() {
+			l.forget(replaced)
+			l.store.Delete(key(stragglerPrefix, replaced.Serial))
+			l.store.Delete(key(submittedPrefix, o.Serial))
+		}
 	}
 	l.store.Set(nameKey(idPrefix, o.Request.Id), binary.AppendUvarint(nil, o.Serial))
 	l.totals.Orders = max(l.totals.Orders, o.Serial)
@@ -210,7 +240,9 @@ func (l *Ledger) takeOrder(o *Order) {
 			l.enquire(o)
 		}
 	}
-	l.save(o, mine.GetState())
+	if l.save(o, mine.GetState()); !l.halted() {
+		l.inherit(o)
+	}
 }
 
 // progress orders the versions of one order. An ending that was only given for want of news yields to any other.

@@ -100,9 +100,38 @@ func (l *Ledger) MayLackOrders() bool {
 	return l.life.Mandate != 0 && l.Settled() < l.life.Began+l.charter.HorizonS+l.totals.Policy.RetentionS
 }
 
+// WantsCopyAt reports whether a keeper may hold orders that the ledger lacks. An old site can send more until the
+// keeper has a piece of the new life's, and a keeper can be away when that begins.
+func (l *Ledger) WantsCopyAt(keeper int32) bool {
+	return l.halted() || l.MayLackOrders() && !slices.Contains(l.life.Drained, keeper)
+}
+
+// formerSerials is the highest serial that a former life can have used.
+func (life *LifeState) formerSerials() uint64 { return uint64(life.Mandate-1) * serialsPerMandate }
+
+// endIfFenced ends an open order of a former life that is read only now, if its satellite had heard of this life
+// before the order could start. This life may have granted those seconds again.
+func (l *Ledger) endIfFenced(o *Order) {
+	if o.Start != 0 && (!o.State.Ended() || o.GivenUp) && !l.life.shares(int(o.Satellite), (o.Window().End-1)/escrow.HourS) {
+		o.State, o.Reason, o.Cancelling, o.GivenUp = msg.State_EXPIRED, msg.Reason_SUPERSEDED, false, false
+		o.History = append(o.History[:min(len(o.History), maxHistory-1)], &Event{State: o.State, At: l.Now()})
+	}
+}
+
+// inherit leaves a former life's open order to its satellite's word.
+func (l *Ledger) inherit(o *Order) {
+	switch o.State {
+	case msg.State_QUEUED:
+		l.giveUp(o) // it may have been granted, on any satellite
+	case msg.State_HELD, msg.State_ACCEPTED, msg.State_ON_BOARD:
+		l.move(o, msg.State_SEALED, &Event{Kind: Event_INHERITED})
+	}
+}
+
 func (l *Ledger) recover(r *Recover, by string) error {
+	_, drained := r.GetStep().(*Recover_Drained)
 	switch {
-	case !l.halted():
+	case !l.halted() && (l.life.Mandate == 0 || r.GetRecords() == nil && !drained):
 		return ErrNotHalted
 	case !l.timed:
 		return errUntimed
@@ -112,6 +141,10 @@ func (l *Ledger) recover(r *Recover, by string) error {
 		l.takeRecords(step.Records)
 	case *Recover_ReadFrom:
 		l.life.CopyRead, l.life.ReadFrom = true, step.ReadFrom
+	case *Recover_Drained:
+		if !slices.Contains(l.life.Drained, step.Drained) {
+			l.life.Drained = append(l.life.Drained, step.Drained)
+		}
 	case *Recover_Ask:
 		if l.life.Asked == 0 {
 			l.life.Asked = step.Ask
@@ -192,20 +225,21 @@ func (l *Ledger) beginLife(mandate uint32) {
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
 	for _, serial := range l.queue.Keys() {
-		l.giveUp(l.order(serial)) // it may have been granted, on any satellite
+		l.inherit(l.order(serial))
 	}
 	t.Halted, t.Restored, t.SaysClosed = "", false, true
-	t.Orders = max(t.Orders, uint64(mandate-1)*serialsPerMandate)
+	t.Orders = max(t.Orders, life.formerSerials())
 	for i := range l.lanes {
 		ln := &l.lanes[i]
 		ln.ReinstatedAs, ln.SuspectToHour = max(ln.ReinstatedAs, mandate), maxTime/escrow.HourS
 		l.saveLane(ln)
 		unsent := func(b booking) bool { return b.unsealed() || b.state == msg.State_ON_BOARD }
 		for _, serial := range ln.serials(escrow.Run{End: maxTime}, math.MaxInt, unsent) {
-			l.move(l.order(serial), msg.State_SEALED, &Event{Kind: Event_INHERITED})
+			l.inherit(l.order(serial))
 		}
 		l.review(ln)
 	}
 	l.clearTheWay("")
+	l.copier.changes() // so that every keeper is sent a piece, after which an old site can add none
 	l.note("", "life", "a new life began, under mandate %d", mandate)
 }

@@ -231,7 +231,7 @@ func (x *CopyProgress) GetReached() int32 {
 	return 0
 }
 
-// Recover is a step on a halted ledger's way to a new life.
+// Recover is a step on a halted ledger's way to a new life, or in that life's reading of the copy.
 type Recover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Step:
@@ -239,6 +239,7 @@ type Recover struct {
 	//	*Recover_Records
 	//	*Recover_ReadFrom
 	//	*Recover_Ask
+	//	*Recover_Drained
 	Step          isRecover_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -308,6 +309,15 @@ func (x *Recover) GetAsk() uint64 {
 	return 0
 }
 
+func (x *Recover) GetDrained() int32 {
+	if x != nil {
+		if x, ok := x.Step.(*Recover_Drained); ok {
+			return x.Drained
+		}
+	}
+	return 0
+}
+
 type isRecover_Step interface {
 	isRecover_Step()
 }
@@ -324,11 +334,17 @@ type Recover_Ask struct {
 	Ask uint64 `protobuf:"fixed64,3,opt,name=ask,proto3,oneof"` // a random number, for the partners' vote to name
 }
 
+type Recover_Drained struct {
+	Drained int32 `protobuf:"zigzag32,4,opt,name=drained,proto3,oneof"` // a keeper that has been read to the end since it took a piece of this life's
+}
+
 func (*Recover_Records) isRecover_Step() {}
 
 func (*Recover_ReadFrom) isRecover_Step() {}
 
 func (*Recover_Ask) isRecover_Step() {}
+
+func (*Recover_Drained) isRecover_Step() {}
 
 // LifeState says which of the nation's lives a ledger is, and how far it is towards the next.
 type LifeState struct {
@@ -340,6 +356,7 @@ type LifeState struct {
 	ReadFrom int32                  `protobuf:"varint,5,opt,name=read_from,json=readFrom,proto3" json:"read_from,omitempty"`
 	// By satellite: the first hour that nothing of a former life can reach. It is beyond all hours until the satellite has heard of this one.
 	FencedFromHour []int64 `protobuf:"varint,6,rep,packed,name=fenced_from_hour,json=fencedFromHour,proto3" json:"fenced_from_hour,omitempty"`
+	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"` // as in Recover: a station's index, or -1 less a partner's
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -416,6 +433,13 @@ func (x *LifeState) GetFencedFromHour() []int64 {
 	return nil
 }
 
+func (x *LifeState) GetDrained() []int32 {
+	if x != nil {
+		return x.Drained
+	}
+	return nil
+}
+
 var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
@@ -439,19 +463,21 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\"D\n" +
 	"\fCopyProgress\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
-	"\areached\x18\x02 \x01(\x05R\areached\"x\n" +
+	"\areached\x18\x02 \x01(\x05R\areached\"\x94\x01\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
-	"\x03ask\x18\x03 \x01(\x06H\x00R\x03askB\x06\n" +
-	"\x04step\"\xb5\x01\n" +
+	"\x03ask\x18\x03 \x01(\x06H\x00R\x03ask\x12\x1a\n" +
+	"\adrained\x18\x04 \x01(\x11H\x00R\adrainedB\x06\n" +
+	"\x04step\"\xcf\x01\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05asked\x18\x03 \x01(\x06R\x05asked\x12\x1b\n" +
 	"\tcopy_read\x18\x04 \x01(\bR\bcopyRead\x12\x1b\n" +
 	"\tread_from\x18\x05 \x01(\x05R\breadFrom\x12(\n" +
-	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHourB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHour\x12\x18\n" +
+	"\adrained\x18\a \x03(\x11R\adrainedB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_life_proto_rawDescOnce sync.Once
@@ -503,6 +529,7 @@ func file_internal_rules_ledger_life_proto_init() {
 		(*Recover_Records)(nil),
 		(*Recover_ReadFrom)(nil),
 		(*Recover_Ask)(nil),
+		(*Recover_Drained)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

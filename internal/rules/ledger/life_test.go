@@ -48,9 +48,7 @@ func recovery(step *ledger.Recover) *ledger.Command {
 func (w *world) readBack(n int, k *kept) {
 	head := chain.SignHead(w.accord, proto.CloneOf(k.head), w.keys.Nations[n])
 	w.do(n, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}})
-	for _, piece := range k.pieces {
-		w.must(w.do(n, piece).Err)
-	}
+	w.takePieces(n, k)
 }
 
 // askForLife returns the motion that a halted nation needs.

@@ -1,0 +1,135 @@
+package offsite
+
+import (
+	"crypto/ed25519"
+	"math"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// newLife has the halted nation, which is alone in its Accord, vote itself one.
+func (r *rig) newLife() {
+	_, key := charter.NewKey()
+	public := key.Public().(ed25519.PublicKey)
+	r.hold(append([]ed25519.PrivateKey{key}, *r.voices.Load()...)...)
+	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Recover{Recover: &ledger.Recover{Step: &ledger.Recover_Ask{Ask: 1}}}}))
+	var ballot *msg.Vote
+	var err error
+	r.locked(func() {
+		ballot, err = r.ledger.Ballot(r.ledger.Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: public, Life: 1}, false, false))
+	})
+	r.must(err)
+	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Vote{Vote: escrow.SignVote(r.charter.Fingerprint(), ballot, r.keys.Nations[0], key)}}))
+	r.voice.Store(&[]ed25519.PublicKey{public})
+	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}}))
+	r.locked(func() {
+		if why := r.ledger.Halted(); why != "" {
+			r.Error(why)
+		}
+	})
+}
+
+// loseDisks has the nation save orders, and returns its ledger as it was when it stopped.
+func (r *rig) loseDisks(orders int) *store.Memory {
+	_, stop := r.start(store.NewMemory())
+	r.save(orders)
+	r.pass(2 * time.Second)
+	stop()
+	return r.disk
+}
+
+func (r *rig) restored() *store.Memory {
+	r.disk = store.NewMemory()
+	var err error
+	r.ledger, err = ledger.Load(r.charter, 0, r.disk)
+	r.must(err)
+	r.save(0)
+	r.must(ledger.MarkRestored(r.disk))
+	return r.disk
+}
+
+// oldSiteSends gives the first station all that some disk holds.
+func (r *rig) oldSiteSends(c *Copy, disk *store.Memory) {
+	records, head := ledger.Archive{Reader: disk}.Piece(0, 0, math.MaxUint64, math.MaxInt)
+	c.visit(c.keepers().all[0], func(client wire.KeeperClient) {
+		newest, err := askNewest(r.Context(), client, false)
+		r.must(err)
+		_, err = client.Keep(r.Context(), &wire.KeepRequest{Piece: c.seal(records, head), Follows: newest.Head.GetSignature()})
+		r.must(err)
+	})
+}
+
+func (r *rig) expectLate(orders int) {
+	r.Helper()
+	r.pass(time.Minute)
+	if got := r.saved(); got != orders {
+		r.Errorf("it has %d orders of %d", got, orders)
+	}
+}
+
+func TestWhatAnOldSiteAddsUntilTheVoteIsRead(t *testing.T) {
+	withRig(t, func(r *rig) {
+		old := r.loseDisks(5)
+		r.save(5)
+		middle := old.Clone()
+		r.save(5)
+		c, stop := r.start(r.restored())
+		defer stop()
+		r.expectReadBack(5)
+		r.oldSiteSends(c, middle)
+		r.expectReadBack(10)
+		r.oldSiteSends(c, old)
+		r.newLife()
+		r.expectLate(15)
+	})
+}
+
+func TestAKeeperThatReturnsInTheNewLifeIsReadOnce(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.loseDisks(5)
+		for _, stop := range r.stops {
+			stop()
+		}
+		_, stop := r.start(r.restored())
+		r.expectReadBack(0)
+		r.newLife()
+		stop()
+
+		var reads atomic.Int32
+		_, stop = r.start(r.disk)
+		r.serve(1, func(*wire.KeptPieces) { reads.Add(1) })
+		r.expectLate(5)
+		stop()
+		reads.Store(0)
+		_, stop = r.start(r.disk)
+		defer stop()
+		if r.expectLate(5); reads.Load() > 0 {
+			r.Error("the next leader reads that keeper again")
+		}
+	})
+}
+
+func TestPiecesAreReadWhenTheirKeyIsFoundInTheNewLife(t *testing.T) {
+	withRig(t, func(r *rig) {
+		_, mislaid := charter.NewKey()
+		r.hold(mislaid)
+		r.loseDisks(5)
+		r.hold()
+		_, stop := r.start(r.restored())
+		defer stop()
+		r.expectReadBack(0)
+		r.newLife()
+		r.expectLate(0)
+		r.hold(append(slices.Clip(*r.voices.Load()), mislaid)...)
+		r.expectLate(5)
+	})
+}

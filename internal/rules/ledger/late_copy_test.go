@@ -1,0 +1,110 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func (w *world) takePieces(n int, k *kept) {
+	for _, piece := range k.pieces {
+		w.must(w.do(n, piece).Err)
+	}
+}
+
+func (w *world) expectEndings(n int, endings map[*ledger.Order]string) {
+	for o, want := range endings {
+		if got := w.findOrder(n, o.Request.Id); got.GetState().Word()+" "+got.GetReason().Word() != want || got.Serial != o.Serial || got.Start != o.Start {
+			w.t.Fatalf("%s should be %s, and is %v", o.Request.Id, want, got)
+		}
+	}
+	w.compareTwins()
+}
+
+func TestOrdersThatAreReadOnlyInTheNewLifeEndTruly(t *testing.T) {
+	for name, reported := range map[string]bool{"before the satellite reports the life": false, "after it has": true} {
+		t.Run(name, func(t *testing.T) {
+			w, ran := newWorld(t), map[uint64]int{}
+			w.onEntry = func(e onboard.Entry) {
+				if e.Event == onboard.Executed {
+					ran[e.Command.Order]++
+				}
+			}
+			share, backup := w.charter.Share(0, 0).EnergyJ, w.nations[0].store.Clone()
+			early, unreported, aboard := w.order(0, w.inHour(1, 1)), w.order(0, w.inHour(2, 1)), w.order(0, w.inHour(4, 1))
+			far, waiting := w.order(0, w.inHour(9, share)), w.inHour(9, share)
+			waiting.Queue = true
+			queued, elsewhere := w.order(0, waiting), w.copyOf(0)
+			w.pass(0)
+			w.wait(w.start + 2*hourS - 1)
+			w.passes(0)
+			elsewhere.catchUp(0, w.nations[0].store)
+			w.wait(w.start + 3*hourS)
+
+			w.restoreMarked(0, backup)
+			if w.newLife(0); !reported {
+				w.takePieces(0, elsewhere)
+			}
+			w.passes(0)
+			again := w.inHour(9, share)
+			again.Id = "again"
+			next := w.submit(0, again)
+			w.takePieces(0, elsewhere)
+			w.passes(0)
+			w.takePieces(0, elsewhere)
+			w.wait(w.start + 8*hourS)
+			w.pass(0)
+			w.wait(w.start + 10*hourS)
+			w.pass(0)
+			w.expectEndings(0, map[*ledger.Order]string{
+				early: "executed ", unreported: "executed ", aboard: "expired superseded", far: "expired superseded", queued: "expired no_record", next: "executed ",
+			})
+			if next.Start != far.Start || len(ran) != 3 || ran[early.Serial]+ran[unreported.Serial]+ran[next.Serial] != 3 {
+				t.Errorf("these ran: %v; the seconds of %v went to %v", ran, far, next)
+			}
+		})
+	}
+}
+
+// Only the thief of an old key could write these.
+func TestANewLifeTakesNoOrderOfItsOwnFromTheCopyNorAMalformedOne(t *testing.T) {
+	w := newWorld(t)
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	w.passes(0)
+	own := w.order(0, w.inHour(5, 1))
+	ended, astray := proto.CloneOf(own), proto.CloneOf(own)
+	ended.State, astray.Serial, astray.Request.Id, astray.Satellite = msg.State_CANCELLED, 7, "astray", 1<<20
+	piece := &ledger.Records{Orders: []*ledger.Order{ended, astray, {Serial: 8}}, Revoked: []*ledger.Token{{Revoked: true}}}
+	w.must(w.do(0, recovery(&ledger.Recover{Step: &ledger.Recover_Records{Records: piece}})).Err)
+	if got := w.orders(0); len(got) != 1 || got[0].State != own.State {
+		t.Errorf("it has %v", got)
+	}
+}
+
+// The ledger refused one order before it knew that it was old, and another, which was sent again, in its new life.
+func TestAGrantInTheCopyTakesItsSerialAndItsIDBackFromRefusals(t *testing.T) {
+	w := newWorld(t)
+	first, second := w.order(0, w.inHour(5, 1)), w.order(0, w.inHour(6, 1))
+	elsewhere, greedy := w.copyOf(0), w.inHour(5, 2*w.charter.Share(0, 0).EnergyJ)
+	w.restore(0, store.NewMemory())
+	w.tick(0)
+	greedy.Id = "greedy"
+	reused := w.submit(0, greedy)
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	if resent := w.submit(0, second.Request); reused.Serial != first.Serial || reused.State != msg.State_REFUSED || resent.State != msg.State_REFUSED {
+		t.Fatalf("the two are %v, and %v", reused, resent)
+	}
+	w.takePieces(0, elsewhere)
+	w.passes(0)
+	w.expectEndings(0, map[*ledger.Order]string{first: "expired superseded", second: "expired superseded"})
+	if got := w.orders(0); len(got) != 2 {
+		t.Errorf("it lists %v", got)
+	}
+}
