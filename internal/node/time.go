@@ -41,7 +41,7 @@ type timekeeper struct {
 	askAll  clock.Bell // has every station asked at once
 	unsaved sync.Once  // warns that a file could not be saved
 
-	stations []int // the nation's own, at the start
+	stations []int // the nation's own, in the keeper's order. Only followStations uses it
 
 	mu     sync.Mutex
 	keeper *timekeeping.Keeper
@@ -68,7 +68,7 @@ func (t *timekeeper) with(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	dated, steady := t.node.machine.dated.Load(), t.steady.Read()
 	use(t.keeper, timekeeping.Moment{
 		UptimeMs: time.Since(t.started).Milliseconds(), ClockMs: t.node.config.Clock.NowMilli(), SteadyMs: steady.MissionMs - steady.SetMs,
-		Speed: t.node.Speed(), LedgerS: dated.now, Era: dated.era,
+		Speed: t.node.Speed(), LedgerS: dated.now, Era: dated.era, CharterS: t.node.charter.Start.Unix(),
 	})
 }
 

@@ -74,6 +74,23 @@ func TestANationWhoseEveryClockWasStoppedIsRightOnceItHearsItsStations(t *testin
 	}
 }
 
+// Two of three are removed, and later one is added.
+func TestTheStationsThatARosterListsTellOfAFreeze(t *testing.T) {
+	g := withStations(t, 3)
+	change := func(stations []groundStation, former ...int) {
+		g.stations = stations
+		for _, r := range g.replicas {
+			r.ChangeStations(former)
+		}
+	}
+	change(g.stations[2:], 2)
+	change(append(g.stations, groundStation{boot: 7, lostS: 50}), 0, -1)
+	g.wait(8)
+	g.freeze(frozenS)
+	g.wait(2)
+	g.expect(0, 0)
+}
+
 func TestStationsEndTheDoubtThatALeapBrings(t *testing.T) {
 	for _, stations := range []int{1, 3} {
 		g := withStations(t, stations)
@@ -251,4 +268,23 @@ func TestStationsMeasureNoOutageOfATimeThatTheyNeverSaw(t *testing.T) {
 	if g.wait(10); g.hasGap(beforeS) {
 		t.Error("the stations have seen its time now, and still measure nothing")
 	}
+}
+
+// The nation has lost its disks, and its new machines' clocks are 40 days ahead. Its partners answer after 2 s.
+func TestALedgerThatIsFoundedLateAsksItsPartnersBeforeItBelievesItsMachines(t *testing.T) {
+	g := newGroup(t, 40*dayS, 40*dayS, 40*dayS)
+	g.ledgerS = 0
+	if g.wait(2); g.ledgerS != 0 {
+		t.Error("it decided before anyone could answer")
+	}
+	g.partners, g.theirDoubtS = times(4, 0), 0
+	g.wait(10)
+	g.expect(0, 0)
+}
+
+func TestANationThatIsFoundedWithItsAccordWaitsForNobody(t *testing.T) {
+	g := newGroup(t, 0, 0, 0)
+	g.ledgerS = 0
+	g.wait(1)
+	g.expect(0, 0)
 }
