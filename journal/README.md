@@ -336,3 +336,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 281](bugs/bug-281-superseded-during-a-halt.md): an order that was superseded just before a new life began ended as `no_record`.
 - [Bug 273](bugs/bug-273-two-lost-nations.md): two nations of four that lost their disks together could never come back.
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.
+- [Bug 290](bugs/bug-290-paired-too-soon.md): the status said `paired` before all of the pair were, and did not name the dead replica that others waited for.
+- [Bug 291](bugs/bug-291-a-fork-between-lives.md): partners went on blaming a new life for a fork.

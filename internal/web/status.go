@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/node/feed"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -73,7 +74,7 @@ func (s *server) viewStatus() client.Status {
 		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
 	}
 	status.Copy = s.viewCopy()
-	if now.Paired {
+	if now.AllPaired {
 		status.Raft.Pair = now.Pair()
 	}
 	for nation := range s.charter.Nations {
@@ -81,9 +82,7 @@ func (s *server) viewStatus() client.Status {
 			status.Partners = append(status.Partners, s.viewPartner(nation))
 		}
 	}
-	for _, i := range s.node.Feed().Incidents() {
-		status.Incidents = append(status.Incidents, client.Incident{Nation: i.Nation, Kind: i.Kind, Detail: i.Detail, Count: i.Count, Last: i.Last.UTC()})
-	}
+	status.Incidents = s.viewIncidents()
 	// Without a ledger the replica is not ready, and has said so above.
 	_ = s.peek(func(l *ledger.Ledger) {
 		_, status.Feeds.Orders, _ = l.Counts()
@@ -241,4 +240,18 @@ func viewClaim(c mirror.Claim) client.Claim {
 		Nation: c.Nation, Serial: c.Order, State: stateWords[c.State], Reason: c.Doubt.Word(), Satellite: int(c.Satellite),
 		Start: moment(c.Start), DurationS: c.DurationS, EnergyJ: c.EnergyJ, StorageMB: c.StorageMb, Ran: client.Ran(msg.Ran(c.State, c.Doubt)),
 	}
+}
+
+// viewIncidents leaves out a fork between a nation's lives. Its partners have voted that it may begin its logs again.
+func (s *server) viewIncidents() (view []client.Incident) {
+	incidents := s.node.Feed().Incidents()
+	_ = s.peek(func(l *ledger.Ledger) { // without a ledger, all are shown
+		incidents = slices.DeleteFunc(incidents, func(i feed.Incident) bool {
+			return slices.ContainsFunc(i.Heads, func(head *msg.Signed) bool { return l.OfFormerLife(i.Nation, head) })
+		})
+	})
+	for _, i := range incidents {
+		view = append(view, client.Incident{Nation: i.Nation, Kind: i.Kind, Detail: i.Detail, Count: i.Count, Last: i.Last.UTC()})
+	}
+	return view
 }

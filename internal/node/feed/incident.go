@@ -18,7 +18,7 @@ type Incident struct {
 	Detail      string // of the latest case
 	Count       int
 	First, Last time.Time
-	// Heads, for a fork, are the nation's signed words for both histories.
+	// Heads, for the latest fork, are the nation's signed words for both histories.
 	Heads []*msg.Signed
 }
 
@@ -52,10 +52,10 @@ func (f *Feed) report(nation int, err error, heads []*msg.Signed) {
 	i := slices.IndexFunc(f.incidents.list, func(in Incident) bool { return in.Nation == nation && in.Kind == kind })
 	if i < 0 {
 		i = len(f.incidents.list)
-		f.incidents.list = append(f.incidents.list, Incident{Nation: nation, Kind: kind, First: time.Now(), Heads: heads})
+		f.incidents.list = append(f.incidents.list, Incident{Nation: nation, Kind: kind, First: time.Now()})
 	}
 	in := &f.incidents.list[i]
-	in.Count, in.Detail, in.Last = in.Count+1, err.Error(), time.Now()
+	in.Count, in.Detail, in.Heads, in.Last = in.Count+1, err.Error(), heads, time.Now()
 	// Logged at powers of two, so that a partner can't flood the log.
 	if in.Count&(in.Count-1) == 0 {
 		f.config.Log.Warn("refused what a partner sent", "nation", f.config.Charter.Nations[nation].Name,

@@ -296,6 +296,8 @@ func (l *loop) publish() {
 		Ready:   l.ready,
 		pair:    set(l.pair.GetMembers()),
 		Paired:  l.node != nil && l.pair.GetStage() == replicapb.Pair_PAIRED,
+
+		AllPaired: l.allPaired,
 	}
 	if l.settled {
 		status.Role = [...]Role{
@@ -319,7 +321,7 @@ func (l *loop) publish() {
 	case l.view.Lead == raft.None && !l.settled:
 		status.Waiting = "its disk is behind, and it can't reach a leader that has what is missing"
 	case l.view.Lead == raft.None:
-		status.Waiting = "there is no leader: a majority of the replicas must reach each other"
+		status.Waiting = l.whyLeaderless()
 	default:
 		status.Waiting = "it is catching up with the leader"
 	}

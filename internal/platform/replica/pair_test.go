@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -266,5 +268,47 @@ func TestAPairWithADeadMemberWaitsForItOrAnEmptyDiskInItsPlace(t *testing.T) {
 		g.wipe(pair[0])
 		g.start(pair[0])
 		g.expect("orders", 1, g.all()...)
+	})
+}
+
+// The members pair up at different moments, and whichever is first to say so is believed.
+func TestNoReplicaSaysPairedUntilAllOfThePairMayCrash(t *testing.T) {
+	withEachSize(t, func(g *group) {
+		leader, others := g.cast()
+		pair := append([]int{leader}, others[:len(others)/2]...)
+		for _, member := range others[len(others)/2:] {
+			g.crash(member)
+		}
+		g.add(leader, "orders", 1)
+		for began := time.Now(); !slices.ContainsFunc(pair, func(member int) bool { return g.at(member).Status().AllPaired }); pass(time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				g.Fatal("none has paired up")
+			}
+		}
+		for _, member := range pair {
+			g.crash(member)
+		}
+		for _, member := range pair {
+			g.start(member)
+		}
+		g.expect("orders", 1, pair...)
+	})
+}
+
+func TestAReplicaWithNoLeaderNamesTheDeadOneThatTheOthersWaitFor(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		g.cast()
+		for _, member := range []int{2, 3, 4} {
+			g.crash(member)
+		}
+		says := func(words string) {
+			g.await("replica 0 says "+words, func() bool { return strings.Contains(g.at(0).Status().Waiting, words) })
+		}
+		says("replicas [2 3 4] don't answer")
+		g.start(2)
+		g.start(3)
+		says("replicas [2 3] have restarted, and wait to hear from replicas [4]")
+		g.start(4)
+		g.awaitReady(g.all()...)
 	})
 }

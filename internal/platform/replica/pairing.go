@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -24,6 +25,31 @@ type pairing struct {
 	pair     *replicapb.Pair // as saved; nil while apart
 	company  set             // the replicas, with this one, that it doesn't take for gone
 	stopping bool            // Run's context has ended
+
+	// These are only for Status.
+	allPaired bool // a poll has shown every member of the pair at PAIRED, and none has fallen back since
+	silent    set  // the replicas that did not answer the last poll
+	starting  set  // those that did, and whose roll call is not over
+}
+
+// noteSiblings keeps what Status tells of a poll.
+func (p *pairing) noteSiblings(answers round) {
+	everyone, pair := only(len(answers))-1, set(p.pair.GetMembers())
+	p.silent, p.starting = everyone&^answers.answered(), answers.answered()&^answers.running()
+	paired := answers.reached(pair, replicapb.Pair_PAIRED)
+	p.allPaired = pair != 0 && (paired == pair || p.allPaired && answers.reached(pair, replicapb.Pair_PLEDGED) == paired)
+}
+
+// whyLeaderless says whom a replica that is in no pair waits for.
+func (p *pairing) whyLeaderless() string {
+	const remedy = "start any that is down, with an empty disk if need be"
+	switch {
+	case p.silent == 0:
+		return "there is no leader: a majority of the replicas must reach each other"
+	case p.starting == 0:
+		return fmt.Sprintf("there is no leader: a majority of the replicas must reach each other, and replicas %v don't answer: %s", p.silent.members(), remedy)
+	}
+	return fmt.Sprintf("there is no leader: replicas %v have restarted, and wait to hear from replicas %v: %s", p.starting.members(), p.silent.members(), remedy)
 }
 
 // worksWith reports whether this replica's pledge, if it has one, lets it exchange Raft messages with a member.
@@ -83,8 +109,8 @@ func (p *poller) step(ctx context.Context) bool {
 		return false
 	}
 	roster := l.config.Roster()
-	answers, refusing := l.poll(ctx)
-	answers = answers.of(before.History)
+	heard, refusing := l.poll(ctx)
+	answers := heard.of(before.History)
 	if l.config.Roster() != roster { // an answer may bear a key that has been replaced
 		p.pledged = nil
 		return false
@@ -94,7 +120,9 @@ func (p *poller) step(ctx context.Context) bool {
 	}
 	answers[self], err = ask(ctx, l.Replica, func() *replicapb.Answer {
 		l.noteCompany(answers, refusing)
-		return l.ownAnswer()
+		heard[self] = l.ownAnswer()
+		l.noteSiblings(heard)
+		return heard[self]
 	})
 	if err != nil {
 		return false
@@ -117,7 +145,7 @@ func (p *poller) step(ctx context.Context) bool {
 	}
 	answers[self], err = ask(context.Background(), l.Replica, func() *replicapb.Answer {
 		l.config.Log.Info("the pair changed", "stage", next.GetStage(), "members", set(next.GetMembers()).members())
-		l.pair = next
+		l.pair, l.allPaired = next, false
 		l.changeSession() // what outsiders have said is no longer counted, or is asked for again
 		return l.ownAnswer()
 	})

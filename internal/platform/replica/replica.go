@@ -112,7 +112,9 @@ type Status struct {
 	Waiting               string // why it isn't ready, in an operator's words
 	// Paired says that this replica's word lets the others of its Pair start.
 	Paired bool
-	pair   set
+	// AllPaired says that theirs does too, so that any or all of them can start again.
+	AllPaired bool
+	pair      set
 }
 
 // Pair returns the replicas that alone work together while the rest are away, if this one is among them.

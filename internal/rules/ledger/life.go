@@ -15,6 +15,7 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"math"
 	"slices"
@@ -150,9 +151,22 @@ func (l *Ledger) votesForOwnLife(signed *msg.Signed) bool {
 	return err == nil && int(vote.Motion.Nation) == l.self && vote.Motion.Life != 0 && vote.Motion.Life == l.life.Asked
 }
 
-// newestLife returns the ruling that began the nation's latest life, or nil.
-func (l *Ledger) newestLife() (newest *escrow.Ruling) {
-	for _, r := range l.mandates.Concerning(l.self) {
+// OfFormerLife reports whether a head of a nation's log lacks every key that the nation has had since its latest life began.
+func (l *Ledger) OfFormerLife(nation int, signed *msg.Signed) bool {
+	life, head := l.newestLifeOf(nation), new(msg.Head)
+	if life == nil || msg.Decode(signed.GetBody(), head) != nil {
+		return false
+	}
+	return !slices.ContainsFunc(l.mandates.Concerning(nation), func(r *escrow.Ruling) bool {
+		return r.Motion.Mandate >= life.Motion.Mandate && msg.Endorsed(head.Endorsements, []ed25519.PublicKey{r.Motion.Key})
+	})
+}
+
+func (l *Ledger) newestLife() *escrow.Ruling { return l.newestLifeOf(l.self) }
+
+// newestLifeOf returns the ruling that began a nation's latest life, or nil.
+func (l *Ledger) newestLifeOf(nation int) (newest *escrow.Ruling) {
+	for _, r := range l.mandates.Concerning(nation) {
 		if r.Motion.Life != 0 && (newest == nil || r.Motion.Mandate > newest.Motion.Mandate) {
 			newest = r
 		}

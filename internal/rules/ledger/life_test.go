@@ -345,3 +345,17 @@ func TestAFormerLifesFarOrderKeepsNoNewOneFromRunning(t *testing.T) {
 		t.Errorf("they are %v, and %v", far, next)
 	}
 }
+
+func TestOnlyAHeadFromBeforeANewLifeIsOfAFormerOne(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.hear(1, 0, false))
+	before := authority(0).Head(w.nations[1].store)
+	if w.nations[1].OfFormerLife(0, before) {
+		t.Error("it has had no other life")
+	}
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	if since := authority(0).Head(w.nations[1].store); !w.nations[1].OfFormerLife(0, before) || w.nations[1].OfFormerLife(0, since) {
+		t.Error("it mistakes the lives")
+	}
+}
