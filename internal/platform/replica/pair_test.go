@@ -274,6 +274,13 @@ func TestAPairWithADeadMemberWaitsForItOrAnEmptyDiskInItsPlace(t *testing.T) {
 // The members pair up at different moments, and whichever is first to say so is believed.
 func TestNoReplicaSaysPairedUntilAllOfThePairMayCrash(t *testing.T) {
 	withEachSize(t, func(g *group) {
+		g.cast()
+		for _, member := range g.all() { // so that their polls are out of step
+			g.crash(member)
+			pass(7 * time.Millisecond)
+			g.start(member)
+			g.awaitReady(g.all()...)
+		}
 		leader, others := g.cast()
 		pair := append([]int{leader}, others[:len(others)/2]...)
 		for _, member := range others[len(others)/2:] {
