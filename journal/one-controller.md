@@ -60,5 +60,9 @@ About 1% of new seeds named a partner that nothing had kept from answering. The 
 A station that came back between the plan and the commit turned a retryable refusal into a final one. `Decide` now says that the leader saw someone missing, and the ledger turns it down if nobody is.
 One trial failed two times in eight because `status` called a link direct when the partner's log came in, up to a heartbeat before the detector agreed. `status` now asks the detector too.
 
+Seed 45000012, one in about 6,000, left an order that was due in a cut unanswered for 11 s. Its first copy was lost, which took 3 s. By then the lender was back, but on a lossy link,
+and a change of leader started the 10 s of patience afresh. Less patience for all would refuse loans on a starved machine, and a deed that takes 6 s must be waited for.
+So only a lender that has lately been down gets less, 5 s, counted from when the replica first saw the order. That is no hard bound on a desk's wait, since more copies can be lost.
+
 ## Left as it is
 One settlement is in the log at a time, which costs a borrowed grant up to one more commit. An order for a place holds up no later order, so one of those can move a lane past its booking, and it then books again.

@@ -37,6 +37,7 @@ type leader struct {
 	index      int
 	ledger     *ledger.Ledger
 	controller *control.Controller
+	elections  uint64 // that its replica has won since the first
 	wakeAt     time.Duration
 	commits    [][]*ledger.Command
 	desks      map[uint64][]*desk // by turn
@@ -186,7 +187,7 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 	propose := func(id control.ID, commands ...*ledger.Command) {
 		n.after(commitTime, func() { n.step(c, control.Committed{ID: id, Results: n.commit(commands...)}) })
 	}
-	for _, action := range c.Step(n.wall, event, control.View{Ledger: n.ledger, Mirror: n.Mirror, Partners: n.Partners, Term: 1}) {
+	for _, action := range c.Step(n.wall, event, control.View{Ledger: n.ledger, Mirror: n.Mirror, Partners: n.Partners, Term: 1 + n.elections}) {
 		switch a := action.(type) {
 		case control.Wake:
 			n.wake(max(a.At, n.wall+10*time.Microsecond))

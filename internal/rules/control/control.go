@@ -9,6 +9,7 @@
 // An order that waits passes through these files:
 //   - broker.go reads it from the ledger. If it names a place, search.go picks its sightings.
 //   - plan.go books it against all that the nation and its partners have free, and shortage.go judges it if that fails.
+//   - patience.go says how long it waits for a lender.
 //   - asks.go merges what the bookings lack into one ask for each lender.
 //   - lender.go answers at the other end, once pleader.go has had the deeds countersigned.
 //   - settle.go proposes the deeds and the outcome, in one commit.
@@ -66,6 +67,7 @@ func (v View) lending(memory *lending.Memory) lending.View {
 // A Controller decides for one replica. It is not safe for concurrent use.
 type Controller struct {
 	memory *lending.Memory // kept on followers too, so that a new leader starts with a forecast
+	past   past
 	lender lender
 	lastID ID
 
@@ -91,10 +93,11 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 			c.broker, c.pleader = newBroker(len(view.Partners)), newPleader(len(view.Partners))
 		}
 	}
-	s := &step{View: view, rules: view.lending(c.memory), now: now, wake: now, lastID: &c.lastID}
+	s := &step{View: view, rules: view.lending(c.memory), now: now, wake: now, past: &c.past, lastID: &c.lastID}
 	switch e := event.(type) {
 	case Tick:
 		s.wake += longestRest
+		c.past.tick(s)
 		if slices.ContainsFunc(view.Partners, func(p health.Partner) bool { return p.State == health.Unknown }) {
 			s.due(now + restInDoubt)
 		}
@@ -119,6 +122,7 @@ type step struct {
 	rules   lending.View
 	now     time.Duration
 	wake    time.Duration
+	past    *past
 	lastID  *ID
 	actions []Action
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"iter"
-	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -10,15 +9,8 @@ import (
 	"accord.example/boreal/internal/rules/lending"
 )
 
-const (
-	// patience, and a few round trips, is how long an order waits for a lender that is Up but neither lends nor
-	// says no. A lender that is silent is given up much sooner, by the failure detector.
-	patience = 10 * time.Second
-	// Once a lender has used that up, it gets only briefPatience for a while, so that a liar can't keep orders waiting for long.
-	briefPatience, briefFor = 2 * time.Second, 5 * patience
-	// After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
-	fewAsks = 2
-)
+// After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
+const fewAsks = 2
 
 // borrowing is what has come of an order's asks.
 type borrowing struct {
@@ -52,7 +44,7 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 	for nation, partner := range p.Partners {
 		var least tier
 		switch calls := &p.broker.asks.lenders[nation]; {
-		case nation == p.Ledger.Nation() || partner.State == health.Down || p.now > w.came+calls.patience.at(p.now)+4*partner.RoundTrip:
+		case nation == p.Ledger.Nation() || partner.State == health.Down || p.givenUp(w, nation):
 			continue
 		case partner.State == health.Unknown:
 			least = expected
@@ -66,22 +58,6 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 		}
 	}
 	return lenders.Minus(w.unwitnessed[satellite]).Minus(w.unwitnessed[allSatellites])
-}
-
-// patienceWith is how long orders wait for one party that keeps them in doubt.
-type patienceWith struct{ briefUntil time.Duration }
-
-func (p *patienceWith) at(now time.Duration) time.Duration {
-	if now < p.briefUntil {
-		return briefPatience
-	}
-	return patience
-}
-
-func (p *patienceWith) usedUp(now time.Duration) {
-	if now >= p.briefUntil {
-		p.briefUntil = now + briefFor
-	}
 }
 
 // judgeShortage decides what becomes of an order that can't be booked now. It is refused for good only if it

@@ -1,0 +1,92 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/rules/health"
+	"accord.example/boreal/internal/rules/lending"
+)
+
+const (
+	// patience, and a few round trips, is how long an order waits for a lender that is Up but neither lends nor
+	// says no. A lender that is silent is given up much sooner, by the failure detector.
+	patience = 10 * time.Second
+	// Once a lender has used that up, it gets only briefPatience for a while, so that a liar can't keep orders waiting for long.
+	briefPatience, briefFor = 2 * time.Second, 5 * patience
+)
+
+// patienceWith is how long orders wait for one party that keeps them in doubt.
+type patienceWith struct{ briefUntil time.Duration }
+
+func (p *patienceWith) at(now time.Duration) time.Duration {
+	if now < p.briefUntil {
+		return briefPatience
+	}
+	return patience
+}
+
+func (p *patienceWith) usedUp(now time.Duration) {
+	if now >= p.briefUntil {
+		p.briefUntil = now + briefFor
+	}
+}
+
+// givenUp reports whether an order has waited long enough for a lender that is not Down.
+//
+// A link that has lately been down may be failing still, and a desk must get its answers through a cut. So such a lender
+// gets no longer than one that is expected, by all the order's leaders together, unless its deed is on its way.
+func (p *pass) givenUp(w *waiter, lender int) bool {
+	now := p.now - 4*p.Partners[lender].RoundTrip
+	if now > w.came+p.broker.asks.lenders[lender].patience.at(p.now) {
+		return true
+	}
+	if now <= w.came+health.CallTimeout(0) || w.turn == 0 || !p.past.wasDown(lender, w.came-patience) || now <= p.past.firstSeen(w.turn)+health.UnknownAtMost {
+		return false
+	}
+	for from, quote := range p.broker.asks.quotedSince(w.came) {
+		if from.Lender == lender && p.rules.Standing(from, quote) == lending.Early {
+			return false
+		}
+	}
+	return true
+}
+
+// past is what a replica has seen lately. Followers keep it too, so that a change of leader starts no wait afresh.
+type past struct {
+	downAt map[int]time.Duration // by partner: when it was last Down
+	turns  []turnSeen            // oldest first. The first stands for all older ones too
+}
+
+// turnSeen says when the orders up to a turn were first seen waiting.
+type turnSeen struct {
+	turn uint64
+	at   time.Duration
+}
+
+func (p *past) tick(s *step) {
+	if p.turns == nil {
+		p.downAt, p.turns = map[int]time.Duration{}, []turnSeen{{at: s.now}}
+	}
+	for nation, partner := range s.Partners {
+		if partner.State == health.Down {
+			p.downAt[nation] = s.now
+		}
+	}
+	if last := s.Ledger.Waitlist().LastTurn(); last > p.turns[len(p.turns)-1].turn {
+		p.turns = append(p.turns, turnSeen{last, s.now})
+	}
+	for len(p.turns) > 1 && p.turns[1].at < s.now-patience {
+		p.turns = p.turns[1:]
+	}
+}
+
+func (p *past) wasDown(partner int, since time.Duration) bool {
+	at, was := p.downAt[partner]
+	return was && at >= since
+}
+
+// firstSeen takes a turn that the last tick has seen.
+func (p *past) firstSeen(turn uint64) time.Duration {
+	return p.turns[slices.IndexFunc(p.turns, func(seen turnSeen) bool { return seen.turn >= turn })].at
+}
