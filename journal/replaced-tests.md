@@ -85,6 +85,10 @@ Each rule was taken out alone, with Go's `-overlay`. A trial builds its own prog
 | grants go through the sequence (201) | `TestTwoReinstatementsThatCrossLeaveTheNewKeyInCommand`, `TestThreeGrantsThatCrossBringNoOldKeyBack` |
 | a renewal voids its motion (43, 59) | `TestALapsedVoteRevokesNobodyWithABackdatedOne`, `TestAReplacedKeyCompletesNoMotionFromBeforeTheGrant` |
 | a process takes in a roster (59) | `TestARosterShutsOutAStolenReplicaKey` |
+| a former life's key has no say (59) | `TestAReplacedKeyHaltsNobodyThroughAnAccomplice` |
+| a backlog holds orders back (113) | `TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation` |
+| a measured outage is no gap (300) | `TestAnOrderForLaterOutlivesARestartOfBothItsNationAndItsSatellite` |
+| a halted ledger believes no refusal (281) | `TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone` |
 | a new life waits for its witnesses (71) | `TestANewLifeGrantsNoQuotaThatItHadGivenAway` |
 | a new life doesn't testify | **not the converted test,** but `TestANewLifeDoesNotTestifyOnALaterRuling` |
 | a refusal names the missing | `TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost`, `TestNoOrderIsRefusedOnOldNewsOfAStation`, `TestNoGrantCountsOnARevokedNationsContacts` |
