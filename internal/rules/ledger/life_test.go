@@ -48,9 +48,7 @@ func recovery(step *ledger.Recover) *ledger.Command {
 func (w *world) readBack(n int, k *kept) {
 	head := chain.SignHead(w.accord, proto.CloneOf(k.head), w.keys.Nations[n])
 	w.do(n, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}})
-	for _, piece := range k.pieces {
-		w.must(w.do(n, piece).Err)
-	}
+	w.takePieces(n, k)
 }
 
 // askForLife returns the motion that a halted nation needs.
@@ -343,5 +341,19 @@ func TestAFormerLifesFarOrderKeepsNoNewOneFromRunning(t *testing.T) {
 	w.passes(0, 1, 2)
 	if far, next = w.findOrder(0, far.Request.Id), w.findOrder(0, next.Request.Id); far.Reason != msg.Reason_SUPERSEDED || next.State != msg.State_EXECUTED {
 		t.Errorf("they are %v, and %v", far, next)
+	}
+}
+
+func TestOnlyAHeadFromBeforeANewLifeIsOfAFormerOne(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.hear(1, 0, false))
+	before := authority(0).Head(w.nations[1].store)
+	if w.nations[1].OfFormerLife(0, before) {
+		t.Error("it has had no other life")
+	}
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	if since := authority(0).Head(w.nations[1].store); !w.nations[1].OfFormerLife(0, before) || w.nations[1].OfFormerLife(0, since) {
+		t.Error("it mistakes the lives")
 	}
 }
