@@ -62,7 +62,7 @@ One trial failed two times in eight because `status` called a link direct when t
 
 Seed 45000012, one in about 6,000, left an order that was due in a cut unanswered for 11 s. Its first copy was lost, which took 3 s. By then the lender was back, but on a lossy link,
 and a change of leader started the 10 s of patience afresh. Less patience for all would refuse loans on a starved machine, and a deed that takes 6 s must be waited for.
-So only a lender that has lately been down gets less, 5 s, counted from when the replica first saw the order. That is no hard bound on a desk's wait, since more copies can be lost.
+So only a lender that has lately been down gets less, 5 s, counted from when the replica first saw the order. Seed 34006336 had a lossy link within the cut-off side, which need never count as down. So any silence counts while some partner is down. That is no hard bound on a desk's wait, since more copies can be lost.
 
 ## Left as it is
 One settlement is in the log at a time, which costs a borrowed grant up to one more commit. An order for a place holds up no later order, so one of those can move a lane past its booking, and it then books again.

@@ -34,14 +34,14 @@ func (p *patienceWith) usedUp(now time.Duration) {
 
 // givenUp reports whether an order has waited long enough for a lender that is not Down.
 //
-// A link that has lately been down may be failing still, and a desk must get its answers through a cut. So such a lender
+// A link that has lately faltered in a cut may be failing still, and a desk must get its answers through a cut. So such a lender
 // gets no longer than one that is expected, by all the order's leaders together, unless its deed is on its way.
 func (p *pass) givenUp(w *waiter, lender int) bool {
 	now := p.now - 4*p.Partners[lender].RoundTrip
 	if now > w.came+p.broker.asks.lenders[lender].patience.at(p.now) {
 		return true
 	}
-	if now <= w.came+health.CallTimeout(0) || w.turn == 0 || !p.past.wasDown(lender, w.came-patience) || now <= p.past.firstSeen(w.turn)+health.UnknownAtMost {
+	if now <= w.came+health.CallTimeout(0) || w.turn == 0 || !p.past.faltered(lender, w.came-patience) || now <= p.past.firstSeen(w.turn)+health.UnknownAtMost {
 		return false
 	}
 	for from, quote := range p.broker.asks.quotedSince(w.came) {
@@ -54,8 +54,8 @@ func (p *pass) givenUp(w *waiter, lender int) bool {
 
 // past is what a replica has seen lately. Followers keep it too, so that a change of leader starts no wait afresh.
 type past struct {
-	downAt map[int]time.Duration // by partner: when it was last Down
-	turns  []turnSeen            // oldest first. The first stands for all older ones too
+	falteredAt map[int]time.Duration // by partner: when it was last not Up, while it or another was Down
+	turns      []turnSeen            // oldest first. The first stands for all older ones too
 }
 
 // turnSeen says when the orders up to a turn were first seen waiting.
@@ -66,11 +66,12 @@ type turnSeen struct {
 
 func (p *past) tick(s *step) {
 	if p.turns == nil {
-		p.downAt, p.turns = map[int]time.Duration{}, []turnSeen{{at: s.now}}
+		p.falteredAt, p.turns = map[int]time.Duration{}, []turnSeen{{at: s.now}}
 	}
+	cut := slices.ContainsFunc(s.Partners, func(p health.Partner) bool { return p.State == health.Down })
 	for nation, partner := range s.Partners {
-		if partner.State == health.Down {
-			p.downAt[nation] = s.now
+		if cut && partner.State != health.Up {
+			p.falteredAt[nation] = s.now
 		}
 	}
 	if last := s.Ledger.Waitlist().LastTurn(); last > p.turns[len(p.turns)-1].turn {
@@ -81,8 +82,8 @@ func (p *past) tick(s *step) {
 	}
 }
 
-func (p *past) wasDown(partner int, since time.Duration) bool {
-	at, was := p.downAt[partner]
+func (p *past) faltered(partner int, since time.Duration) bool {
+	at, was := p.falteredAt[partner]
 	return was && at >= since
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -23,6 +24,17 @@ func TestALenderThatWasJustDownGetsFiveSecondsFromAllLeadersTogether(t *testing.
 	a := justBack(t, &msg.Spare{Later: true})
 	a.after(3*time.Second, func() { a.leaders[0].elections++ })
 	if d := a.order(0, a.beyondShare(1)); !d.Order.Retryable() || d.waited < 5*time.Second || d.waited > 6*time.Second {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
+func TestALenderThatFaltersWhileAnotherIsDownGetsFiveSeconds(t *testing.T) {
+	a := newAccordOf(t, 4)
+	a.Away(3)
+	a.Partners[1].State = health.Unknown
+	a.after(time.Second, func() { a.heal(1) })
+	a.leaders[1].answers = func(*msg.Ask) *msg.Answer { return &msg.Answer{Spare: []*msg.Spare{{Later: true}}} }
+	if d := a.order(0, a.requestFor(a.freeTime(1)[3].Start, 5)); !d.Order.Retryable() || d.waited < 5*time.Second || d.waited > 6*time.Second {
 		t.Errorf("after %v, the order is %v", d.waited, d.Order)
 	}
 }
