@@ -24,6 +24,9 @@ type Life struct {
 	Began             time.Time `json:"began,omitzero"`
 	UnawareSatellites int       `json:"unaware_satellites,omitzero" doc:"How many have yet to report the new life. Orders there are refused as uncleared"`
 	WitnessFrom       time.Time `json:"witness_from,omitzero" doc:"It countersigns no partner's deed for an earlier hour"`
+
+	UnclearedUntil time.Time `json:"uncleared_until,omitzero" doc:"It grants no window before this, on at least one satellite, since too many of its witnesses have begun new lives too"`
+	LostWitnesses  []int     `json:"lost_witnesses,omitempty" doc:"Those witnesses"`
 }
 
 // Recover has a halted or revoked nation ask for a new life. A partner then proposes a grant with a new key, and with

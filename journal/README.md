@@ -338,3 +338,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.
 - [Bug 290](bugs/bug-290-paired-too-soon.md): the status said `paired` before all of the pair were, and did not name the dead replica that others waited for.
 - [Bug 291](bugs/bug-291-a-fork-between-lives.md): partners went on blaming a new life for a fork.
+- [Bug 277](bugs/bug-277-new-lives-in-turn.md): new lives in turn granted nothing for days, and nothing said why (narrowed, and now a stated limit).

@@ -25,5 +25,6 @@ A ledger that takes up a satellite's boot after a gap in its time bars every win
 `TestANationComesBackFromItsCopyAlone` showed that only when its replicas started over a second apart. Inherited orders can't run again, and no longer count there.
 
 **What it costs.** Among three nations a deed needs both witnesses, so the partners can't transfer the next four days' hours. That now follows a thief's false proof too, which an overruling used to end for nothing.
+Several new lives within four days [bar the later ones](bugs/bug-277-new-lives-in-turn.md) from those days.
 A nation that comes back with no backup loses the use of every hour of a satellite in which it had lent anything. Copying its deeds would mend that.
 A vote of the last second is lost like an order, and is then the one hidden vote that safe mode allows for among seven.

@@ -16,3 +16,13 @@ func TestLife(t *testing.T) {
 		{defines: "DENIES", violates: "saved>>0"},
 	})
 }
+
+func TestALostWitness(t *testing.T) {
+	checkModel(t, "lost_witness.pml", []check{
+		{defines: "BY_THE_HOUR"},
+		{defines: "FAR", violates: "reborn"},
+		{defines: "NEAR", violates: "reborn"},
+		{defines: "FROM_COPY", violates: "counts"},
+		{defines: "ABSTAINS", violates: "counts"},
+	})
+}

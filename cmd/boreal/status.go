@@ -98,6 +98,10 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	if status.TooFewWitnesses && status.PendingDeeds > 0 {
 		warnings = append(warnings, fmt.Sprintf("TOO FEW WITNESSES: %d deeds are debited, and stay in transit until more partners are reachable.", status.PendingDeeds))
 	}
+	if life := status.Life; !life.UnclearedUntil.IsZero() {
+		warnings = append(warnings, fmt.Sprintf("UNCLEARED: no window before %s can be granted. Too many witnesses have lost their records of what this nation gave away: nation %s. See A new life in the runbook.",
+			showTime(life.UnclearedUntil), showNumbers(life.LostWitnesses, "")))
+	}
 	if status.RevokedOn > 0 {
 		warnings = append(warnings, fmt.Sprintf(`REVOKED on %d satellites: orders there are refused until the partners grant a new mandate. See "boreal mandates".`, status.RevokedOn))
 	}

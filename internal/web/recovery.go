@@ -40,6 +40,12 @@ func viewLife(l *ledger.Ledger) client.Life {
 	if from := life.WitnessFromHour(l.Charter().HorizonS) * escrow.HourS; from > l.Now() {
 		view.WitnessFrom = moment(from)
 	}
+	var latest int64
+	for satellite := range l.Charter().Satellites {
+		if hour, by := l.Forgotten(satellite); hour > latest {
+			latest, view.UnclearedUntil, view.LostWitnesses = hour, moment(hour*escrow.HourS), by
+		}
+	}
 	return view
 }
 

@@ -23,12 +23,24 @@ func (l *Ledger) forgetWord(nation int) {
 	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return int(way.receiver) == nation })
 	l.store.DeleteRange(key(heardPrefix, uint64(nation), uint64(max(l.hour()-1, 0))), key(heardPrefix, uint64(nation)+1))
 
+	if l.lostItsRecord(nation) {
+		return
+	}
 	for i := range l.lanes {
 		if ln := &l.lanes[i]; ln.testimonies[nation] != nil {
 			delete(ln.testimonies, nation)
 			l.store.Delete(key(testimonyPrefix, uint64(i), uint64(nation)))
 		}
 	}
+}
+
+// lostItsRecord reports whether the last ruling on a partner was a new life, and none has said that its key was stolen.
+// What it had testified then stands, since the new life can't say it again.
+func (l *Ledger) lostItsRecord(nation int) bool {
+	life := l.newestLifeOf(nation)
+	return life != nil && !slices.ContainsFunc(l.mandates.Concerning(nation), func(r *escrow.Ruling) bool {
+		return r.Motion.Kind == msg.Motion_REVOKE || r.Motion.Mandate > life.Motion.Mandate
+	})
 }
 
 // doubtTimetables lets each of a partner's timetables be replaced once. They count until then: most are

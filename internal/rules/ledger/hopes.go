@@ -157,6 +157,8 @@ func (l *Ledger) awaitedWitnesses(ln *lane, hour int64) (awaited []int) {
 		t := ln.testimonies[witness]
 		if t.GetFloor() < ln.ReinstatedAs {
 			awaited = append(awaited, witness)
+		} else if hour < t.FromHour {
+			continue
 		} else if _, named := names(t, hour); !named {
 			clearing++
 		} else if pending {

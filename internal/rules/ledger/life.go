@@ -232,5 +232,6 @@ func (l *Ledger) beginLife(mandate uint32) {
 		l.review(ln)
 	}
 	l.clearTheWay("")
+	l.testifyAgain()
 	l.note("", "life", "a new life began, under mandate %d", mandate)
 }

@@ -819,6 +819,7 @@ type Advice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CouldStart    int64                  `protobuf:"varint,1,opt,name=could_start,json=couldStart,proto3" json:"could_start,omitempty"`   // the first window that it could have had without not_after; 0 if none
 	BehindOrder   string                 `protobuf:"bytes,2,opt,name=behind_order,json=behindOrder,proto3" json:"behind_order,omitempty"` // for BEHIND_LANE: the id of the lane's last acknowledged order
+	ClearFrom     int64                  `protobuf:"varint,3,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`      // for UNCLEARED: if its range begins earlier, the first time that enough witnesses have a record of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +866,13 @@ func (x *Advice) GetBehindOrder() string {
 		return x.BehindOrder
 	}
 	return ""
+}
+
+func (x *Advice) GetClearFrom() int64 {
+	if x != nil {
+		return x.ClearFrom
+	}
+	return 0
 }
 
 // An Event is one step in an order's history.
@@ -1097,11 +1105,13 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
-	"\x06latest\x18\x02 \x01(\x03R\x06latest\"L\n" +
+	"\x06latest\x18\x02 \x01(\x03R\x06latest\"k\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
-	"\fbehind_order\x18\x02 \x01(\tR\vbehindOrder\"\xb8\x02\n" +
+	"\fbehind_order\x18\x02 \x01(\tR\vbehindOrder\x12\x1d\n" +
+	"\n" +
+	"clear_from\x18\x03 \x01(\x03R\tclearFrom\"\xb8\x02\n" +
 	"\x05Event\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.boreal.ledger.Event.KindR\x04kind\x12#\n" +
 	"\x05state\x18\x02 \x01(\x0e2\r.boreal.StateR\x05state\x12\x0e\n" +

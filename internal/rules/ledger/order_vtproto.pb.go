@@ -772,6 +772,11 @@ func (m *Advice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClearFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClearFrom))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.BehindOrder) > 0 {
 		i -= len(m.BehindOrder)
 		copy(dAtA[i:], m.BehindOrder)
@@ -1197,6 +1202,9 @@ func (m *Advice) SizeVT() (n int) {
 	l = len(m.BehindOrder)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClearFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClearFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3249,6 +3257,25 @@ func (m *Advice) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BehindOrder = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearFrom", wireType)
+			}
+			m.ClearFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClearFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,8 @@ package ledger
 // is in its own chain, or is a rival and has no quorum. A deed that is still pending shows nothing about lower numbers, since
 // a witness records it even after a thief's. So a witness also hashes the unbroken run of deeds that ends in its newest.
 // If those are all the nation's own, and reach back to what it has published, there is no room for a thief's.
+//
+// A witness in a new life has lost its record, and testifies only for the hours that its former life could not reach.
 
 import (
 	"bytes"
@@ -33,7 +35,7 @@ const (
 
 // testify publishes the nation's record of a giver's deeds, on the satellites where a ruling has ended a mandate of that giver's.
 func (l *Ledger) testify(giver int) {
-	if len(l.mandates.Concerning(giver)) == 0 || !l.witnesses(giver) || l.hour() < l.life.WitnessFromHour(l.charter.HorizonS) {
+	if len(l.mandates.Concerning(giver)) == 0 || !l.witnesses(giver) {
 		return
 	}
 	newest := make([][]*msg.Recorded, len(l.lanes))
@@ -57,9 +59,9 @@ func (l *Ledger) testify(giver int) {
 		last, lastNumber, run = r, keyNumber(k, 3), append(run, r.Digest)
 	}
 	sealRun(last, run)
-	said, saidBytes := new(msg.Testimonies), 0
+	said, saidBytes, from := new(msg.Testimonies), 0, l.life.WitnessFromHour(l.charter.HorizonS)
 	for satellite, hours := range newest {
-		t := &msg.Testimony{Giver: int32(giver), Satellite: int32(satellite), Floor: l.mandates.Floor(giver, satellite), Newest: hours}
+		t := &msg.Testimony{Giver: int32(giver), Satellite: int32(satellite), Floor: l.mandates.Floor(giver, satellite), Newest: hours, FromHour: from}
 		if t.Floor > escrow.FirstMandate && len(hours) <= mostTestifiedHours {
 			said.Testimonies, saidBytes = append(said.Testimonies, t), saidBytes+t.SizeVT()
 		}
@@ -100,22 +102,23 @@ func (l *Ledger) testifyAgain() {
 	}
 }
 
-// takeTestimonies keeps those that are about this nation: each witness's first at its highest floor.
+// takeTestimonies keeps those that are about this nation, one for each witness.
 func (l *Ledger) takeTestimonies(witness int, said *msg.Testimonies) error {
 	for _, t := range said.GetTestimonies() {
 		if int(t.Giver) != l.self {
 			continue
 		}
 		if !slices.Contains(l.charter.Witnesses(l.self), witness) || t.Satellite < 0 || int(t.Satellite) >= len(l.lanes) || len(t.Newest) > mostTestifiedHours ||
+			t.FromHour < 0 || t.FromHour > maxTime/escrow.HourS ||
 			slices.ContainsFunc(t.Newest, func(r *msg.Recorded) bool { return len(r.Digest) != sha256.Size || len(r.Run) > sha256.Size }) ||
 			!slices.IsSortedFunc(t.Newest, func(a, b *msg.Recorded) int { return cmp.Compare(a.Hour, b.Hour) }) {
 			return errors.New("a testimony that is malformed, or not a witness's")
 		}
 		ln := &l.lanes[t.Satellite]
-		if t.Floor <= ln.testimonies[witness].GetFloor() {
+		if !l.supersedes(ln, t, ln.testimonies[witness]) {
 			continue
 		}
-		kept := &msg.Testimony{Floor: t.Floor}
+		kept := &msg.Testimony{Floor: t.Floor, FromHour: t.FromHour}
 		for i, r := range t.Newest {
 			if (i == 0 || r.Hour > t.Newest[i-1].Hour) && !l.isOwn(ln.satellite, r) {
 				kept.Newest = append(kept.Newest, &msg.Recorded{Hour: r.Hour, Digest: r.Digest, Run: r.Run})
@@ -124,6 +127,17 @@ func (l *Ledger) takeTestimonies(witness int, said *msg.Testimonies) error {
 		l.keepTestimony(ln, witness, kept)
 	}
 	return nil
+}
+
+// supersedes reports whether a testimony says more than the one that is kept. The first at the highest floor stands, but
+// a floor that only a change of key has raised is not worth any hours.
+func (l *Ledger) supersedes(ln *lane, t, kept *msg.Testimony) bool {
+	if t.Floor <= kept.GetFloor() {
+		return t.Floor == kept.GetFloor() && t.FromHour < kept.GetFromHour()
+	}
+	mandate, live := l.mandates.Current(l.self, ln.satellite)
+	serves := kept != nil && kept.Floor >= ln.ReinstatedAs && live && mandate >= t.Floor && !l.halted()
+	return !serves || t.FromHour <= kept.FromHour
 }
 
 // isOwn reports whether a witness's word on an hour leaves no room for a deed that counts and that the nation lacks.
@@ -216,11 +230,32 @@ func (l *Ledger) mayBeGivenAway(ln *lane, hour int64) bool {
 	}
 	clearing := 0
 	for _, t := range ln.testimonies {
-		if _, named := names(t, hour); !named && t.Floor >= ln.ReinstatedAs {
+		if _, named := names(t, hour); !named && t.Floor >= ln.ReinstatedAs && hour >= t.FromHour {
 			clearing++
 		}
 	}
 	return clearing < l.charter.Quorum()
+}
+
+// Forgotten returns the hour before which too few of the nation's witnesses have a record to clear any of a satellite's,
+// and those that have lost theirs. The hour is 0 if no such hour is still to come.
+func (l *Ledger) Forgotten(satellite int) (toHour int64, by []int) {
+	ln, from := &l.lanes[satellite], []int64{}
+	if ln.ReinstatedAs == 0 || len(l.charter.Nations) == 1 {
+		return 0, nil
+	}
+	for _, witness := range l.charter.Witnesses(l.self) {
+		if t := ln.testimonies[witness]; t.GetFloor() >= ln.ReinstatedAs && t.FromHour > l.hour() {
+			from, by = append(from, t.FromHour), append(by, witness)
+		} else {
+			from = append(from, 0)
+		}
+	}
+	slices.Sort(from)
+	if toHour = min(from[l.charter.Quorum()-1], ln.SuspectToHour+1); toHour <= l.hour() {
+		return 0, nil
+	}
+	return toHour, by
 }
 
 // reasonToTell is why an order has no window. One that is short of quota in its cleared hours may borrow or wait for that,

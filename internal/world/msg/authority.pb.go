@@ -1426,8 +1426,9 @@ type Testimony struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
 	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Floor         uint32                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`  // it will record nothing more on a plea under a lower mandate
-	Newest        []*Recorded            `protobuf:"bytes,4,rep,name=newest,proto3" json:"newest,omitempty"` // one for each hour that has any, by rising hour
+	Floor         uint32                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`                       // it will record nothing more on a plea under a lower mandate
+	Newest        []*Recorded            `protobuf:"bytes,4,rep,name=newest,proto3" json:"newest,omitempty"`                      // one for each hour that has any, by rising hour
+	FromHour      int64                  `protobuf:"varint,5,opt,name=from_hour,json=fromHour,proto3" json:"from_hour,omitempty"` // it says nothing of earlier hours, whose record was lost with a former life
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1488,6 +1489,13 @@ func (x *Testimony) GetNewest() []*Recorded {
 		return x.Newest
 	}
 	return nil
+}
+
+func (x *Testimony) GetFromHour() int64 {
+	if x != nil {
+		return x.FromHour
+	}
+	return 0
 }
 
 // Recorded is the deed with the highest number in a witness's record of one hour.
@@ -2634,12 +2642,13 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x03 \x01(\x03R\x04hour\x12\x12\n" +
-	"\x04deed\x18\x04 \x01(\x04R\x04deed\"\x7f\n" +
+	"\x04deed\x18\x04 \x01(\x04R\x04deed\"\x9c\x01\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\rR\x05floor\x12(\n" +
-	"\x06newest\x18\x04 \x03(\v2\x10.boreal.RecordedR\x06newest\"H\n" +
+	"\x06newest\x18\x04 \x03(\v2\x10.boreal.RecordedR\x06newest\x12\x1b\n" +
+	"\tfrom_hour\x18\x05 \x01(\x03R\bfromHour\"H\n" +
 	"\bRecorded\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x10\n" +

@@ -1128,6 +1128,11 @@ func (m *Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FromHour != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromHour))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Newest) > 0 {
 		for iNdEx := len(m.Newest) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Newest[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2643,6 +2648,9 @@ func (m *Testimony) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FromHour != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromHour))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5875,6 +5883,25 @@ func (m *Testimony) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromHour", wireType)
+			}
+			m.FromHour = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromHour |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
