@@ -61,6 +61,9 @@ func (n *Node) Bootstraps() ledger.Bootstraps { return *n.machine.bootstraps.Loa
 // Restored reports whether the ledger is halted as a backup's copy. Like Token, it takes no lock.
 func (n *Node) Restored() bool { return n.machine.restored.Load() }
 
+// DoubtfulSerials is the ledger's, with no lock.
+func (n *Node) DoubtfulSerials() uint64 { return n.machine.doubtful.Load() }
+
 // SilentSatellites lists those that have stopped answering the stations, in order. It takes no lock either.
 func (n *Node) SilentSatellites() []int { return *n.machine.silent.Load() }
 

@@ -31,7 +31,8 @@ func (l *Ledger) answered(r *Request) (*Order, error) {
 	if earlier != nil && !earlier.Request.SameOrder(r) {
 		return nil, fmt.Errorf("order %q: %w", r.Id, ErrConflict)
 	}
-	if !earlier.Answers(r) {
+	// A later attempt may have been granted in entries that are lost, so a doubtful refusal is tried no more.
+	if !earlier.Answers(r) && (earlier == nil || earlier.Serial > l.DoubtfulSerials()) {
 		return nil, nil
 	}
 	return earlier, nil

@@ -101,6 +101,14 @@ func (l *Ledger) MayLackOrders() bool {
 	return l.life.Mandate != 0 && l.Settled() < l.life.Began+l.charter.HorizonS+l.totals.Policy.RetentionS
 }
 
+// DoubtfulSerials is the highest serial of a retryable refusal whose next attempt may have been granted in entries that are lost.
+func (l *Ledger) DoubtfulSerials() uint64 {
+	if l.halted() {
+		return math.MaxUint64
+	}
+	return l.life.formerSerials()
+}
+
 // WantsCopyAt reports whether a keeper may hold orders that the ledger lacks. An old site can send more until the
 // keeper has a piece of the new life's, and a keeper can be away when that begins.
 func (l *Ledger) WantsCopyAt(keeper int32) bool {
@@ -108,7 +116,9 @@ func (l *Ledger) WantsCopyAt(keeper int32) bool {
 }
 
 // formerSerials is the highest serial that a former life can have used.
-func (life *LifeState) formerSerials() uint64 { return uint64(life.Mandate-1) * serialsPerMandate }
+func (life *LifeState) formerSerials() uint64 {
+	return uint64(max(life.Mandate, 1)-1) * serialsPerMandate
+}
 
 // endIfFenced ends an open order of a former life that is read only now, if its satellite had heard of this life
 // before the order could start. This life may have granted those seconds again.
