@@ -48,3 +48,5 @@
 | `TestANewKeyEndsWhatAThiefOfTheCharterKeyBegan` | the same, and `TestANationIsAWitnessUnderItsNewKey` | A new life ends the halt, so the clock runs and the open order expires. A new life is no witness, so that part has a test of its own. |
 
 `TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone` demanded `no_record`, and now demands that the order stays open ([bug 281](bugs/bug-281-superseded-during-a-halt.md)). Either way the refusal is not believed.
+
+`TestANationThatIsRolledBackInTheDarkGrantsAndDeniesNothing` now has its order granted during the cut, and demands the same silence after the links heal too. It also tries a gift.

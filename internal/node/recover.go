@@ -19,6 +19,8 @@ const checkedWithin = 3 * time.Second
 
 var errUnchecked = fmt.Errorf("%w: it has just started, and is asking its stations whether its ledger is current", ErrUnavailable)
 
+var errUncorroborated = fmt.Errorf("%w, or has heard none of its stations since it started, and so can't tell whether its ledger is current", ErrUnavailable)
+
 func (n *Node) newCopy() *offsite.Copy {
 	return offsite.New(offsite.Config{
 		Charter: n.charter, Endpoint: n.endpoint, Key: n.config.NationKey, Voices: n.ownVoices, FindKey: n.keys.find,
@@ -72,21 +74,14 @@ func (n *Node) awaitChecked(ctx context.Context) error {
 	}
 }
 
-// CheckCorroborated fails while this start has heard neither a keeper nor a partner. Nothing then shows that its
-// disks have not all gone back in time, so it must neither save an order nor deny one. It could send none up anyway.
+// CheckCorroborated fails until this replica, or a sibling that is current, has heard one of the nation's stations since it started.
+// Nothing else shows that the disks have not all gone back in time: a partner lacks what was granted during a cut.
+// So until then the replica must neither save an order nor deny one, and neither give quota nor countersign.
 func (n *Node) CheckCorroborated() error {
-	if n.corroborated.Load() {
+	if n.corroborated.Load() || n.copy.HeardAKeeper() {
 		return nil
 	}
-	heard := n.copy.HeardAKeeper()
-	for nation := range n.charter.Nations {
-		heard = heard || nation != n.Nation() && n.feed.Hears(nation)
-	}
-	if !heard {
-		return fmt.Errorf("%w, or has heard none of its stations or partners since it started, and so can't tell whether its ledger is current", ErrUnavailable)
-	}
-	n.corroborated.Store(true)
-	return nil
+	return errUncorroborated
 }
 
 // A CopyStatus says how the nation's copy stands, by its leader's last word.

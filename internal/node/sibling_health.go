@@ -14,12 +14,12 @@ import (
 // siblingDownAfter outlasts an election, during which no replica is up to date.
 const siblingDownAfter = 5 * time.Second
 
-// siblingHealth records which of the nation's other replicas serve. It is only for operators' alarms, and decides nothing.
+// siblingHealth records which of the nation's other replicas serve. That is only for operators' alarms.
 type siblingHealth struct {
 	failingSince sync.Map // by member: the time of the first check since it last said that it was up to date
 }
 
-// watchSiblings asks each other replica once a second whether it is up to date.
+// watchSiblings asks each other replica once a second whether it is up to date, and has heard a station.
 func (n *Node) watchSiblings(ctx context.Context) error {
 	watchers, ctx := errgroup.WithContext(ctx)
 	for member := range n.charter.Nations[n.Nation()].Replicas {
@@ -42,6 +42,7 @@ func (n *Node) watchSibling(ctx context.Context, member int) error {
 		n.siblings.failingSince.LoadOrStore(member, time.Now())
 		if health, _ := wire.NewSiblingClient(conn).Serving(ctx, new(wire.ServingRequest)); health.GetCurrent() {
 			n.siblings.failingSince.Delete(member)
+			n.corroborated.CompareAndSwap(false, health.Corroborated)
 		}
 	})
 	return nil

@@ -85,6 +85,9 @@ func (n *Node) record(ctx context.Context, witness *ledger.Witness) (recorded []
 	if err != nil || !news {
 		return recorded, err
 	}
+	if err := n.CheckCorroborated(); err != nil { // its record may lack a rival
+		return nil, err
+	}
 	result := n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Witness{Witness: witness}})
 	return result.Witnessed, result.Err
 }

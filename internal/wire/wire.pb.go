@@ -1425,7 +1425,8 @@ func (*ServingRequest) Descriptor() ([]byte, []int) {
 
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"` // it has all that its group had committed a moment ago
+	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`           // it has all that its group had committed a moment ago
+	Corroborated  bool                   `protobuf:"varint,3,opt,name=corroborated,proto3" json:"corroborated,omitempty"` // since it started, the nation's ledger has been compared with its copy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1463,6 +1464,13 @@ func (*Health) Descriptor() ([]byte, []int) {
 func (x *Health) GetCurrent() bool {
 	if x != nil {
 		return x.Current
+	}
+	return false
+}
+
+func (x *Health) GetCorroborated() bool {
+	if x != nil {
+		return x.Corroborated
 	}
 	return false
 }
@@ -1905,9 +1913,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"mirrorless\x18\x02 \x01(\bR\n" +
 	"mirrorless\"\x10\n" +
-	"\x0eServingRequest\"(\n" +
+	"\x0eServingRequest\"L\n" +
 	"\x06Health\x12\x18\n" +
-	"\acurrent\x18\x01 \x01(\bR\acurrentJ\x04\b\x02\x10\x03\"7\n" +
+	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\"\n" +
+	"\fcorroborated\x18\x03 \x01(\bR\fcorroboratedJ\x04\b\x02\x10\x03\"7\n" +
 	"\x05Shelf\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\rR\x06layout\";\n" +

@@ -1391,6 +1391,16 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Corroborated {
+		i--
+		if m.Corroborated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Current {
 		i--
 		if m.Current {
@@ -2240,6 +2250,9 @@ func (m *Health) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Current {
+		n += 2
+	}
+	if m.Corroborated {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5192,6 +5205,26 @@ func (m *Health) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Current = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Corroborated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Corroborated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,27 +104,53 @@ func TestANationComesBackFromItsCopyAlone(t *testing.T) {
 	tr.awaitOrder(0, "next", client.Executed, "")
 }
 
-// One loss of power takes the nation's link, its station and what its disks had cached.
+// One loss of power takes the nation's station, and what its disks had cached. Its partner never heard of the order.
 func TestANationThatIsRolledBackInTheDarkGrantsAndDeniesNothing(t *testing.T) {
 	long(t)
 	tr := start(t, launch.Config{Size: charter.Size{Nations: 2, Stations: 2, Replicas: 1}})
 	tr.awaitPartners()
+	heal := tr.fault(tr.accord.Cut([]int{0}, links.Reset))
 	old, err := tr.accord.Snapshot(tr.ctx(), launch.AllReplicas(0))
 	tr.must(err)
 	tr.granted(0, during("saved", tr.hour(30), tr.shareJ()))
 	tr.awaitCopy(0)
-	tr.fault(tr.accord.Cut([]int{0}, links.Reset))
 	restartStation := tr.kill(launch.Station(0))
 	tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), old))()
 
-	desk := tr.awaitApplied(0, 0)
-	if order, err := desk.Submit(tr.ctx(), during("twice", tr.hour(30), tr.shareJ())); client.CodeOf(err) != client.CodeUnavailable {
-		t.Errorf("an order for the same energy got %+v, %v", order, err)
+	saysNothing := func() {
+		desk := tr.awaitApplied(0, 0)
+		if order, err := desk.Submit(tr.ctx(), during("twice", tr.hour(30), tr.shareJ())); client.CodeOf(err) != client.CodeUnavailable {
+			t.Errorf("an order for the same energy got %+v, %v", order, err)
+		}
+		if _, err := desk.Give(tr.ctx(), client.Gift{ID: "gift", Receiver: 1, Hour: tr.hour(30), EnergyJ: 1}); client.CodeOf(err) != client.CodeUnavailable {
+			t.Errorf("a gift of that energy got %v", err)
+		}
+		if order, err := desk.Order(tr.ctx(), "saved"); client.CodeOf(err) != client.CodeUnavailable {
+			t.Errorf("asked for the order that it has lost, it says %+v, %v", order, err)
+		}
 	}
-	if order, err := desk.Order(tr.ctx(), "saved"); client.CodeOf(err) != client.CodeUnavailable {
-		t.Errorf("asked for the order that it has lost, it says %+v, %v", order, err)
-	}
+	saysNothing()
+	heal()
+	tr.awaitStatus(0, "that it hears its partner", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
+	saysNothing()
 	restartStation()
-	tr.awaitStatus(0, "that it has read its copy", func(s client.Status) bool { return s.Life.ReadFrom > 0 })
+	tr.awaitStatus(0, "that it has read its copy", func(s client.Status) bool { return s.Life.ReadFrom == s.Copy.Keepers })
 	tr.checkSaved()
+}
+
+func TestAReplicaThatRestartsWhileItsStationsAreDownTakesItsSiblingsWord(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Stations: 1}})
+	tr.awaitCopy(0)
+	deniesAnID := func(replica int) {
+		desk := tr.replica(0, replica)
+		tr.await(func(ctx context.Context) error {
+			_, err := desk.Order(ctx, "never")
+			return unless(client.CodeOf(err) == client.CodeNotFound, nil, "replica %d says %v", replica, err)
+		})
+	}
+	deniesAnID(0)
+	tr.kill(launch.Station(0))
+	tr.kill(launch.Replica(0, 1))()
+	deniesAnID(1)
 }

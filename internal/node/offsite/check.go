@@ -6,6 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -14,14 +17,14 @@ import (
 // Checked is closed once Check has heard enough. Until then the replica must decide and deny nothing.
 func (c *Copy) Checked() <-chan struct{} { return c.checked }
 
-// HeardAKeeper reports whether this start has compared the ledger with any keeper at all, or has none.
+// HeardAKeeper reports whether this start has compared the ledger with one of the counted keepers, or has none.
 func (c *Copy) HeardAKeeper() bool { return c.heardOne.Load() || c.Keepers() == 0 }
 
 // Check is for a replica that has just started. All the nation's disks may have gone back in time, which no roll call
 // shows. So it asks the keepers for their newest heads, and has the ledger halt if it lacks one.
 //
 // It waits for most of the counted keepers, but only for answerWithin, so that dead stations stop no sound nation.
-// The leader judges each of the others as soon as that answers. Check returns only once it has heard one.
+// The leader judges each of the others as soon as that answers. Check returns only once it has heard a counted one.
 func (c *Copy) Check(ctx context.Context) {
 	checked, heardAll := sync.OnceFunc(func() { close(c.checked) }), sync.OnceFunc(func() { close(c.heardAll) })
 	for again := true; again; again = !c.HeardAKeeper() && ctx.Err() == nil {
@@ -38,12 +41,13 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList, checked, hear
 	type answer struct {
 		heads   []*msg.Signed
 		counted bool
+		asked   bool // false if the charter gives it no address, and so it keeps nothing
 	}
 	answers := make(chan answer, len(keepers.all))
 	for _, k := range keepers.all {
 		asking.Go(func() {
 			a := answer{counted: slices.Contains(keepers.counted, k)}
-			c.visit(k, func(client wire.KeeperClient) { a.heads = askHeads(ctx, client) })
+			c.visit(k, func(client wire.KeeperClient) { a.heads, a.asked = askHeads(ctx, client), true })
 			answers <- a
 		})
 	}
@@ -58,7 +62,7 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList, checked, hear
 					counted++
 				}
 				c.compare(ctx, a.heads)
-				c.heardOne.Store(ctx.Err() == nil)
+				c.heardOne.CompareAndSwap(false, a.counted && (a.asked || counted == len(keepers.counted)) && ctx.Err() == nil)
 			case <-patience.Done():
 			}
 		}
@@ -74,11 +78,12 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList, checked, hear
 	}
 }
 
+// askHeads takes no failure for an answer, but from a keeper of a release that keeps no copy.
 func askHeads(ctx context.Context, client wire.KeeperClient) []*msg.Signed {
 	const publicLogs = 2
 	for {
 		newest, err := askNewest(ctx, client, true)
-		if published := newest.GetPublished(); !unheard(err) || !clock.Pause(ctx, retryEvery) {
+		if published := newest.GetPublished(); err == nil || status.Code(err) == codes.Unimplemented || !clock.Pause(ctx, retryEvery) {
 			return append(published[:min(len(published), publicLogs)], newest.GetHead())
 		}
 	}

@@ -8,9 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
@@ -163,9 +160,4 @@ func (r *reading) take(ctx context.Context, encoded []byte) {
 		})
 		r.taken[hash] = true
 	}
-}
-
-// unheard reports whether a call failed with no word from its keeper.
-func unheard(err error) bool {
-	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
 }

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -71,6 +72,33 @@ func TestOrdersThatAreReadOnlyInTheNewLifeEndTruly(t *testing.T) {
 	}
 }
 
+func TestANewLifeDoubtsItsFormerLifesRefusalsAndNotItsOwn(t *testing.T) {
+	w := newWorld(t)
+	former := w.order(0, w.inHour(5, 1))
+	if doubtful := w.nations[0].DoubtfulSerials(); doubtful >= former.Serial {
+		t.Errorf("a first life doubts serials up to %d", doubtful)
+	}
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	if own, doubtful := w.order(0, w.inHour(5, 1)), w.nations[0].DoubtfulSerials(); doubtful < former.Serial || doubtful >= own.Serial {
+		t.Errorf("it doubts serials up to %d, and its own first is %d", doubtful, own.Serial)
+	}
+}
+
+func TestANewLifeDoesNotTryItsFormerLifesRefusalAgain(t *testing.T) {
+	w := newWorld(t)
+	w.spreadNews()
+	try := func(attempt uint32) *ledger.Order {
+		return w.submit(0, &ledger.Request{Id: "a", Attempt: attempt, NotAfter: w.start + 29*60, DurationS: 1})
+	}
+	w.silence(0, 0)
+	first := try(0)
+	w.comeBack(0, w.nations[0].store)
+	if second := try(1); !first.Retryable() || second.Serial != first.Serial {
+		t.Errorf("the attempts got %v, and %v", first, second)
+	}
+}
+
 // Only the thief of an old key could write these.
 func TestANewLifeTakesNoOrderOfItsOwnFromTheCopyNorAMalformedOne(t *testing.T) {
 	w := newWorld(t)
@@ -107,4 +135,23 @@ func TestAGrantInTheCopyTakesItsSerialAndItsIDBackFromRefusals(t *testing.T) {
 	if got := w.orders(0); len(got) != 2 {
 		t.Errorf("it lists %v", got)
 	}
+}
+
+// The only station that the old disks heard had been down when the first order was granted.
+func TestAGrantInTheCopyOutlivesAnotherUnderItsSerial(t *testing.T) {
+	if knownbug.Open(t, 284, `order-0 should be expired superseded, and is <nil>`) {
+		return
+	}
+	w := newWorld(t)
+	old := w.nations[0].store.Clone()
+	first, again := w.order(0, w.inHour(5, 1)), w.inHour(5, 1)
+	elsewhere := w.copyOf(0)
+	w.restore(0, old)
+	w.tick(0)
+	again.Id = "again"
+	second := w.submit(0, again)
+	w.readBack(0, elsewhere)
+	w.newLife(0)
+	w.passes(0)
+	w.expectEndings(0, map[*ledger.Order]string{first: "expired superseded", second: "expired superseded"})
 }
