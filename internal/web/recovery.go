@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -29,6 +30,21 @@ func (s *server) viewCopy() client.Copy {
 		view.LagS = max(s.node.Now()-now.Since, 0)
 	}
 	return view
+}
+
+// browseOrders is browse for a list, which would deny the orders that the ledger has yet to read back.
+func (s *server) browseOrders(ctx context.Context, list func(ledger.Archive) error) error {
+	if s.node.CheckCorroborated() != nil { // the barrier waits for the check of a start
+		if err := cmp.Or(s.node.Barrier(ctx), s.node.CheckCorroborated()); err != nil {
+			return explain(err)
+		}
+	}
+	return s.browse(ctx, func(archive ledger.Archive) error {
+		if archive.AwaitsCopy() {
+			return unavailable.say("this nation has halted, and is reading its orders back from its copy")
+		}
+		return list(archive)
+	})
 }
 
 func viewLife(l *ledger.Ledger) client.Life {

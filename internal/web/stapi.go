@@ -236,7 +236,7 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 		return nil, wrong
 	}
 	var page client.Page[client.Order]
-	err = s.browse(c.Context(), func(archive ledger.Archive) error {
+	err = s.browseOrders(c.Context(), func(archive ledger.Archive) error {
 		orders, next := withTargets(archive.Orders(listing), query.Limit)
 		for _, o := range orders {
 			page.Items = append(page.Items, s.shown(viewOrderWithHistory(o, s.nation, s.node.Now())))

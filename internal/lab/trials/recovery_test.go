@@ -122,6 +122,9 @@ func TestANationThatIsRolledBackInTheDarkGrantsAndDeniesNothing(t *testing.T) {
 		if order, err := desk.Submit(tr.ctx(), during("twice", tr.hour(30), tr.shareJ())); client.CodeOf(err) != client.CodeUnavailable {
 			t.Errorf("an order for the same energy got %+v, %v", order, err)
 		}
+		if page, err := desk.Orders(tr.ctx(), client.OrderFilter{}); client.CodeOf(err) != client.CodeUnavailable {
+			t.Errorf("it lists %+v, %v", page, err)
+		}
 		if _, err := desk.Give(tr.ctx(), client.Gift{ID: "gift", Receiver: 1, Hour: tr.hour(30), EnergyJ: 1}); client.CodeOf(err) != client.CodeUnavailable {
 			t.Errorf("a gift of that energy got %v", err)
 		}
@@ -134,7 +137,7 @@ func TestANationThatIsRolledBackInTheDarkGrantsAndDeniesNothing(t *testing.T) {
 	tr.awaitStatus(0, "that it hears its partner", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
 	saysNothing()
 	restartStation()
-	tr.awaitStatus(0, "that it has read its copy", func(s client.Status) bool { return s.Life.ReadFrom == s.Copy.Keepers })
+	tr.awaitStatus(0, "that it has halted", func(s client.Status) bool { return s.Halted != "" })
 	tr.checkSaved()
 }
 

@@ -99,6 +99,16 @@ func TestANewLifeDoesNotTryItsFormerLifesRefusalAgain(t *testing.T) {
 	}
 }
 
+func TestAnArchiveSaysWhenItsCopyIsStillToBeRead(t *testing.T) {
+	w := newWorld(t)
+	sound := w.archive(0).AwaitsCopy()
+	w.restoreMarked(0, w.nations[0].store)
+	restored := w.archive(0).AwaitsCopy()
+	if w.askForLife(0, lifeNumber); sound || !restored || w.archive(0).AwaitsCopy() {
+		t.Errorf("it awaits the copy when sound: %v; restored: %v; having read it: %v", sound, restored, w.archive(0).AwaitsCopy())
+	}
+}
+
 // Only the thief of an old key could write these.
 func TestANewLifeTakesNoOrderOfItsOwnFromTheCopyNorAMalformedOne(t *testing.T) {
 	w := newWorld(t)

@@ -61,6 +61,12 @@ func (l *Ledger) Life() *LifeState { return l.life }
 // AwaitsCopy reports whether the ledger has halted, and has yet to read what its keepers hold.
 func (l *Ledger) AwaitsCopy() bool { return l.halted() && !l.life.CopyRead }
 
+// AwaitsCopy is the ledger's, as of this archive.
+func (a Archive) AwaitsCopy() bool {
+	value, _ := a.Reader.Get(totalsKey)
+	return (&Ledger{totals: decode(value, new(Totals)), life: loadLife(a.Reader)}).AwaitsCopy()
+}
+
 // Unfenced counts the satellites that have not yet reported this life.
 func (life *LifeState) Unfenced() (satellites int) {
 	for _, hour := range life.FencedFromHour {
