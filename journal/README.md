@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, the options and their numbers, and our wrong guesses. Each tells how things stood
-when it was written. [The architecture](../docs/architecture.md) says how they stand now.
+when it was written. [The architecture](../docs/architecture.md) says how they stand now, and [the-first-plan](the-first-plan.md) where that departs from what we set out to build.
 
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
@@ -79,6 +79,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [waking-less](waking-less.md): on few cores we paid mostly for waking up, so a calm replica wakes less.
 - [postgres-peer](postgres-peer.md): how PostgreSQL was tuned, to be a fair peer.
 - [large-accord](large-accord.md): what 32 nations and 5,000 satellites showed.
+- [scale](scale.md): the figures of those runs, how costs grew, and 100 nations on paper.
 - [the-large-tail](the-large-tail.md): among 32 nations, slow orders wait for lenders and behind deeds, so loans are fewer and larger.
 
 ## Trying it out, and judging it

@@ -1,6 +1,6 @@
 # The large Accord
 
-Nothing above the brief's size had been run. [docs/scale.md](../docs/scale.md) has the results and the machines. This is how we
+Nothing above the brief's size had been run. [scale.md](scale.md) has the results and the machines. This is how we
 got there.
 
 ## Spreading a drill over machines

@@ -22,7 +22,7 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-// An operator follows docs/deploy.md. Each machine is an address on loopback,
+// An operator follows docs/deploy.md and the runbook. Each machine is an address on loopback,
 // and runs the command line of its unit in deploy/.
 type operator struct {
 	terminal

@@ -39,7 +39,7 @@ func deskOf(a *launch.Accord) []string {
 	return []string{"BOREAL_ENDPOINT=" + strings.Join(a.APIs(0), ","), "BOREAL_TOKEN=" + a.Token(0)}
 }
 
-// docs/guarantees.md: "no_record means that nobody knows whether the order ran".
+// docs/limits.md: "no_record means that nobody knows whether the order ran".
 func TestWaitDoesNotSayThatAnOrderWithNoRecordDidNotRun(t *testing.T) {
 	expectNoDenial(t, "no_record", client.RanUnknown)
 }

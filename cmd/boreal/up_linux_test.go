@@ -234,11 +234,11 @@ func TestLabBreaksAndMendsTheAccord(t *testing.T) {
 
 func TestTheRunbooksRehearsalShowsAHaltAndEndsIt(t *testing.T) {
 	u := newTerminal(t)
-	runbook, err := os.ReadFile("../../docs/runbook.md")
+	runbook, err := os.ReadFile("../../docs/rehearsals.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	rehearsal := regexp.MustCompile(`(?s)\n## A halt\n.*?\*Rehearse:\*(.*?)\n## `).FindSubmatch(runbook)
+	rehearsal := regexp.MustCompile(`(?s)\n## A halt\n(.*?)\n## `).FindSubmatch(runbook)
 	blocks := regexp.MustCompile(`(?m)(^    .+\n)+`).FindAllString(string(rehearsal[1]), -1)
 	if len(blocks) != 2 {
 		t.Fatalf("the rehearsal has %d parts, want one that halts and one that ends the halt", len(blocks))

@@ -6,11 +6,11 @@ import (
 	"testing"
 )
 
-// documents returns the README and the pages of docs, by name.
+// documents returns the README, the guide for contributors and the pages of docs, by name.
 func documents(t *testing.T) map[string]string {
 	pages := map[string]string{}
 	eachFile(t, []string{".md"}, func(name string, text []byte) {
-		if name == "README.md" || strings.HasPrefix(name, "docs/") {
+		if name == "README.md" || name == "CONTRIBUTING.md" || strings.HasPrefix(name, "docs/") {
 			pages[name] = string(text)
 		}
 	})
@@ -30,8 +30,8 @@ func TestTheDocumentsMakeNoClaimThatIsKnownToBeFalse(t *testing.T) {
 		{"docs/performance.md", "Today's code is commit"},
 		{"docs/runbook.md", "A station's key can drop commands, and no more."},
 	} {
-		if text := pages[claim[0]]; text == "" || strings.Contains(text, claim[1]) {
-			t.Errorf("%s is missing, or still says %q", claim[0], claim[1])
+		if text := pages[claim[0]]; text == "" || strings.Contains(text+pages["docs/limits.md"], claim[1]) {
+			t.Errorf("%s is missing, or it or docs/limits.md still says %q", claim[0], claim[1])
 		}
 	}
 }
@@ -55,9 +55,11 @@ func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 // An exception to a promise must go when its bug is fixed.
 func TestTheGuaranteesNameOnlyBugsThatAreOpen(t *testing.T) {
 	pages := documents(t)
-	for _, bug := range regexp.MustCompile(`\bbug (\d+)`).FindAllStringSubmatch(pages["docs/guarantees.md"], -1) {
-		if !strings.Contains(pages["README.md"], "\n| "+bug[1]+" |") {
-			t.Errorf("docs/guarantees.md has an exception for bug %s, which is not among the known issues", bug[1])
+	for _, name := range []string{"docs/guarantees.md", "docs/limits.md", "docs/clocks.md"} {
+		for _, bug := range regexp.MustCompile(`\bbug (\d+)`).FindAllStringSubmatch(pages[name], -1) {
+			if !strings.Contains(pages["README.md"], "\n| "+bug[1]+" |") {
+				t.Errorf("%s has an exception for bug %s, which is not among the known issues", name, bug[1])
+			}
 		}
 	}
 }

@@ -20,7 +20,7 @@ And only ledgers let votes lapse: a certificate was not checked for it.
 was cut off, or a satellite with an empty disk, must accept. To refuse it by the receiver's clock would let a true revocation lapse.
 
 **A second round was tried, and dropped.** A certificate also needed a majority's *seals*, each saying that its signer had committed a majority's votes while they stood. That was built in `escrow` and `ledger`,
-with the tests' world passing the seals, but not in `node` or the simulator. The backdated vote then revoked nobody, and nor did [a replaced key's](bug-59-a-stolen-charter-key.md#still-open). Two new tests broke it:
+with the tests' world passing the seals, but not in `node` or the simulator. The backdated vote then revoked nobody, and nor did [a replaced key's](bug-59-a-stolen-charter-key.md#what-that-left-open). Two new tests broke it:
 - **A majority's votes no longer revoked.** One nation of three voted and was cut off, the second voted, and the target would not seal. So a thief stays in command until a majority is there a second time.
   That is worse than the bug, which only carries a motion that all but one of a majority did vote for.
 - **The liar kept its seal back, and not its vote.** It voted in time, took the other voter's seal while the target was away, and revoked that 200 days later. It must now show its vote to a voter, so the hole is smaller.

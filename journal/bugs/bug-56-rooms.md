@@ -30,7 +30,7 @@ for hours to come, and is then refused. A room that a thief has filled stays ful
 We looked for honest traffic that a room turns away, and found five cases. Each test fails without its mend.
 - **One order's 409 was passed on to the rest of its batch,** even to orders that fitted (`TestAnOrderThatHasNoRoomDoesNotTakeTheRestOfItsBatchWithIt`).
 - **A lender answered a full room with an error,** which a borrower takes for a stall. It now says a plain no (`TestABorrowerThatHasUsedUpItsRoomGetsAPlainNo`).
-- **With 32 nations the rooms shrank,** and a crisis at the rate of [scale.md](../../docs/scale.md) used them up in its eighth hour. None shrinks now, and a larger
+- **With 32 nations the rooms shrank,** and a crisis at the rate of [scale.md](../scale.md) used them up in its eighth hour. None shrinks now, and a larger
   Accord must provide for them (`TestALongCrisisInALargeAccordUsesUpNoRoom`).
 - **A room kept the retention under which it had filled,** for up to ten years. It now goes by the one in force (`TestARoomIsFullForAsLongAsTheRetentionThatIsInForce`).
 - **A nation stayed unheard after its stolen key was replaced.** A new key now brings new rooms in the ledger (`TestANewKeyBringsARoomThatTheThiefHasNotFilled`).

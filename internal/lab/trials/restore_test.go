@@ -21,7 +21,7 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-// backUp takes a backup of nation 0. What it returns loses the nation's disks, and restores that backup as deploy.md says.
+// backUp takes a backup of nation 0. What it returns loses the nation's disks, and restores that backup as the runbook says.
 func (tr trial) backUp() (restore func()) {
 	backup, err := os.Create(filepath.Join(tr.TempDir(), "backup"))
 	tr.must(err)

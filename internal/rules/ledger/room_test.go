@@ -156,7 +156,7 @@ func TestARoomIsFullForAsLongAsTheRetentionThatIsInForce(t *testing.T) {
 	}
 }
 
-// In docs/scale.md, each of three hungry nations had some 1,100 deeds an hour from each lender.
+// In journal/scale.md, each of three hungry nations had some 1,100 deeds an hour from each lender.
 func TestALongCrisisInALargeAccordUsesUpNoRoom(t *testing.T) {
 	c, _, err := charter.Reference(charter.Size{Nations: 32, Satellites: 250})
 	if err != nil {

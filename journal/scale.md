@@ -1,11 +1,11 @@
-# Scale
+# Scale, as measured before deeds had witnesses
 
-Boreal is designed for 32 nations, 5,000 satellites, 500 stations and a million orders an hour. At that size 99% of own grants are answered
-within 22 ms, and a returning nation sees its partners' orders in 3.5 s. **One borrowed grant in ten still waits a round trip,** and the run's
-audit found one violation, which we attribute to the machines' clocks. [drills.md](drills.md) defines the figures, and [the journal](../journal/large-accord.md) tells what went wrong on the way.
+These runs had 32 nations, 5,000 satellites, 500 stations and a million orders an hour. At that size 99% of own grants were answered
+within 22 ms, and a returning nation saw its partners' orders in 3.5 s. **One borrowed grant in ten still waited a round trip,** and the run's
+audit found one violation, which we attribute to the machines' clocks. [drills.md](../docs/drills.md) defines the figures, and [the journal](large-accord.md) tells what went wrong on the way.
 
-**Nothing here was measured again after the [bug fixes](../journal/README.md#bugs).** Those figures are of `071908d`, and each section names its commit. Deeds have since been
-[countersigned](../journal/countersigning.md#what-it-costs): each is over three times as large, has five signatures to check, and takes another round trip. So expect worse wherever deeds count.
+**Nothing here was measured again after the [bug fixes](README.md#bugs).** Those figures are of `071908d`, and each section names its commit. Deeds have since been
+[countersigned](countersigning.md#what-it-costs): each is over three times as large, has five signatures to check, and takes another round trip. So expect worse wherever deeds count.
 
 The machines are virtual, with 8 AMD EPYC cores and 32 GiB. Their network is a tunnel that uses the same cores, their disks sync in
 under a millisecond, and their speeds can differ by a factor of two. Nations are 80 ms apart. The mission clock runs at 10 times real
@@ -40,18 +40,18 @@ median machine's time, and 8% of the worst one's.
 - **The violation** was a grant that used quota 7 ms before the cancellation that freed it, as dated by another machine's clock. The nation had
   held that quota back for nearly three minutes until then, and its sums close exactly. The auditor now allows the 100 ms by which the machines'
   clocks may differ, and the same record then has no violation. We did not measure the clocks, so that is an inference.
-  [The journal](../journal/large-accord.md#the-third-run) has the evidence.
+  [The journal](large-accord.md#the-third-run) has the evidence.
 - **`own` p99 is at the limit.** It is well within twice the 43.8 ms that the brief's size got that day, but two of that run's three machines
   lost 6 and 10% of their time to other tenants. On an earlier day the brief's size got 11.0 ms, and by that figure this misses by 0.1 ms.
 - **The gains are not all the code's.** These machines were quicker than the earlier run's, and had their memory touched beforehand.
-- **Catch-up** means some 900,000 partners' grants, where the brief has 200,000. [They now come before deeds](../journal/claims-before-deeds.md),
+- **Catch-up** means some 900,000 partners' grants, where the brief has 200,000. [They now come before deeds](claims-before-deeds.md),
   which took 40 to 86 s in a benchmark at `97baa81`. A returning nation can't borrow until then. The p99 of all live orders went from 14 ms to 137 while the grants came in.
 
 ## Growth
 
 ![Processor time, bytes and memory against nations, satellites and load](images/growth.png)
 
-These are of `321dab6`, before cushions and the [cheaper heartbeats](../journal/waking-less.md). Each point is one mission hour of the same crisis, with 100 stations, on three to eight machines. The middle one has 16
+These are of `321dab6`, before cushions and the [cheaper heartbeats](waking-less.md). Each point is one mission hour of the same crisis, with 100 stations, on three to eight machines. The middle one has 16
 nations, 1,000 satellites and 200,000 orders an hour, and each column varies one of those. No run had a violation or missed a
 cutoff. Costs are totals over all orders sent, so they include what an idle Accord spends.
 
@@ -110,30 +110,9 @@ would have to change in three ways, none of which is built:
 
 ## Repeating it
 
-You need Linux machines that reach each other on ports from 7400, with clocks within 100 ms, and `boreal` on each. The large run
-takes 40 minutes, and its drill needs 32 GiB and 12 GB of disk. The secret gives every key, and the machines' logs come back
-unencrypted, so use a private network.
-
-    HOSTS=m1,m2,m3                               # 32 of them, for the large run
-    export BOREAL_SECRET=$(openssl rand -hex 16)
-    boreal workload large > large.jsonl
-    grep -v -e '"order"' -e '"cancel"' large.jsonl > outline.jsonl
-    START=$(date -u -d '+3 min' +%FT%TZ)
-    for h in ${HOSTS//,/ }; do
-      scp outline.jsonl $h:
-      ssh $h "BOREAL_SECRET=$BOREAL_SECRET nohup boreal host outline.jsonl --hosts $HOSTS --self $h \
-        --start $START --data /var/tmp/trial-$START > host.log 2>&1 &"
-    done
-    GOMEMLIMIT=27GiB boreal drill large.jsonl --hosts $HOSTS --start $START --out trial
-
-On new virtual machines, have some program touch half of each one's memory first, or the first run is slow.
-Stop each `boreal host` with SIGTERM afterwards. It prints its machine's use every 20 s, and with `BOREAL_CPU_PROFILES=DIR` its
-replicas leave profiles. The delay and the cuts are made by a proxy on each machine, so the cap of 100 Mbit/s is for what one
-machine carries between two nations.
-
-The brief's size and the growth points are the same workload at other sizes. Add each `--json` report to
+[Drills](../docs/drills.md#an-accord-that-is-too-large-for-one-machine) has the recipe. The brief's size and the growth points are the same workload at other sizes. Add each `--json` report to
 [growth.jsonl](../bench/plots/growth.jsonl), and plot them:
 
     boreal workload large --nations 7 --satellites 240 --stations 60 --per-hour 40000
     boreal workload large --nations 16 --satellites 1000 --stations 100 --per-hour 200000 --ends 3600
-    go -C bench run ./plots growth plots/growth.jsonl ../docs/images/growth.png
+    go -C bench run ./plots growth plots/growth.jsonl ../journal/images/growth.png
