@@ -10,6 +10,7 @@
 - `recovers` now judges a nation that has had a new life.
 - `deaf-leaders` gave a leader 8 s to hand over. It now gets 5 s to go through a sibling.
 - `new_life` now wants that no satellite runs an order of the former life once it has logged the new.
+- `no_record` let any order without a window end so in a new life. Now it must have been queued, or refused as retryable. A halted ledger may now say the same of those, since a later attempt may be among its lost entries.
 - `fencing`, `final_refusals`, `prompt_no`, `copy_whole` and `shut_out` are new, and so are the scenarios `stale-epoch`, `silences`, `early-restart`, `restored-life` and `disaster`.
 
 ## Wrong, and replaced
