@@ -4,7 +4,8 @@ package sequence
 // lock, so it chooses nothing. But with a third of the nations lost, the others make no quorum. So a lost nation signs
 // what every nation that isn't lost has signed. Any earlier quorum had one of those, which has kept its lock.
 //
-// While the others are a quorum by themselves, such a signature makes no difference.
+// While the others are a quorum by themselves, such a signature makes no difference. Otherwise the place is safe
+// only while the liars and the lost together are fewer than a quorum. With two of four lost, that allows no liar.
 
 import (
 	"slices"
