@@ -10,7 +10,7 @@ lint:
 	go tool staticcheck ./...
 	staticcheck="$$(go tool -n staticcheck)" && cd bench && go vet ./... && "$$staticcheck" ./...
 
-# Judges the promises of docs/promises.md from outside. ARGS may choose scenarios and a seed.
+# Judges the promises of bench/promises/promises.md from outside. ARGS may choose scenarios and a seed.
 promises:
 	go build -o bin/boreal ./cmd/boreal
 	bench/promises/run bin/boreal $(ARGS)

@@ -1,6 +1,6 @@
 # Earlier checks of the promises
 
-The results of [`bench/promises`](../bench/promises/README.md), newest first. [The list of promises](../docs/promises.md) has the latest.
+The results of [`bench/promises`](../bench/promises/README.md), newest first. [The list of promises](../bench/promises/promises.md) has the latest.
 
 ## Results at c2151f9
 
