@@ -90,6 +90,9 @@ func (n *Node) Status() Status {
 	if err == nil && !n.checked() {
 		err = errUnchecked
 	}
+	if err == nil && s.Halted == "" && n.CheckCorroborated() != nil {
+		err = errNoStation
+	}
 	if err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()
 	}

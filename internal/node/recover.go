@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -18,6 +19,8 @@ import (
 const checkedWithin = 3 * time.Second
 
 var errUnchecked = fmt.Errorf("%w: it has just started, and is asking its stations whether its ledger is current", ErrUnavailable)
+
+var errNoStation = errors.New("it has heard none of its stations since it started, and so can't tell whether its ledger is current")
 
 var errUncorroborated = fmt.Errorf("%w, or has heard none of its stations since it started, and so can't tell whether its ledger is current", ErrUnavailable)
 

@@ -33,6 +33,7 @@ func TestALenderThatIsHeardAgainAfterACutCanBeAsked(t *testing.T) {
 		awaitLink(true)
 		request := during(fmt.Sprint("order-", round), first.Add(time.Duration(2*round)*time.Hour), tr.shareJ()*11/10)
 		if order := tr.submit(0, request); order.Window == nil {
+			t.Logf("%s is %s %s, missing %+v", order.ID, order.State, order.Reason, order.Missing)
 			refused++
 		}
 	}

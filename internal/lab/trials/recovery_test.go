@@ -134,7 +134,7 @@ func TestANationThatIsRolledBackInTheDarkGrantsAndDeniesNothing(t *testing.T) {
 	}
 	saysNothing()
 	heal()
-	tr.awaitStatus(0, "that it hears its partner", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
+	tr.awaitStatus(0, "that it hears its partner, and isn't ready", func(s client.Status) bool { return s.Partners[0].Link == "direct" && !s.Ready })
 	saysNothing()
 	restartStation()
 	tr.awaitStatus(0, "that it has halted", func(s client.Status) bool { return s.Halted != "" })
