@@ -36,6 +36,7 @@ type accord struct {
 	answered, waited map[string]int // by class
 	asks             []ask
 	deeds            int
+	races            races
 }
 
 func newAccord(h workload.Header) *accord {
@@ -148,7 +149,9 @@ func (a *accord) order(o *workload.Order) {
 			class = "borrowed"
 		}
 		if a.answered[class]++; a.nowMs-sentMs > a.oneWayMs() {
-			a.waited[class]++
+			if a.waited[class]++; class == "borrowed" {
+				a.races.grants = append(a.races.grants, waitedGrant{o.Nation, int(answer.Satellite), answer.Window(), sentMs, a.nowMs})
+			}
 		}
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
 			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}

@@ -31,6 +31,9 @@ func main() {
 		fmt.Printf(" %.2f%% of %s", 100*float64(a.waited[class])/float64(max(a.answered[class], 1)), class)
 	}
 	fmt.Println()
+	for _, oneTicket := range []bool{false, true} {
+		a.races.report(2*a.oneWayMs(), a.answered["borrowed"], oneTicket)
+	}
 }
 
 func generate(name string, seed uint64) *workload.Workload {

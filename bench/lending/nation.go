@@ -89,6 +89,7 @@ func (n *nation) step(event control.Event) {
 			n.after(0, func() { n.step(a.Find(n.sky)) })
 		case control.Ask:
 			n.asks = append(n.asks, ask{n, a.ID})
+			n.races.noteAsk(n.nowMs, n.index, a.Lender, a.Ask)
 			asked := control.Asked{Call: uint64(len(n.asks) - 1), Borrower: n.index, Ask: a.Ask}
 			n.call(a.Lender, a.ID, a.Timeout, n.oneWayMs(), func() { n.nations[a.Lender].step(asked) })
 		case control.Answer:
