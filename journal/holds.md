@@ -1,231 +1,122 @@
 # Holds: a borrowed grant in one round trip
 
-**Holds are not built, and nor is direct delivery.** No node sends, keeps or answers a hold. This page has a design, its models (`spec/holds*.pml`), [a review](#review) and [a plan](#the-plan).
+**Holds are not built, and nor is direct delivery.** This page has the rules to build, what they give up, and the plan.
+[The review](holds-review.md) has the counterexamples, the searches and the rates of races. [Holds on quota](holds-on-quota.md) is the design that lost.
 
-The verdict: build direct delivery. If holds follow, build [holds on a place](#a-simpler-hold-on-a-place-in-the-chain), and not the holds on quota that come first here.
-Either kind lets one third nation hold up a transfer, which among seven none can today.
+**The choice:** build direct delivery, and then holds on a place in the lender's chain. Keep holds only if they gain 30 ms at p99, since they give up things that direct delivery doesn't.
 
 ## The problem
 A loan takes two round trips: to the lender, and from there to [its witnesses](countersigning.md). With *direct delivery* the witnesses answer the borrower too, which makes one and a half.
-For one, the borrower must act on witnesses that haven't heard from the lender. So as it asks, it has them keep that quota for it. That is a *hold*.
-The lender's signed deed is then *provisional*: good for the borrower's own grants, until it counts.
+For one, the borrower must act on witnesses that haven't heard from the lender. So as it asks, it has them keep the next places in the lender's chain for it. That is a *hold*.
+It is the first phase of Paxos, led by the borrower, for a value that the lender signs.
 
 Unsafe prototypes of the timing, on `164d889` with round trips of 80 ms, gave borrowed grants on `exact` a median of 144 ms with direct delivery, and 95 with holds. Each was one run on a busy machine.
 
-## The rules of holds on quota
-These are as they were modelled. The review changes some.
+B borrows from L. The witnesses and the quorum are L's, and a *slot* is one hour of one satellite.
 
-B borrows from L. The witnesses and the quorum are L's, and a *slot* is one hour of one satellite. The names in brackets are the planted mistakes that show why a rule is needed.
+| ms | |
+|---|---|
+| 0 | B sends L the ask, and the witnesses a word that opens a hold. |
+| 42 | L commits the debit, answers with the signed deed, and pleads. Each witness commits the hold, and says yes. |
+| 86 | B commits the deed as *named*, with the grant. **The desk is answered.** B sends a word that names the deed. The plea has reached the witnesses, and waits. |
+| 128 | Each witness records the deed, which ends its hold. It sends its countersignature to L and B. |
+| 170 | The deed counts at both. B's order can be sealed, and B's next word leaves the slot out. |
 
-A hold names a ticket, a slot, some of its seconds, and whether it takes the slot's budget, which is held whole. Two holds *conflict* if they share a second or the budget.
-A *ticket* is B's mandate on that satellite, Raft's term and a counter, compared in that order (`BY_TERM`). It serves for one hold and at most one deed.
-A *release* says "all my tickets below n, except these" (`NO_TICKET`, `ALL_BELOW`). Holds and releases are signed with the key of B's mandate, and bear on no ticket of a later one (`UNSIGNED`).
+## The rules
+The names in brackets are the planted mistakes that show why a rule is needed. The controller only proposes, so all that safety needs is in the ledger.
 
-The controller only proposes, so all that safety needs is in the ledger.
+**Words.** B tells witnesses everything in one signed *word*, which replaces all its earlier ones. For each lender and slot it lists B's *tickets*, one for each ask, and the deeds that B has *named* there, by their digests.
+A ticket is the number of the word that first had it. It is *open* until it is *used* to name deeds. One that a word leaves out is *released*.
+Words are numbered by B's mandate, an epoch and a counter, compared in that order.
 
 **A witness's ledger**
-1. It commits a hold before it says yes. It says no if any of these is so:
-   - Another borrower has a conflicting hold on L, or a plea for that slot is waiting under rule 3.
-   - It would not countersign a new deed of L's for that slot. So a new life is silent on the hours that a former one could reach (`YES_AGAIN`, `SIGNS_AGAIN`, `TESTIFIES_AGAIN`).
-   - The ticket is released, its mandate isn't live, L's terms bar B, or B has 64 slots of L's held.
-2. A yes names the ticket, L's live mandate (`ANY_MANDATE`), and the *head*: the highest number in its record of L's deeds in that slot to anyone but B (`NO_HEAD`). So the record must keep each deed's receiver.
-3. It countersigns no new deed of L's that gives another nation anything held (`PLEAS_PASS`). A yes is no promise to countersign: each plea is judged as it is today (`YES_BINDS`).
-4. A hold ends only on B's release, or with the record of its hour. No timer, word of L's, deed or ruling ends it (`EXPIRES`, `ENDS_ON_PLEA`, `ENDS_ON_RULING`).
-5. Its testimony about L doesn't clear a slot that is held under a mandate of L's that has ended (`DEEDS_ONLY`). It testifies again when that hold ends.
+1. It goes by B's newest word (`LAST_TO_COME`). A word speaks only for the satellites on which its mandate is B's newest, revoked or not.
+2. For an open ticket it commits a hold, or adds the ticket to the one that B has, and then says yes. It says no if any of these is so:
+   - Another borrower holds that slot of L's (`TWO_HOLDERS`), or B holds 8 others of L's, under whatever mandates.
+   - It would not countersign a new deed of L's there. So a new life is silent on the hours that a former one could reach.
+   - B's mandate there isn't live, L's terms refuse B, or L's release is too old to know of holds.
+   - It has recorded more than 16 deeds of L's there beyond the newest that B has.
+3. A yes names the ticket and the mandate that L had when the hold began (`REFRESHES`). It lists all that the witness has recorded there beyond the newest deed that B has (`NO_RECORD`).
+   It is signed as a countersignature is, with the roll.
+4. While the hold stands, it records a deed of L's there only if B's newest word names it (`PLEAS_PASS`, `OLD_WORD`). L must still plead for it, and the plea is judged as it is today.
+5. The hold ends when its tickets are all released, or when none is open and all the named deeds are recorded (`ENDS_UNRECORDED`). It is forgotten with the record of its hour.
+   No timer, ruling or message of L's ends it (`ENDS_ON_RULING`).
+6. Its testimony about L doesn't clear a slot whose hold began under a mandate of L's that has ended (`DEEDS_ONLY`). It testifies again when that hold ends.
+
+**The lender**
+
+7. It answers as soon as the debit is committed, with all its pending deeds in the slot up to B's, signed (`LATE_ANSWER`).
+8. A witness's later testimony at the same floor may clear hours that its first did not (`FIRST_TESTIMONY`).
 
 **The borrower's ledger**
 
-6. It takes a deed as provisional, in the commit that grants the order, if all of these are so:
-   - L has signed it, it lies within the hold, and the ticket is of B's present mandate and not released. The slot is cleared for B.
-   - A quorum has said yes under the deed's own mandate, with no head beyond L's newest *credited* deed in that slot of B's book (`HEAD_BY_AFTER`).
-   - It follows that deed, or B's own provisional ones after it (`PENDING_GROUNDS`). It is funded, by L's share or by credited deeds (`UNFUNDED`).
-7. It lends nothing and seals no order on a provisional deed, and no other book takes one (`LENDS_ON`, `HELD_COUNTS`).
-8. A provisional deed *falls* if it no longer continues the chain of credited deeds, or is no longer funded; if one before it falls (`FALLS_ALONE`); if B's mandate changes or its ledger is restored (`KEEPS_PROVISIONAL`);
-   or if B gives it up. The same commit expires the orders on it (`KEEPS_ORDERS`). If it counts later, it arrives like any deed.
-9. It commits a release before that is sent (`UNSAVED_RELEASE`). A release excepts each ticket whose deed is still provisional (`EARLY_RELEASE`), even one with a quorum's countersignatures (`RELEASES_ON_COUNT`).
+9. A new leader commits the next epoch before it sends a word. That releases every open ticket (`NO_EPOCH`). Any other release is committed before it is sent.
+   The ledger counts the epochs, since `View.Term` repeats after a restart.
+10. It uses a ticket to name L's deeds, up to its own, if all of these are so. It does that at once, whether or not an order can be granted yet (`NAMES_WITH_GRANT`).
+    - The ticket is open and of its present epoch and mandate, the slot is cleared for B, and no deed there is named under an earlier mandate.
+    - **One witness more than a quorum** has said yes, or all if there are no more (`BARE_QUORUM`). Their yeses have one roll, and list no rival of any of the deeds.
+    - L has signed each deed, under the mandate in those yeses (`ANY_MANDATE`).
+    - A copy of the page honours them all. They follow L's newest deed that has credited or is named, and rest on no unpublished deed of B's.
+11. Named deeds stay out of the book. They serve only orders that were already waiting, and only while the ticket's mandate is live (`OLD_TICKET`).
+    Such an order *awaits* every named deed that its grant counted on. It is not sealed until those have credited B, and expires if its window comes first.
+12. Every word names all the deeds that an open order awaits, whichever leader, key or life granted it (`FORGETS_ORDERS`). It names the others while an order that they could serve still waits.
+    A deed that has credited is left out, and so is a ticket whose deeds all have. Any other is dropped only when no order needs any in its slot, and that releases every ticket there (`KEEPS_TICKETS`).
+    B repeats its newest word until every witness has it (`NO_LAST_WORD`).
 
 **Every ledger, for direct delivery.** This replaces rule 8 of countersigning.
 
-10. A deed that rests on an unpublished one of the nation's own waits outside the book until that is published (`TAKES_AT_ONCE`, `SETS_ASIDE`).
-    The nation fetches its own deed's countersignatures from the waiting deed's giver, as it would a third nation's deed (`NOT_ITS_OWN`).
+13. A deed that rests on an unpublished one of the nation's own waits outside the book until that is published (`TAKES_AT_ONCE`, `SETS_ASIDE`).
+    The nation fetches its own deed's countersignatures from the waiting deed's giver (`NOT_ITS_OWN`).
 
-**In `internal/rules/control`**
+**Why it is safe.** The yeses and any quorum share an honest witness. That had recorded no rival of a named deed, and records none until it has recorded the deed itself, or B has let go. So named deeds lie in L's one chain.
 
-| file | what it would do |
-|---|---|
-| `asks.go` | Sends the holds with an ask that an order waits for, if a quorum of L's witnesses is up and near. Holds are not committed at B. |
-| `lender.go` | Answers with the signed deed and plea as soon as the debit is committed (`LATE_ANSWER`). |
-| `holder.go`, new | Gathers yeses. Proposes a release as soon as a ticket can't be used: on a refusal, a timeout, or a missing predecessor, for which it never waits. Gives up a provisional deed when its orders can no longer be sealed. Repeats a release until each witness has it. A new leader, of whichever life, begins with a release to every lender's witnesses (`OWN_TICKETS`). |
-| `settle.go` | Proposes the deed, its yeses and the grant as one batch. Without the yeses it waits for the deed to count. |
-| `witness.go`, new | Keeps a barred plea, and proposes it when the hold ends. Sends each countersignature to the receiver too. |
-| `pleader.go` | Brings L's signed plea for a provisional deed, if L is silent. |
+**Why no wait is circular.** A yes or a no waits for nothing, and nor does L's answer. B names or releases on those alone. A named deed then waits only for L's plea, and for other open tickets.
 
-## What the models changed
-The first design had only `holds.pml` and `holds_budget.pml`, and both held. Each row is a fault of that design, or a case that it left open. Spin finds a violation for each.
-For the rows marked ✓, the last state of its trail was compared with the story. The other stories are what the mistake was written to show.
-
-| mistake | counterexample | rule |
-|---|---|---|
-| `HEAD_BY_AFTER` ✓ | A liar signs two deeds numbered 1. One gives B second *a*, provisionally. The other gives C second *b*, and counts. B then holds *b*, and gets deed 2. The head is 1, which is not beyond that deed's predecessor, so B and C both grant *b*. | 6 |
-| `RELEASES_ON_COUNT` ✓ | B has provisional deeds 1 and 2. Deed 2 gets its quorum, and B releases its hold. A rival of deed 1 then gives C the second of deed 2. | 9 |
-| `FALLS_ALONE` ✓ | B has two provisional deeds, each for half of L's budget. A rival of the first gives B the whole, and counts. With the second, B has more than L ever had. | 8 |
-| `DEEDS_ONLY` ✓ | **Nobody lies.** L answers B, and loses its disks before any plea is recorded. The witnesses clear the slot, and L's new life grants the second that B has granted. | 5 |
-| `ANY_MANDATE` ✓ | The same, but B's hold is slow, and reaches the witnesses after they have cleared the slot. L is live again, so they say yes. | 2, 6 |
-| `OWN_TICKETS` | B's former life dies with holds standing, and nobody releases them. | `holder.go` |
-| `ENDS_ON_RULING` | The obvious mend of that. But a revoked B may be cut off and still granting, and a liar then lends its second to C. | 4 |
-| `BY_TERM` | A restored ledger repeats Raft's terms. A release of the former life's ends a hold on which the new life has granted. | tickets |
-| `KEEPS_PROVISIONAL` | A backup has a provisional deed that the former life went on to give up and release. Or a thief of the old key has released it. | 8 |
-| `UNSIGNED` | A thief of a replica's key releases B's holds even after B's reinstatement, since no ruling replaces that key. | signatures |
-| `ALL_BELOW` ✓ | **A circle, and nobody lies.** B has used a ticket for one slot. Its later ticket, for a second slot, died with its leader, and bars C's deed 1 there. "All my tickets below n" can't free that before the used one, whose deed 2 is published only after deed 1. | releases |
-| `LATE_ANSWER` ✓ | **A circle.** Today's lender answers once the deed counts. B's deed waits for C's hold, and C for an answer that waits for B's. Only a timeout ends it. | `lender.go` |
-| `PENDING_GROUNDS` ✓ | **A circle.** C takes deed 2 as provisional after B's pending deed 1, which C's own hold bars. | 6 |
-| `SETS_ASIDE` | B gets the countersignatures first, and gives the loan back. Today's rule 8 would refuse that deed for good. | 10 |
-| `NOT_ITS_OWN` | The same, and the witnesses go away before L hears them. B has the proof that L needs. | 10 |
-
-The other planted mistakes take out rules that the first design had.
-
-`holds_waits.pml` finds no other circle in up to four asks. The argument for any number is this. A hold that is not in use waits for no deed. One that is in use waits only for deeds with numbers up to its own deed's, and bars only later ones, since the earlier ones in its slot count already or are B's own.
-
-## What was searched
-    BOREAL_LONG=1 go test ./spec -run TestHolds -v -all-searches
-
-That makes 78 searches, in 240 processor seconds. Without the flag it makes 52 in 46 s, as CI does, and without `BOREAL_LONG` 6 in 4 s.
-These are the ones in which the model holds. Each is exhaustive. Times are of one run with Spin 6.5.2 on a shared AMD EPYC, and include compiling, which is most of the shorter ones.
-
-| model | case | states | s | in CI |
-|---|---|---|---|---|
-| `holds.pml` | a lying lender and witness, one ticket each | 104,972 | 2.2 | yes |
-| | one borrower has two tickets | 1,112,720 | 13 | |
-| | and lies too | 1,106,847 | 15 | |
-| | nobody lies, two witnesses are away: the deed counts in the end | 57,399 | 7.5 | |
-| `holds_budget.pml` | three deeds, a lying lender and witness | 4,667,259 | 8.2 | |
-| `holds_chain.pml` | one honest witness: seconds; a budget | 78,584; 140,192 | 0.9; 1.0 | yes |
-| | two of three: seconds; a budget | 2,247,847; 3,578,689 | 8.7; 9.3 | |
-| `holds_lender.pml` | no witness forgets | 15,039 | 0.6 | yes |
-| | any may | 195,302 | 2.4 | |
-| `holds_borrower.pml` | a ruling | 20,306 | 0.8 | yes |
-| | two witnesses forget: with a new life; with a thief | 301,705; 126,949 | 3.4; 2.9 | |
-| `holds_waits.pml` | three asks for budgets | 188,739 | 0.9 | yes |
-| | three for seconds; four for budgets, with two deeds | 776,325; 4,477,923 | 3.5; 12 | |
-| `holds_onward.pml` | nobody lies: three deeds; four | 15,052; 49,916 | 0.6; 1.1 | yes |
-| | the first holder lies | 76,780 | 1.1 | yes |
-| | another nation lies | 428,279 | 3.7 | |
-| `holds_place.pml` | a lying lender and witness, three tickets | 2,381,355 | 5.4 | yes |
-| | two witnesses forget as well | 8,283,810 | 29 | |
-
-The other 55 must fail, and do, at the assertion that each names: 38 planted mistakes, 5 limits of the design, and 12 `REACH` checks, which show that a model's interesting states occur.
-`holds_chain.pml` with the real quorum (`HONEST=5`) was stopped after 130 s, with seconds and with a budget. It had reported no violation, but that proves nothing.
-
-At their first run, `holds_borrower.pml`, `holds_waits.pml` and the `SETTLES` case didn't compile: a `break` jumped into a `d_step`. And `LENDS_ON` failed at another assertion than its own,
-since the mistaken nation took the same deed again after lending it on. It now can't. No rule had to change.
-
-These break the design, and the tests show that they do:
-- Two lying witnesses with a lying lender, as today.
-- With a lying lender, a thief of B's keys can release a hold on which B has granted, until B has its next mandate (`THIEF STRICT`).
-- A former life that runs on can have a provisional grant whose hold the new life has released (`NEW_LIFE STRICT`). Its commands are fenced, as they are today.
-
-## Routes through third nations
-This is argued, and not modelled. **Holds, yeses and releases may use [those routes](../docs/links.md#routes).** TLS runs from end to end, so a go-between can only delay or drop, and a retry by another route can repeat or reorder.
-The models already allow all four. But:
-- **TLS proves only a replica's key, which can't be revoked.** A go-between that had stolen a witness's could answer in its name for ever, and count as one more liar. So a yes should be signed, as a countersignature is, and releases must be.
-  That is so on a direct link too. It costs one signature for each message, and the borrower four more checks of about 50 µs.
-- **A go-between can pass a hold and drop its release.** That stops L's lending to others there until another route works. So send releases by any route, but place holds only over direct links and siblings.
-  A detour through a third nation would also use up the half round trip that a hold saves.
-- They must not travel in the relayed logs, where nothing answers the sender.
-
-## Not modelled
-- The models are separate, and only `holds_place.pml` is of holds on a place. None has a ruling and a chain of provisional deeds together, a ruling on both parties, or more than one ruling. A ruling is taken as given, without votes or `Opposes`.
-- Chains have a quorum of two in three honest witnesses, and not four in six. Quota that is lent on has one ideal witness. The waits have no liar.
-- Budgets that are lent on, deeds with both seconds and a budget, and which orders expire when only a part of a budget falls.
-- Starvation: that a waiting plea gets its turn before new holds. The limit of 64 slots, L's terms, and forgetting by the hour.
-- The replacement of a witness's key, a witness that was rolled back and doesn't know, and Raft itself: each commit is one step.
-- Time. Nothing here shows what holds would gain, or how often a cut-off borrower's holds would stop a loan.
-
-## Review
-A second reading, which had no part in the design, compared it with `control`, `escrow`, `ledger` and [the guarantees](../docs/guarantees.md) at `d1352d74`.
-It found no way for a lender and one lying witness to get a thing granted by two honest nations, beyond the limits above. It found these faults, which the models' abstractions hide.
-The first was run against `escrow`. The rest are read from the code.
-
-| | what is wrong | mend |
-|---|---|---|
-| 1 | **Rule 7 can't be kept by leaving the borrowed quota alone.** `Book.draft` names enough credits to cover the giver's own orders. With an order on a loan of 10 J, B's deed for one of its own seconds named that loan, and waited in a book that lacked it. If the loan falls, an honest transfer never arrives, and B's chain there is stopped. The model has one second, and no orders. | A provisional deed stays out of the book. |
-| 2 | **The book can't keep one.** `Pending` means unsigned, so `Grounds` and `Proof` would pass it on. `keepDeed` would drop its countersigned copy as a repeat. A page has no undo. | The same. |
-| 3 | **A cut-off borrower would go on granting on it,** for hours, on all that the deed has beyond the order's need. All those orders expire if the cut outlasts their cutoffs. | It serves only the orders of the commit that takes it. |
-| 4 | **A borrower that may bring L's plea halves a thief's work.** Today a thief needs a replica's key as well as the mandate's, since only the giver's replicas may plead. With an accomplice it would need only the mandate's. | Delete that rule. L's plea leaves with its answer. |
-| 5 | **One barred deed stops far more than its slot.** `InTurn` publishes none of L's later deeds for 5 s, on any satellite. Then `Stalled` ends its loans on that satellite, for every hour. A borrower that is cut off with a hold standing causes both. | Both go by the slot. |
-| 6 | **L goes on debiting what is held.** Nothing tells it of a hold, and a barred deed is never refunded. So the quota is lost to L too. | A witness that bars a deed names the holder, and L gives no more there. The first deed still waits. |
-| 7 | **`View.Term` is not Raft's term.** It counts how often this process has led, so tickets would repeat after a restart or an election. | A new leader commits an epoch for its tickets, which the ledger counts. |
-| 8 | **A release reaches too far.** Mandates are by satellite. The key of mandate 3, for one satellite, would release mandate 1's tickets on all the others, and so could its thief, for ever. | A release acts only where its mandate was granted. |
-| 9 | **Rule 5's second testimony would be ignored.** `takeTestimonies` keeps each witness's first at a floor. So a hold that stood at L's reinstatement would keep L off its own hour for good. | A later one at the same floor may strike hours. |
-| 10 | **A new life can't expire the orders of rule 8.** They come back from the copy, and `beginLife` takes each for sealed. If it releases their holds at once, a lying lender gets an overlap with an order that is still open. The model owes them nothing by then. | It releases a former life's holds on a satellite once that has reported the life. |
-| 11 | **The auditor would object, rightly.** `within_quota` wants each grant's deed to be listed and to have arrived. One that never counts is neither. | An order shows the deed that it waits for. The check allows that only for one that never ran. |
-
-### What no mend removes
-- **A third nation can hold up a transfer.** Guarantee 4 says that none can by its log, and one witness of six can't either. A liar's holds bar L's loans, gifts and *returns of others' loans*.
-  64 slots are five hours of all twelve hot satellites, at every lender. They cost it nothing, and its revocation doesn't end them. An honest nation that is cut off leaves a few such slots.
-  It costs time and fill, and never a wrong answer. Make the limit 8, and let a lender's terms bar a nation's holds.
-- **Some acknowledged orders will expire that today would have waited or been refused:** those whose deed doesn't count before their last cutoff. A grant may come a second before that, and an election takes longer.
-- **Holds save 40 ms, and `asks.go` can cost 150.** That is the widest gap between asks to one lender. While 1% of borrowed grants wait in it, holds will not show at p99.
-- **The estimate of conflicts is too low.** It counted other nations' loans. But a deed also can't be provisional behind a pending guess or return, and a hungry nation guesses at the very slots in which its orders wait.
-
-### Rules that can go
-- **Publishing in order across slots,** today, with or without holds. It served a borrower that went by `LastDeed`. The controller goes by each slot's newest deed (`lending.View.Standing`), and `LastDeed` of a partner is now only shown.
-  Until it goes, each answer waits for all the lender's earlier deeds.
-- **The borrower's plea** (4), and **rule 7's ban on lending,** which a deed that is not in the book needs no rule for.
-- **Seconds and budgets in a hold, heads by receiver, and nearly all of rule 8,** by the next design.
-
-### A simpler hold: on a place in the chain
-Holds on quota let L's other deeds pass, so a rival can fell a provisional deed. `HEAD_BY_AFTER`, `RELEASES_ON_COUNT` and `FALLS_ALONE` all come of that, and a witness must read what each deed gives.
-It buys little: of two borrowers in one slot, only the first in L's chain can have a provisional deed anyway.
-
-So let a hold take *the next places in L's chain for that slot*, whatever is given there. It is the first phase of Paxos, led by the borrower, for a value that the lender signs.
-
-1. A witness says yes if no other borrower holds the slot, and on the other terms of rule 1. Its yes names L's mandate, and lists what it has recorded there beyond the deed that B has.
-2. While the hold stands, it records a deed there only if L has pleaded for it **and B has named it.**
-3. The hold ends once the deeds that B named are recorded, or when B releases it. Rule 5 stays.
-4. B grants on L's signed deeds if they continue its book and are funded, and a quorum's yeses show no rival of them. They may include pending ones to other nations. B then names them all.
-5. B's orders on them are sealed once the deeds have credited it, and expire if its mandate changes first. When no open order rests on them, B drops them, and releases all its tickets for that slot.
-
-B says all this in one signed *word*, which lists its open tickets, and its used ones with their deeds. Any other ticket so far is released. A witness goes by the newest word.
-
-| worked out for round trips of 80 ms, and not measured | holds on quota | holds on a place |
-|---|---|---|
-| the desk is answered | 90 ms | 90 ms |
-| the deed counts at B | 130 ms | **170 ms** |
-| a witness keeps the hold until | 170 ms | 130 ms |
-| commits at each witness | 3 | 2 |
-| a rival can count against a provisional deed | yes | no. A liar can only keep it from counting |
-| behind a pending deed in the slot | falls back | still one round trip |
-| the loser of a race | 130 to 210 ms | 170 to 210 ms |
-| a cut-off borrower bars | its seconds or the budget, and the chain behind a barred deed | the slot |
-| the witness's record | gains the receiver | stays as it is |
-
-So a grant is without proof for 80 ms instead of 40, and a cut catches twice as many. At 33 loans a second that is about three orders.
-
-`holds_place.pml` shows that no provisional deed has a rival that counts or is provisional, with four of six witnesses, one of them lying, and finds six planted mistakes. So provisional deeds lie in the one chain, on which the rest of countersigning rests.
-**The review made this design, so nobody else has checked it.** The rulings of `holds_lender.pml` and `holds_borrower.pml` are only argued to carry over. So is the lack of circles: a word waits for no deed, and a hold only for a word and L's plea.
-
-We found no way to one round trip without a hold that only its borrower can end. A witness that has not heard the lender can't tell a loan that was declined from one that will be denied.
-Among two nations direct delivery is one round trip already.
+## What holds give up
+These go into the guarantees with step 9. Direct delivery gives up none of them.
+- **A grant has no proof for its first 80 ms.** If a cut, a revocation or the loss of L's disks comes just then, and outlasts the order's cutoffs, an acknowledged order expires. On `exact` about 3 orders are in that state at any moment.
+  A lying lender can do the same by never pleading. So can a lying witness, while another is away.
+- **A cut-off borrower stops L's transfers in the slots that it holds,** until it is back. L can still use its own quota there, but for the first deed that it debits.
+- **A liar can do that in 20 slots of each lender, or 32 while a witness is away.** A refusal in L's terms, or a revocation, stops new holds. The old ones last until their hours are over: [nothing safe ends them](holds-review.md#what-one-liar-can-block).
+  If L is then reinstated or begins a new life, it can't use those slots itself.
+- **With a lying lender, an order that can never run may overlap another nation's.** That needs a thief of B's key, or a new life of B's that lacks the order.
+- **A hold that fails costs 40 ms,** against direct delivery. And each loan costs a witness three commits, where it costs one today, though words and pleas can share them.
 
 ## The plan
-Each step can land by itself, with the simulator's side of it. Formats change as [upgrades.md](../docs/upgrades.md#changing-a-format) says. `Ledger.Holds`, `Want.held`, `held` orders and `lending.Provisional` already mean other things, so the code should call a hold an *earmark*.
+Each step lands by itself, with the simulator's side of it. `Ledger.Holds`, `Want.held`, `held` orders and `lending.Provisional` mean other things already, so the code should call a hold an *earmark*.
+Files are under `internal/rules`, but for `node`, `wire`, `web`, and the lab's `sim` and `audit`.
 
 ### Direct delivery
 | step | messages and records | files | shown by |
 |---|---|---|---|
-| **1. Publish and stall by the slot.** | `Spare.unwitnessed` is of its slot. No new record. | `ledger/pending.go` (`InTurn`, `Stalled`), `ledger/give.go`, `lending/give.go`, `control/lender.go`, `asks.go` | A refused deed delays no other slot's, and stops no other hour's loans. |
-| **2. Rule 10.** A deed that was set aside enters the book when the nation publishes what it rests on. An own pending deed that is fetched with a quorum is published. | `Publish` and `Fetched` do more. A `DeedsRequest` names the nation's newest *published* deed, where it now wants none of its own. | `ledger/aside.go`, `deeds.go`, `pending.go`, `fetch.go` (`Lacking`, `Holds`, `takeFetched`) | `SETS_ASIDE`, `TAKES_AT_ONCE` and `NOT_ITS_OWN` as tests of the ledger, with a restart at each point. |
-| **3. Witnesses deliver.** The plea has L's signature on each deed that an order waits for, and repeats its pending predecessors. A witness sends the receiver those, with its countersignatures. The receiver commits a quorum by today's `Fetched`. The answer stays as it is. | `Plea.signatures`; `Partner.Deliver(Delivery)`; the event `Delivered`. No new record. It is off until `AllRead`, since an older giver would set a returned loan aside for good. | `control/pleader.go`, `workers.go`, and a new `collector.go`, which keeps only slots that were asked for, and a bounded number for each witness; `node/witness.go`, `control.go`; `sim/plead.go` | A grant in three crossings, in virtual time. The giver dies before it publishes, and the order runs. `books_agree` must then allow for a deed that only its receiver has. |
-| **4. Answer at the debit.** The borrower counts a promised deed as asked for until it comes or times out, so `lender.overdue` can go. | `Answer.promised`: the slot's signed, pending deeds. | `control/lender.go`, `asks.go`, `workers.go` | The loser of a race asks again after one round trip. No want is lent twice. |
+| **1. Publish and stall by the slot.** Today one refused deed holds up all others for 5 s, and then stops a whole satellite's loans. | `Spare.unwitnessed` is of its slot. | `ledger/pending.go` (`InTurn`, `Stalled`), `ledger/give.go`, `lending/give.go`, `control/lender.go`, `control/asks.go` | A refused deed delays no other slot's, and stops no other hour's loans. |
+| **2. Rule 13.** | `Publish` and `Fetched` do more. A `DeedsRequest` names the nation's newest *published* deed, where it now wants none of its own. | `ledger/aside.go`, `deeds.go`, `pending.go`, `fetch.go` | Its three mistakes as tests of the ledger, with a restart at each point. |
+| **3. Witnesses deliver.** A plea has L's signature on each deed that an order waits for, and repeats its pending predecessors. A witness sends the receiver those, with its countersignatures. The receiver commits a quorum by today's `Fetched`. | `Plea.signatures`; `Partner.Deliver(Delivery)`; the event `Delivered`. No record. | `control/pleader.go`, `workers.go`; new `control/collector.go`, which keeps only slots that were asked for, and few for each witness; `node/witness.go`, `node/control.go`; `sim/plead.go` | A grant in three crossings, in virtual time. The giver dies before it publishes, and the order runs. `books_agree` must allow for a deed that only its receiver has. |
+| **4. Rule 7.** The borrower counts a promised deed as asked for, until it comes or times out. | `Ask.early`, `Answer.promised`. | `control/lender.go`, `asks.go`, `workers.go` | The loser of a race asks again after one round trip. No want is lent twice. |
 
-Then measure p99, and how many borrowed grants wait in the gap between asks, or meet another borrower in their slot within 130 ms. If those two come to over 1%, holds won't gain their 30 ms at p99.
+Then measure p99. Go on only if [races and second asks](holds-review.md#how-often-holds-collide) leave holds something to gain.
 
-### Holds on a place
+### Holds
+Nobody sends a word until step 9.
+
 | step | messages and records | files | shown by |
 |---|---|---|---|
-| **5. Have rules 1 to 5 reviewed,** and put the rulings into their model. | | `spec/holds_place.pml` | Then delete the models of holds on quota. |
-| **6. Witnesses keep holds.** | `Partner.Earmark(Signed Word)`, which returns signed `Yes`es; the command `Earmark`. Records: (hour, satellite, giver): the holder, its tickets, L's mandate and the named digests; (borrower, mandate): its newest word's number. Each moves the copy's head on, as a deed's record does. `Countersignatures.holders`. | new `ledger/earmarks.go`, with its own struct; `witness.go`, `testimony.go`, `room.go`, and `forgetDeeds`; new `control/witness.go`, which keeps barred pleas and delivers to both parties; `node/witness.go` | Each planted mistake of the model, in Go. Faults 8 and 9. |
-| **7. A blocked loan says so.** The lender stops giving in a slot whose deed is barred, and the order's refusal can be tried again. | `Spare.holder`, `Missing.holders`; a bar on holds in `Terms`. | `control/lender.go`, `shortage.go`; `ledger/refuse.go`, `policy.go`; `web/order_missing.go` | A holder is cut off, and only that slot's loans are refused, with its name. |
-| **8. Provisional grants.** The deeds are judged on a copy of the page. The order is booked, is passed over by `seal`, and gets its backing when they credit. | `Decide.provisional`, `Order.awaits`; the commands `Epoch` and `Release`. Records: (hour, satellite, lender): the signed deeds, tickets and orders; the epoch. | new `ledger/provisional.go` and `escrow/trial.go`; `waiting.go`, `tick.go`, `deeds.go`, `life.go`, `adoption.go`; `audit/quota.go` | Faults 1, 3, 7, 10 and 11. No segment has such an order. |
-| **9. Use them,** for wants that orders wait for, over direct links, and only if the last cutoff leaves time for an election. | The actions `Earmark` and `Sign`, and the event `Earmarked`. | new `control/holder.go`; `asks.go`, `settle.go`; `node/control.go`; the simulator's liars; guarantees 2 to 4 | A grant in two crossings. p99, `ran` and refusals that name a holder, against step 4. |
+| **5. Witnesses keep holds:** rules 1 to 5. A plea is answered at once, since only six may be under way. The replica keeps a barred deed in memory, proposes it when a word lets it pass, and delivers to both parties. | `Word`, `Yes`, `Partner.Earmark`, `Countersignatures.holders`; the command `Earmark`. Records, which move the copy's head on: (hour, satellite, lender) → holder, tickets, L's mandate, digests; (borrower, mandate) → newest word's number. | new `ledger/earmarks.go`, with its own struct; `witness.go`, `room.go`, `forgetDeeds`; new `control/witness.go`; `node/witness.go`; `sim/witness.go` | Each mistake of rules 1 to 5, in Go. One satellite's key releases nothing on another. |
+| **6. Testimony:** rules 6 and 8. | A held hour is a `Recorded` with a digest of zeros, which `acquit` never strikes. | `ledger/testimony.go` (`testify`, `supersedes`) | L loses its disks after its answer. Its new life keeps off the slot until B releases it. |
+| **7. A blocked loan says so.** L gives no more in a slot whose deed is barred. The order's refusal names the holder, and can be tried again. | `Spare.holder`, `Missing.holders`. | `control/lender.go`, `shortage.go`; `ledger/refuse.go`; `web/order_missing.go` | A holder is cut off, and only that slot's loans are refused. |
+| **8. Grants on named deeds:** rules 9 to 12. The ledger derives each word, but for its open tickets. An hour's use may now exceed its balance. | The commands `Epoch`, `Name` and `Release`; `Order.awaits`, with the tickets and digests, so that the copy has them; a reason for the expiry. Records: the epoch and its closed tickets; (hour, satellite, lender) → tickets, deeds, and the last turn that each serves. | new `ledger/named.go` and `escrow/trial.go`; `waiting.go`, `deeds.go`, `tick.go` (`seal`), `copy.go`; `audit/quota.go` | No segment has such an order, and no deed of B's names such a loan. `within_quota` allows an awaited deed to be missing only if the order never ran. |
+| **9. Use them,** for wants that orders wait for. Only over direct links, with enough witnesses up, and if the last cutoff leaves time for an election. Release on a refusal, on too many noes, or half a round trip after the answer. After a lost race, open no ticket in that slot until the loan has come. Rest a lender whose holds keep failing. | The action `Earmark`, and the event `Earmarked`. Later words may take any route. | new `control/holder.go`; `asks.go`, `settle.go`; `node/control.go`; the simulator's liars and cuts; guarantees 2 to 4 | A grant in two crossings. Two orders that cross at two lenders. p99, `ran` and refusals that name a holder, against step 4. |
+
+### Versions
+Follow [upgrades.md](../docs/upgrades.md#changing-a-format). Steps 1, 2 and 5 to 8 raise `Ledger`, once in a release. No migration is needed, since no record and no field means no hold.
+Steps 3 to 5 and 7 raise `Wire`, and leave `OldestWire`. No notice, deed, claim or segment changes, so satellites, stations and `Mirror` stay as they are.
+
+Nothing waits for `AllRead`, so one nation that never upgrades slows only its own loans. Each decision goes by `ledger.WireOf` for the nation that it concerns. This table is argued from the code: add each row to `TestTheNextRelease`.
+
+| one release behind | what happens |
+|---|---|
+| the lender | It puts no signature in its plea, so nobody delivers, and its old rule 8 stays right. It ignores `Ask.early`, and answers once the deed counts. Witnesses take no hold on it (rule 2), since it would stall a whole satellite, and ignore a second testimony. |
+| the borrower | It sets no `Ask.early`, and is answered as today, so `lender.overdue` must stay for a release. Nobody delivers to it. It ignores `Spare.holder`, so a barred slot also says `unwitnessed`. |
+| a witness | It ignores `Plea.signatures`, and countersigns to L alone. Count those within `MaxPleaBytes`, or it refuses the plea. It is sent no word, and so gives no yes and bars nothing, which is safe. Without enough yeses there are no holds. Without a quorum that delivers, the deed comes by L's log. |
+
+If step 5 is released before steps 6 and 7, raise `Wire` again with those, and have rule 2 ask for that number.

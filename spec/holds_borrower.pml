@@ -1,5 +1,5 @@
 /*
- * Holds, and a ruling that ends the borrower's mandate (journal/holds.md).
+ * Holds, and a ruling that ends the borrower's mandate (journal/holds-on-quota.md).
  *
  * A lying lender signs one second over to the borrower, and pleads only for a rival. The borrower asks with ticket OLD under
  * its first mandate, and with NEW under the next. Its grants stand until it hears of the ruling, since it may be cut off.

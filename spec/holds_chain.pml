@@ -1,5 +1,5 @@
 /*
- * Several provisional deeds in one chain, and deeds that fall (journal/holds.md).
+ * Several provisional deeds in one chain, and deeds that fall (journal/holds-on-quota.md).
  *
  * A lying lender writes three deeds in one slot, with any spans. Each moves one of two seconds or, with BUDGET, some
  * of a budget of 2. The borrower may take deeds 0 and 1 as provisional, each under a hold of its own, and has orders on

@@ -1,5 +1,5 @@
 /*
- * Holds, and a ruling that ends the lender's mandate (journal/holds.md).
+ * Holds, and a ruling that ends the lender's mandate (journal/holds-on-quota.md).
  *
  * The lender's old key signs a deed for one second, at any time. Whether a former life or a thief did that, the ledger
  * that has the new mandate knows nothing of it. That ledger grants on the second once a quorum has cleared the slot, as in

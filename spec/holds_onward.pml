@@ -1,5 +1,5 @@
 /*
- * Holds and direct delivery, with quota that is lent on or comes back (journal/holds.md).
+ * Holds and direct delivery, with quota that is lent on or comes back (journal/holds-on-quota.md).
  *
  * Three nations share one second, which the charter deals to nation 0. Any may hold it at any other, again and again.
  * Anyone may get a deed's countersignatures before its giver does. A nation grants whenever its book gives it the second.

@@ -1,5 +1,5 @@
 /*
- * A simpler hold, on the next places in a lender's chain for one slot, whatever is given there (journal/holds.md).
+ * A hold on the next places in a lender's chain for one slot, whatever is given there (journal/holds.md).
  *
  * While a witness keeps such a hold, it records only the deeds that the holder names. So a provisional deed has no rival that
  * counts or is provisional, and all of them lie in one chain. countersign.pml and witnesses.pml show that one chain is enough.

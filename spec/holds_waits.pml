@@ -1,5 +1,5 @@
 /*
- * The waits for holds form no circle (journal/holds.md).
+ * The waits for holds form no circle (journal/holds-on-quota.md).
  *
  * Two honest borrowers make ASKS asks of an honest lender, each for the budget of one of two slots or, with SECONDS, for some
  * of two seconds in one slot. An ask's index is its ticket. A borrower's leader may die, and its successor knows only the
