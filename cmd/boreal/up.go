@@ -80,7 +80,7 @@ func up(ctx context.Context, config launch.Config, out io.Writer) error {
 	config.Size.Nations = cmp.Or(config.Size.Nations, len(config.Size.Shares))
 	// A person who types "in two hours" expects today's date.
 	config.Size.Start = time.Now().Truncate(time.Hour)
-	config.LabURL, config.OnProgress = panel.URL(), screen.progress
+	config.LabURL, config.OnProgress, config.Upgradable = panel.URL(), screen.progress, true
 	config.OnCrash = func(crash launch.Crash) { screen.event(crash.Error() + "\nIt will be started again.") }
 	screen.say("Starting the Accord in " + config.Dir)
 	accord, err := launch.Start(ctx, config)
@@ -89,6 +89,9 @@ func up(ctx context.Context, config launch.Config, out io.Writer) error {
 			err = panel.Serve(ctx, accord, screen.event)
 		}
 		screen.say("\nStopping...")
+		if err := accord.Drain(); err != nil {
+			screen.say(fmt.Sprintf("Before a later release resumes this Accord, start and stop it once more with this one, since not every ledger was drained:\n%v", err))
+		}
 		if err := accord.Stop(); err != nil {
 			return err
 		}

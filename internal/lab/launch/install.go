@@ -11,10 +11,12 @@ import (
 // programsDir has a folder for each process, with a link to the program that is installed for it.
 const programsDir = "programs"
 
+var errNotUpgradable = errors.New("the Accord was not started as upgradable")
+
 // Install puts another program in the place of the target's, as an operator would. It runs from the target's next start.
 func (a *Accord) Install(ctx context.Context, t Target, binary string) error {
 	if !a.config.Upgradable {
-		return errors.New("the Accord was not started as upgradable")
+		return errNotUpgradable
 	}
 	targets, err := a.Resolve(ctx, t)
 	for _, t := range targets {

@@ -207,7 +207,7 @@ func (p *process) noteExit(c *child, status string, logStart int64) {
 		p.child = nil
 	}
 	p.mu.Unlock()
-	if !unbidden {
+	if !unbidden || p.accord.draining.Load() {
 		return
 	}
 	p.accord.noteCrash(Crash{Process: p.id(), Wall: time.Now(), Status: status, Log: p.logPath, Tail: lastWords(p.logPath, logStart)})
