@@ -75,6 +75,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 
 ## Speed and size
 - [baseline](baseline.md): the first commit that kept every promise, which later ones are measured against.
+- [earlier-figures](earlier-figures.md): what was measured up to `164d889`, with every target and miss.
 - [flat-out](flat-out.md): one thread decides, and everything else is moved off it.
 - [waking-less](waking-less.md): on few cores we paid mostly for waking up, so a calm replica wakes less.
 - [postgres-peer](postgres-peer.md): how PostgreSQL was tuned, to be a fair peer.

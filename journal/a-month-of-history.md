@@ -104,7 +104,7 @@ answer. We didn't build it: it is one more record for each claim that a returnin
 
 We guessed that the horizon was the whole cause, and compared day 36 with day 5, once. That list still took 1.47 times as long. So did two
 others of recent claims, 1.36 and 1.48 times, which are no slower than on day 1. A step through the states costs about twice as much in the deeper
-store. [The figures](../docs/performance.md#a-month-of-history) have the rest.
+store. [The figures](earlier-figures.md#a-month-of-history) have the rest.
 
 ## Is a checkpoint a snapshot?
 We had argued that the week of log after a checkpoint holds all that is in force, and tested some examples. Now one nation lives

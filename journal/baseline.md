@@ -24,4 +24,4 @@ The long waits in `cutoff` are those of nations whose three replicas are all pau
   range is never short: it takes the nation's own quota in a later hour. That moves the lane's end past the hour in which
   the partners' quota lies idle, and nothing can use it any more. 91,964 of the 100,532 refusals are `behind_lane`.
 
-docs/performance.md has the same commit on a quiet 32-core machine, next to today's.
+[earlier-figures.md](earlier-figures.md) has the same commit on a quiet 32-core machine, next to today's.

@@ -66,3 +66,14 @@ So only a lender that has lately been down gets less, 5 s, counted from when the
 
 ## Left as it is
 One settlement is in the log at a time, which costs a borrowed grant up to one more commit. An order for a place holds up no later order, so one of those can move a lane past its booking, and it then books again.
+
+## Measured on real processes
+`164d889` and `d1352d74` took turns, three times each, on 32 quiet cores. The second has the controller, and also the failure detector, retryable refusals and the copy. We did not time those apart.
+
+| | `164d889` | `d1352d74` |
+|---|---|---|
+| `exact`, to mission second 1,500: worst p99, ms | 1,117, 1,060, 1,001 | 218, 197, 196 |
+| `crisis-many`, seed 8101, to 2,400: worst p99, ms | 1,291, 1,298, 560 | 187, 183, 181 |
+| its fill, % | 93.8, 93.8, 93.9 | 94.7, 95.0, 94.6 |
+
+The crisis took a tenth more processor time. Those shortened runs ended before the cut, and so flattered: the first whole `crisis` (seed 9200, at `8f4615fb`) had a borrowed p99 of 1,063 ms.

@@ -22,3 +22,19 @@ plays the five in turn.
 
 `chaos` held every promise on 16 cores of a busy machine, in 260 s. From that we expect about 21 minutes in all. That
 is a sum, not a measurement. The halves share one disk.
+
+## Three at once, and a start of each benchmark
+A drill uses up to ten cores, so 32 now play three at once, and the trials run beside the other tests on real processes. Each long test runs once, and the script goes on after a failure.
+We aimed at 18 minutes, and missed. At `309d8ff8` it took 1,590 s:
+
+| stage | seconds |
+|---|---|
+| lint, and `go test ./...`, of which `rules/ledger` alone takes 101 | 128 |
+| the race detector | 164 |
+| long tests that only compute | 208 |
+| long tests on real processes, nearly all of it the trials | 406 |
+| the five drills | 511 |
+| a moment of each benchmark, of which `reunion` takes about 120 | 173 |
+
+The first benchmark run found that `flat-out boreal` failed with "unexpected EOF". We guessed that the server closed connections that had yet to show a token. It was the limit on one token's connections,
+which shrinks with the limit on open files, and the load didn't dial again.

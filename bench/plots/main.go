@@ -1,9 +1,9 @@
-// Plots draws the pictures in docs/performance.md: every measured run against its
+// Plots draws the pictures in journal/earlier-figures.md: every measured run against its
 // target, and the slow end of the waits in records that "boreal drill --out" kept.
 // It also draws the one in journal/scale.md, which says how those runs are made.
 //
-//	go -C bench run ./plots runs plots/runs.jsonl ../docs/images/runs.svg
-//	go -C bench run ./plots tails /tmp/baseline /tmp/today ../docs/images/tails.svg
+//	go -C bench run ./plots runs plots/runs.jsonl ../journal/images/runs.svg
+//	go -C bench run ./plots tails /tmp/baseline /tmp/today ../journal/images/tails.svg
 //	go -C bench run ./plots growth plots/growth.jsonl ../journal/images/growth.png
 package main
 

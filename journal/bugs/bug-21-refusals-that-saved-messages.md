@@ -22,7 +22,7 @@ and replaces the test of the allowance for waiting orders. Two tests required th
 `TestAWaitingOrderTakesJustWhatItNeedsOfACushion`.
 
 ## Cost
-One run each, on 16 cores of a busy machine. The earlier figures are those of [performance.md](../../docs/performance.md), from a quiet one.
+One run each, on 16 cores of a busy machine. The earlier figures are those of [earlier-figures.md](../earlier-figures.md), from a quiet one.
 
 | | worst p99 | fill: overall, hot, worst nation | hot orders for each ask |
 |---|---|---|---|
