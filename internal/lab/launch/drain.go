@@ -60,7 +60,9 @@ func (a *Accord) drain(ctx context.Context, nation int) error {
 	call.Go(func() { _, _ = desk.Upgrade(ctx) }) // if it works, no replica is left to answer
 	defer call.Wait()
 	defer cancel()
-	if poll(ctx, func() bool { return !slices.ContainsFunc(replicas, func(p *process) bool { return p.status().PID != 0 }) }) != nil {
+	if poll(ctx, func() bool {
+		return !slices.ContainsFunc(replicas, func(p *process) bool { return p.status().PID != 0 })
+	}) != nil {
 		return fmt.Errorf("its replicas did not stop within %v", drainWithin)
 	}
 	return nil
