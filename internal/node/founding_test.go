@@ -19,11 +19,10 @@ func TestAReplicaWithAnotherCharterStaysOutOfAFounding(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	addresses := portstest.Addresses(t, 4)
+	addresses := portstest.Addresses(t, 3)
 	for i := range c.Nations[0].Replicas {
 		c.Nations[0].Replicas[i].Address = addresses[i]
 	}
-	c.Stations[0].Address = addresses[3]
 	other := &charter.Charter{
 		Version: c.Version, Name: "another", Start: c.Start, UplinkBitS: c.UplinkBitS, DownlinkBitS: c.DownlinkBitS,
 		CutoffS: c.CutoffS, HorizonS: c.HorizonS, Nations: c.Nations, Stations: c.Stations, Satellites: c.Satellites,
