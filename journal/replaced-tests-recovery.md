@@ -39,7 +39,7 @@
 | `TestAWrongOverrulingGrantsNoQuotaTwice` (bug 71) | `TestANewLifeGrantsNoQuotaThatItHadGivenAway` | The same gift and orders, and it demands that another hour is granted. |
 | `TestAnAdministratorCanOverruleAHalt`, `TestARestoredLedgerDoesNothingUntilAnAdministratorSaysThatItIsWhole`, `TestABackupFromDuringAThiefsHaltCanBeVouchedFor`, `TestAnOverrulingAppliesTheRulingsThatCameDuringTheHalt`, `TestAnOverruleDoesNotCutTheReplanningShort`, `TestAnOverruledBackupFromALeapPlans...` | `TestAHaltedNationGoesOnAsANewLife` (now long), `...UntilItsNewLife`, `...HaltGetsANewLife`, `TestANewLifeApplies...`, `TestANewLifeDoesNotCut...`, `TestANewLifeFromALeapPlans...` | A new life takes the word's place. An open order now expires, on its satellite's word. |
 | `TestAReceiptForAnOrderThatTheBackupNeverSealedIsProofOfALoss` | `TestAReceiptEndsAnOrderThatTheBackupNeverSealed` | The order must still be `executed`. A new life assumes the loss, so it must not halt. |
-| `TestARestoredWitnessTestifiesOnlyOnceItIsVouchedFor` | `TestARestoredWitnessDoesNotTestifyEvenInItsNewLife` | Its record may lack a deed, so it clears nothing. |
+| `TestARestoredWitnessTestifiesOnlyOnceItIsVouchedFor` | `TestARestoredWitnessClearsNoNearHourEvenInItsNewLife` | Its record may lack a deed, so it clears no hour that its former life could reach. |
 | `TestAnOverruledNationGrantsNothingThatASatelliteWouldDrop`, `TestAQueuedOrderWaitsForABootThatWouldNotDropIt`, `TestAHaltedNationCanSetATimeThatIsRight` | `TestALedgerThatHasLostASettingOfItsTimeHalts` | They needed a nation that goes on under the mandate whose era it has lost, and their rule is deleted. That test now rolls back, halts, begins a new life, and runs an order. |
 | `TestAHaltedNationCastsNoVote`, `TestARestoredLedgerNarrowsNoLeeway`, `TestAnOrderFromALeapClosesNoLaneThoughTheTimeWasSetBackInAHalt`, `TestEachPartnerHasOneSayOnWhatCameBeforeANewKey`, `TestALateReportOfAFormerBootsEraStopsNoOrder` | the same | A new life takes the word's place. |
 | `TestVersionsDoNotGoBackWithTheDisks`, `TestAnOldCopyTakesTheEraOfALaterBoot`, `TestANationThatLostEntriesOfOneLogAddsNothingToTheOther`, `TestAHaltedNationSignsNothingEvenForAPartnerThatKnowsNoBetter`, the story `halting` | the same | The overruling is left out. The first commits a tick where it sent an order. |

@@ -19,7 +19,7 @@ found two empty tests that reading had passed, so there may be more. Tests that 
 | test | what it had lost | now |
 |---|---|---|
 | `TestAnOrderForAPlaceThatLacksQuotaIsNotRefusedByASearchThatLackedAStationThatCouldHelp` | The station no longer came back between the search and the decision | `TestNoRefusalIsFinalThatWasJudgedWithoutAStationThatIsBack`. **It failed at `d1352d74`:** a station that came back during the commit made the refusal final. `Decide.Retryable` has mended that |
-| `TestARestoredWitnessDoesNotTestifyEvenInItsNewLife` | It passed without the rule that it names, since nothing made the new life testify | `TestANewLifeDoesNotTestifyOnALaterRuling` fails without it |
+| `TestARestoredWitnessClearsNoNearHourEvenInItsNewLife` | It passed without the rule that it names, since nothing made the new life testify | `TestANewLifeClearsNoHourOfItsFormerLifesOnALaterRuling` fails without it |
 | `TestAnEmptyBootRunsNothingThatTheFirstIsBelievedToHaveRefused` | Its satellite was still in safe mode at the window, so it passed though the refusal was believed | `TestAFormerBootsRefusalEndsNoOrderThatTheNextWillRun` demands the run |
 | `TestAnAskIsNotSettledWhileItsLoanWaitsForAnotherDeed` | The missing deed was the lender's own, and no longer a third nation's | `TestAnAskIsNotSettledWhileItsLoanWaitsForAThirdNationsDeed` |
 | `TestANationThatIgnoresTheAllowanceLeavesOthersTheirPart` | No test had a borrower that keeps no pace | `TestANationThatAsksWithoutPauseHoldsUpNoOthersLoan` |
@@ -90,7 +90,7 @@ Each rule was taken out alone, with Go's `-overlay`. A trial builds its own prog
 | a measured outage is no gap (300) | `TestAnOrderForLaterOutlivesARestartOfBothItsNationAndItsSatellite` |
 | a halted ledger believes no refusal (281) | `TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone` |
 | a new life waits for its witnesses (71) | `TestANewLifeGrantsNoQuotaThatItHadGivenAway` |
-| a new life doesn't testify | **not the converted test,** but `TestANewLifeDoesNotTestifyOnALaterRuling` |
+| a new life clears no hour that its former life could reach | **not the converted test,** but `TestANewLifeClearsNoHourOfItsFormerLifesOnALaterRuling` |
 | a refusal names the missing | `TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost`, `TestNoOrderIsRefusedOnOldNewsOfAStation`, `TestNoGrantCountsOnARevokedNationsContacts` |
 | a silent lender gives no final no | `TestAnOrderThatWaitsOnASilentLenderIsToldSoWithinTwoSeconds`, `TestEachOrderWaitsForASlowLenderButNotForEver` |
 | an order waits for a lender in doubt | `TestALenderThatIsSilentForAMomentStillLends` |

@@ -54,3 +54,10 @@ func TestAnOrderBeyondAWholeBudgetIsToldToAskForLess(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalForLostWitnessesSaysUntilWhen(t *testing.T) {
+	advice := advise(&ledger.Order{State: msg.State_REFUSED, Reason: msg.Reason_UNCLEARED, Advice: &ledger.Advice{ClearFrom: 1798761600}})
+	if !strings.Contains(advice, "no window before 2027-01-01T00:00:00Z") {
+		t.Errorf("it says %q", advice)
+	}
+}

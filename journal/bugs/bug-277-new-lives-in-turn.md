@@ -13,7 +13,7 @@ And when a partner disowned that witness's old log, it dropped the testimony tha
 - A new life testifies at once, for the hours that its former life could not reach (`Testimony.from_hour`). So the giver knows until when it is barred, and says so in `status` and in a final refusal.
   It takes orders for the later hours as they enter the horizon, after one day where it took four or five.
 - The former life's testimony stands, unless that witness has ever been revoked. A routine change of the giver's key doesn't end it either. So only the later life is barred.
-  A thief of the witness's key who was never revoked keeps a false testimony standing too. It counted as a lying witness already, and the giver had acted on its word.
+  A thief of the witness's key who was never revoked keeps a false testimony standing too, and so does a witness that testified after a rollback and before its halt. Each counted as a lying witness already, and the giver had acted on its word.
 
 ## Not chosen
 | way to clear the four days | why not |

@@ -108,6 +108,25 @@ func TestAWindowThatOpenedAfterTheRestartIsKnownNotToHaveRun(t *testing.T) {
 	}
 }
 
+// The new boot's first report is held up for half an hour, so the owner's next segment dates that boot too late.
+func TestALateFirstReportLeavesInDoubtOnlyTheWindowsNearTheRestart(t *testing.T) {
+	w := newWorld(t)
+	near, far := w.order(0, w.inHour(1, 1)), w.order(0, &ledger.Request{NotBefore: w.start + hourS + 900, DurationS: 5})
+	w.wait(near.Start - 1200)
+	w.pass(0)
+	w.wait(near.Start - msg.LeastLeewayS)
+	w.reboot(onboard.Disk{})
+	first := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+	w.wait(far.Start + 600)
+	w.downlink(0, first)
+	w.wait(w.now + 600)
+	w.passes(0)
+	if orders := w.orders(0); orders[0].Reason != msg.Reason_NO_RECORD || orders[1].Reason != msg.Reason_MISSED {
+		t.Errorf("they are %v", orders)
+	}
+	w.compareTwins()
+}
+
 // The satellite restarts with an empty disk just before the window. Its last boot's clock may have been ahead.
 func TestAWindowWithinTheLeewayOfARestartStaysInDoubt(t *testing.T) {
 	w := newWorld(t)

@@ -48,6 +48,9 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		l.touch(ln)
 	}
 	current := report.Boot == ln.Boot
+	if current && l.timed {
+		ln.BootedBy = min(ln.BootedBy, l.latest()-report.UptimeS)
+	}
 	timer, retry := l.runTimer(ln, d), false
 	for _, receipt := range report.Receipts {
 		if current && timer.wantsRetry(receipt) && !l.halted() && !l.LacksKey(ln.satellite) {
@@ -57,11 +60,8 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		}
 	}
 	if current {
-		if l.timed {
-			ln.BootedBy = min(ln.BootedBy, l.latest()-report.UptimeS)
-			if ln.ReportedBy == 0 || report.WatchS > ln.ReportedWatchS {
-				ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = report.WatchS, l.latest(), l.doubtS
-			}
+		if l.timed && (ln.ReportedBy == 0 || report.WatchS > ln.ReportedWatchS) {
+			ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = report.WatchS, l.latest(), l.doubtS
 		}
 		l.noteLead(ln, report)
 		if !retry {
@@ -106,6 +106,12 @@ func (l *Ledger) earlierBootsTo(ln *lane) int64 {
 	return max(ln.BootedBy+l.earlyByS(ln), ln.GapTo)
 }
 
+// datedBootTooLate reports whether the lane's boot doubts an order only on a word of ours that a quicker report has since bettered.
+func (l *Ledger) datedBootTooLate(ln *lane, r *msg.Receipt) bool {
+	bootsTo := l.earlierBootsTo(ln)
+	return r.Reason == msg.Reason_NO_RECORD && r.OnOwnersWord && !l.halted() && bootsTo != 0 && r.Start > bootsTo
+}
+
 // undoubtedBootsTo is what earlierBootsTo would be by the last report, if the ledger had lost no time and the satellite did not drift.
 func (l *Ledger) undoubtedBootsTo(ln *lane) int64 {
 	return max(ln.ReportedBy-ln.ReportedDoubtS-ln.ReportedWatchS+l.earlyByS(ln), ln.GapTo)
@@ -145,7 +151,9 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing)
 		if l.halted() && !receipt.Reason.MayHaveRun() {
 			return // it can't know which boots were sent the order, and its new life will ask again
 		}
-		o.Reason = receipt.Reason
+		if o.Reason = receipt.Reason; l.datedBootTooLate(ln, receipt) {
+			o.Reason = msg.Reason_MISSED
+		}
 		// A receipt that was written two or more boots ago comes from an old disk, and a boot
 		// in between may have run the order. A cancellation needs no such care, because every
 		// later boot was sent it too.

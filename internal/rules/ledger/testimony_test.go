@@ -212,7 +212,7 @@ func TestANationThatSkipsToACheckpointStillGetsItsWitnessesTestimony(t *testing.
 }
 
 // Its ledger may lack the thief's deed.
-func TestARestoredWitnessDoesNotTestifyEvenInItsNewLife(t *testing.T) {
+func TestARestoredWitnessClearsNoNearHourEvenInItsNewLife(t *testing.T) {
 	w := newWorld(t)
 	backup := w.nations[2].store.Clone()
 	w.must(ledger.MarkRestored(backup))
@@ -230,7 +230,7 @@ func TestARestoredWitnessDoesNotTestifyEvenInItsNewLife(t *testing.T) {
 }
 
 // A witness testifies as it hears of a ruling, so here the rulings come after its halt has ended.
-func TestANewLifeDoesNotTestifyOnALaterRuling(t *testing.T) {
+func TestANewLifeClearsNoHourOfItsFormerLifesOnALaterRuling(t *testing.T) {
 	w := newWorld(t)
 	backup := w.nations[2].store.Clone()
 	w.must(ledger.MarkRestored(backup))

@@ -41,7 +41,8 @@ type order struct {
 	credit charter.Budget // that it was granted on
 	target *[2]float64
 
-	formerLane *lane // the one that it went by before a new key sent it again
+	formerLane   *lane // the one that it went by before a new key sent it again
+	onOwnersWord bool  // as in its receipt
 }
 
 // A lane is what is known of one mandate of one owner.
@@ -178,7 +179,7 @@ func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]floa
 		if o.Start > c.watch.clockS {
 			return // the owner's next segment, or other owners', may know better
 		}
-		reason = msg.Reason_NO_RECORD
+		reason, o.onOwnersWord = msg.Reason_NO_RECORD, !c.mayHaveRun(o, new(lane))
 	case command.Cancel:
 		if o.epochs = nil; c.mayLog(s, o) {
 			c.keep(o)
