@@ -1133,11 +1133,13 @@ type Receipt struct {
 	Reason  Reason                 `protobuf:"varint,4,opt,name=reason,proto3,enum=boreal.Reason" json:"reason,omitempty"` // why it expired
 	At      int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
 	// The boot that ended the order, if this one has only read that on its disk.
-	EndedBy       *uint64 `protobuf:"fixed64,6,opt,name=ended_by,json=endedBy,proto3,oneof" json:"ended_by,omitempty"`
-	AdoptedBy     uint32  `protobuf:"varint,14,opt,name=adopted_by,json=adoptedBy,proto3" json:"adopted_by,omitempty"` // ON_BOARD: the later mandate whose segment brought the command, if any
-	Start         int64   `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                           // as in the command
-	AheadS        int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"`           // likewise
-	Run           *Run    `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`                                // if it was executed, by a release that measured that
+	EndedBy   *uint64 `protobuf:"fixed64,6,opt,name=ended_by,json=endedBy,proto3,oneof" json:"ended_by,omitempty"`
+	AdoptedBy uint32  `protobuf:"varint,14,opt,name=adopted_by,json=adoptedBy,proto3" json:"adopted_by,omitempty"` // ON_BOARD: the later mandate whose segment brought the command, if any
+	Start     int64   `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                           // as in the command
+	AheadS    int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"`           // likewise
+	Run       *Run    `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`                                // if it was executed, by a release that measured that
+	// NO_RECORD only because of the owner's earlier_boots_to. If that was too late, the order did not run.
+	OnOwnersWord  bool `protobuf:"varint,15,opt,name=on_owners_word,json=onOwnersWord,proto3" json:"on_owners_word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1242,13 @@ func (x *Receipt) GetRun() *Run {
 		return x.Run
 	}
 	return nil
+}
+
+func (x *Receipt) GetOnOwnersWord() bool {
+	if x != nil {
+		return x.OnOwnersWord
+	}
+	return false
 }
 
 // A Run says when an order started, without the satellite's clock.
@@ -1404,7 +1413,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"eraMandate\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xb0\x02\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xd6\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
@@ -1416,7 +1425,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"adopted_by\x18\x0e \x01(\rR\tadoptedBy\x12\x14\n" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadS\x12\x1d\n" +
-	"\x03run\x18\t \x01(\v2\v.boreal.RunR\x03runB\v\n" +
+	"\x03run\x18\t \x01(\v2\v.boreal.RunR\x03run\x12$\n" +
+	"\x0eon_owners_word\x18\x0f \x01(\bR\fonOwnersWordB\v\n" +
 	"\t_ended_by\"X\n" +
 	"\x03Run\x12\x17\n" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +

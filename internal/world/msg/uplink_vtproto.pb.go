@@ -880,6 +880,16 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnOwnersWord {
+		i--
+		if m.OnOwnersWord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.AdoptedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdoptedBy))
 		i--
@@ -1375,6 +1385,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.AdoptedBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdoptedBy))
+	}
+	if m.OnOwnersWord {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3682,6 +3695,26 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnOwnersWord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnOwnersWord = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
