@@ -12,4 +12,4 @@ The status leaves out a fork if one of its two heads is from before the nation's
 A routine change of key clears nothing, or a liar could ask for one.
 
 ## Tests
-`TestOnlyAHeadFromBeforeANewLifeIsOfAFormerOne`.
+`TestOnlyAHeadFromBeforeANewLifeIsOfAFormerOne`, and on real processes `TestTwoOfThreeNationsThatLoseTheirDisksSayUntilWhenAndBlameNobody`.

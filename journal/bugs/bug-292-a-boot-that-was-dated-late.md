@@ -13,7 +13,7 @@ A `no_record` receipt says if it rests only on the owner's word (`on_owners_word
 To do that without the mark would be wrong. The satellite also says `no_record` for an outcome that it has dropped, and for a window before its start by its own clock, which guards against an owner whose time is behind.
 
 ## Tests
-`TestALateFirstReportLeavesInDoubtOnlyTheWindowsNearTheRestart` fails without it.
+`TestALateFirstReportLeavesInDoubtOnlyTheWindowsNearTheRestart` fails without it, and `TestASatellitesOwnDoubtStandsHoweverEarlyItsBootIsDated` if the mark is ignored.
 
 ## Where it ends
 If every report up to the one with the receipt was held up, the doubt is wider by the shortest of those delays. The satellite's own log still says `no_record`.

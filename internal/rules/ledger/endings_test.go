@@ -127,6 +127,20 @@ func TestALateFirstReportLeavesInDoubtOnlyTheWindowsNearTheRestart(t *testing.T)
 	w.compareTwins()
 }
 
+// The satellite may have dropped the outcome, or have started later than the owner's clock says.
+func TestASatellitesOwnDoubtStandsHoweverEarlyItsBootIsDated(t *testing.T) {
+	w := newWorld(t)
+	w.reboot(onboard.Disk{})
+	o := w.order(0, &ledger.Request{NotBefore: w.start + hourS, DurationS: 5})
+	w.passes(0)
+	w.wait(o.Start + hourS)
+	report := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+	report.Receipts = []*msg.Receipt{{Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.Start - w.start, State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD}}
+	if w.downlink(0, report); w.orders(0)[0].Reason != msg.Reason_NO_RECORD {
+		t.Errorf("it is %v", w.orders(0)[0])
+	}
+}
+
 // The satellite restarts with an empty disk just before the window. Its last boot's clock may have been ahead.
 func TestAWindowWithinTheLeewayOfARestartStaysInDoubt(t *testing.T) {
 	w := newWorld(t)
