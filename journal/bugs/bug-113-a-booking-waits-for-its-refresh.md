@@ -49,10 +49,17 @@ Read, and nothing found. A new leader sends every segment anyway, so the ledger 
 The three passing tests each fail without their part of the fix. The changed one is as strict: it has the same 4,000 orders, wants three more sent in place of one, and the usual pace can no longer pass it.
 
 ## Holding the flood back
-What can't be sent needn't be acknowledged. While the budget is spent, each tick names the satellites whose usual pace is over 2 s off, and the ledger gives 429 to a new order there that only a partner's station can take up.
+What can't be sent needn't be acknowledged. While the budget was spent, each tick named the satellites whose usual pace was over 2 s off, and the ledger gives 429 to a new order there that only a partner's station can take up.
 - Feeding the throttle instead would have been a few lines. But it holds back every order, to 300 a second, for the sake of the few that are exposed.
 - Holding back every exposed order while the budget is spent would hit small segments too, which the usual pace sends in a moment.
 - Only the ledger knows an order's window, and any replica proposes orders. So the list goes through the log, and is a tick old.
 
 `TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation` now passes: each of 200 orders is sent in the round after its grant, and none is held for over a second.
 What a tick lets in at once can still exceed the budget, and then waits its turn as before. Nor is an order held back once it is queued or borrowing. Signed pieces remain the full cure.
+
+## The 429 struck an ordinary crisis
+`boreal drill crisis --seed 9200` then had a p99 of 1,063 ms for borrowed grants, and waits of 6 s. We first blamed the controller's patience at the cut. But the slow orders came 45 s
+before that, and none waited a second in the ledger: they had got 429, some several times. At 60 times real speed a crisis spends the budget with segments of 20 to 36 kB.
+The usual pace was the wrong measure of their wait, since they take turns at the budget: of 351 rushes, 99% were put off for under 1.2 s, and the longest for 1.7.
+So a satellite is now backlogged once a rush has really been put off for 2 s, or at once if its usual pace is over 5 s off (50 kB). The price is that a new order on a segment of 20 to 50 kB
+may be taken in during those 2 s, and wait for up to 5. A larger budget would have avoided that, but 250 kB a second is already a fifth of a link of 10 Mbit/s.

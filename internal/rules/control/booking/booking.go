@@ -6,6 +6,7 @@
 package booking
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -20,8 +21,8 @@ const (
 	// A segment is rushed, whatever that pace, if a cut would leave a new order in it with no way up. All
 	// that are rushed share one budget, or a flood would resend whole segments at every tick.
 	rushBytesPerSecond, rushBytesAtOnce = 250_000, 1_000_000
-	// mostWait is how long a new order may have to wait for the usual pace, while that budget is spent. See Backlogged.
-	mostWait = 2 * time.Second
+	// While that budget is spent, a satellite is backlogged if its turn is mostWait late, or its usual pace is over longestPace off.
+	mostWait, longestPace = 2 * time.Second, 5 * time.Second
 	// sweepEvery is half of a notice. That is often enough, because contacts open three notices before their cutoffs.
 	sweepEvery = 500 * time.Millisecond
 )
@@ -117,6 +118,7 @@ type lane struct {
 type sent struct {
 	stream, revision uint64
 	refreshAt        time.Duration
+	lateAt           time.Duration // mostWait after a rush was first put off, or 0
 }
 
 // Step takes in one event, and returns what to do. It works on one satellite, and drafts at most one segment.
@@ -139,6 +141,11 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 	for ln := &b.lanes[b.satellite]; len(b.due) > 0; actions = append(actions, b.book(now)) {
 		contact, revision := b.due[0].Contact, l.Revision(b.satellite)
 		if b.due[0].rush && b.spent(now) {
+			for _, due := range b.due {
+				was := ln.sent[due.Contact]
+				was.lateAt = cmp.Or(was.lateAt, now+mostWait)
+				ln.sent[due.Contact] = was
+			}
 			break
 		}
 		if ln.revision != revision || ln.signed.Segment == nil || !l.Fits(ln.draft, contact) {
@@ -160,18 +167,31 @@ func (b *Booker) spent(now time.Duration) bool {
 	return b.rushPaid-now >= rushBytesAtOnce*time.Second/rushBytesPerSecond
 }
 
-// Backlogged returns the satellites whose segments can't be rushed now, and are too large to go soon at the usual pace.
+// Backlogged returns the satellites whose segments can't be rushed now, and can't count on going soon.
 // The ledger turns away new orders that would have to be, so the nation doesn't acknowledge faster than it can send.
 func (b *Booker) Backlogged(now time.Duration) (satellites []int32) {
 	if !b.spent(now) {
 		return nil
 	}
 	for satellite := range b.lanes {
-		if b.lanes[satellite].refreshAt > now+mostWait {
+		if b.lanes[satellite].backlogged(now) {
 			satellites = append(satellites, int32(satellite))
 		}
 	}
 	return satellites
+}
+
+// backlogged goes by the wait itself where it can. A crisis often spends the budget, and yet each segment has its turn within a second or so.
+func (ln *lane) backlogged(now time.Duration) bool {
+	if ln.refreshAt <= now+mostWait {
+		return false
+	}
+	for _, was := range ln.sent {
+		if was.lateAt != 0 && now >= was.lateAt && was.refreshAt > now+mostWait {
+			return true
+		}
+	}
+	return ln.refreshAt > now+longestPace
 }
 
 // startRound lists the satellites to look at. In a large fleet most can be skipped, since their segments are unchanged
@@ -230,7 +250,7 @@ func (b *Booker) book(now time.Duration) Book {
 		ln.sent = map[ledger.Contact]sent{}
 	}
 	size := time.Duration(ln.signed.bytes()) * time.Second
-	ln.sent[to.Contact] = sent{b.streams[to.Station], ln.revision, now + size/refreshBytesPerSecond}
+	ln.sent[to.Contact] = sent{b.streams[to.Station], ln.revision, now + size/refreshBytesPerSecond, 0}
 	ln.refreshAt = max(ln.refreshAt, now+size/refreshBytesPerSecond)
 	if to.rush {
 		b.rushPaid, b.rushed = max(b.rushPaid, now)+size/rushBytesPerSecond, b.satellite

@@ -207,3 +207,18 @@ func TestABacklogHoldsBackOnlyNewOrdersThatNeedAPartnersStation(t *testing.T) {
 		t.Errorf("an order that can wait for that contact gets %v", later)
 	}
 }
+
+func TestASegmentOfACrisisIsBackloggedOnlyOnceItsTurnIsLate(t *testing.T) {
+	f := crowd(t, noContacts)
+	f.rushPaid = time.Minute // by other satellites
+	f.elapsed = f.lanes[0].refreshAt - longestPace
+	if _, sent := f.order(); sent {
+		t.Fatal("the order was rushed")
+	}
+	if got := f.Backlogged(f.elapsed + mostWait - 1); got != nil {
+		t.Errorf("at first, satellites %v are backlogged", got)
+	}
+	if got := f.Backlogged(f.elapsed + mostWait); !slices.Equal(got, []int32{0}) {
+		t.Errorf("once it is late, satellites %v are backlogged", got)
+	}
+}
