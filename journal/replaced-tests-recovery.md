@@ -50,3 +50,6 @@
 `TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone` demanded `no_record`, and now demands that the order stays open ([bug 281](bugs/bug-281-superseded-during-a-halt.md)). Either way the refusal is not believed.
 
 `TestANationThatIsRolledBackInTheDarkGrantsAndDeniesNothing` now has its order granted during the cut, and demands the same silence after the links heal too. It also tries a gift.
+
+`TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal/killed` demanded grants from a nation that restarts while its only station is dead. Nothing tells that from a rollback to the start of a cut,
+which granted a second twice. Its nation now has no station of its own. As before, only the partner's station can take the orders up, and the timing and the demands are unchanged.

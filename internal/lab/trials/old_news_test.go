@@ -18,33 +18,42 @@ import (
 func TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal(t *testing.T) {
 	long(t)
 	t.Parallel()
-	for name, leave := range map[string]func(trial, launch.Target) func(){"paused": trial.pause, "killed": trial.kill} {
+	for name, c := range map[string]struct {
+		leave            func(trial, launch.Target) func()
+		nation, stations int
+	}{
+		"paused": {trial.pause, 0, 2},
+		"killed": {trial.kill, 1, 1}, // it has no station of its own, since a start would wait for that
+	} {
+		leave, nation, partner := c.leave, c.nation, 1-c.nation
 		t.Run(name, func(t *testing.T) {
-			tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1, Stations: 2, Satellites: 24}, Links: links.Conditions{RTT: 200 * time.Millisecond}})
+			tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1, Stations: c.stations, Satellites: 24}, Links: links.Conditions{RTT: 200 * time.Millisecond}})
 			// The range is short, since the nation's own station would still count for contacts that are hours off.
 			var pass client.Pass
 			tr.await(func(ctx context.Context) error {
-				passes, err := tr.desks[0].Passes(ctx, client.PassFilter{From: tr.now().Add(30 * time.Minute), To: tr.now().Add(time.Hour)})
-				return unless(slices.ContainsFunc(passes.Items, func(p client.Pass) bool { pass = p; return p.Nation == 1 && p.Reachable }), err, "the partner has no pass")
+				passes, err := tr.desks[nation].Passes(ctx, client.PassFilter{From: tr.now().Add(30 * time.Minute), To: tr.now().Add(time.Hour)})
+				return unless(slices.ContainsFunc(passes.Items, func(p client.Pass) bool { pass = p; return p.Nation == partner && p.Reachable }), err, "the partner has no pass")
 			})
 			request := func(id string, i int) client.Request {
 				return client.Request{ID: fmt.Sprint(id, i), Satellite: &pass.Satellite, NotAfter: pass.End.Add(30 * time.Minute), DurationS: 1, Acknowledge: client.InTurn}
 			}
-			tr.kill(launch.Station(0))
-			restart, tries := tr.kill(launch.Station(1)), 0
+			if c.stations > 1 {
+				tr.kill(launch.Station(nation))
+			}
+			restart, tries := tr.kill(launch.Station(partner)), 0
 			tr.await(func(context.Context) error {
 				tries++
-				order := tr.submit(0, request("lost-", tries))
+				order := tr.submit(nation, request("lost-", tries))
 				return unless(order.Reason == "station_unreachable", nil, "with no station, an order is %s", order.State)
 			})
-			comeBack := leave(tr, launch.AllReplicas(0))
+			comeBack := leave(tr, launch.AllReplicas(nation))
 			restart()
 			<-time.After(6 * time.Second) // the length of the fault
 			var desks sync.WaitGroup
 			defer desks.Wait()
 			for i := range 8 {
 				desks.Go(func() {
-					if order, err := tr.desks[0].Submit(tr.ctx(), request("back-", i).Exact()); err != nil || order.Window == nil {
+					if order, err := tr.desks[nation].Submit(tr.ctx(), request("back-", i).Exact()); err != nil || order.Window == nil {
 						t.Errorf("6 s after the station came back, an order is %s %s (%v)", order.State, order.Reason, err)
 					}
 				})
