@@ -76,4 +76,7 @@ One settlement is in the log at a time, which costs a borrowed grant up to one m
 | `crisis-many`, seed 8101, to 2,400: worst p99, ms | 1,291, 1,298, 560 | 187, 183, 181 |
 | its fill, % | 93.8, 93.8, 93.9 | 94.7, 95.0, 94.6 |
 
-The crisis took a tenth more processor time. Those shortened runs ended before the cut, and so flattered: the first whole `crisis` (seed 9200, at `8f4615fb`) had a borrowed p99 of 1,063 ms.
+The crisis took a tenth more processor time.
+
+The first whole drills, one each at `8f4615fb`, had worst p99s of 1,063 ms (`crisis` 9200), 324 (`plans` 9201), 191 (`crisis-many` 9202), 193 (`exact` 9203), 225 (`region` 9204) and 1,488 (`random` 9205).
+We put the first down to orders that queue at the start of the cut, wrongly. The fix of bug 113 was turning the hungry nation's orders away with 429, and each such order lost a second.
