@@ -92,6 +92,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [replaced-tests](replaced-tests.md): each fault test that was replaced, and its review ([up to `164d889`](replaced-tests-earlier.md)).
 - [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found before its latest results, and [how it changed for ledger 41](replaced-tests-promises.md).
 - [two-drills-at-once](two-drills-at-once.md): CI plays two full-size drills side by side.
+- [breaking-the-new-protocols](breaking-the-new-protocols.md): operators' mistakes and double faults on real processes, what they broke and what held.
 
 ## Bugs
 One file for each that was fixed or tried. [The README](../README.md#known-issues) lists those that are open.
