@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, the options and their numbers, and our wrong guesses. Each tells how things stood
-when it was written. [The architecture](../docs/architecture.md) says how they stand now.
+when it was written. [The architecture](../docs/architecture.md) says how they stand now, and [the-first-plan](the-first-plan.md) where that departs from what we set out to build.
 
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
@@ -79,6 +79,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [waking-less](waking-less.md): on few cores we paid mostly for waking up, so a calm replica wakes less.
 - [postgres-peer](postgres-peer.md): how PostgreSQL was tuned, to be a fair peer.
 - [large-accord](large-accord.md): what 32 nations and 5,000 satellites showed.
+- [scale](scale.md): the figures of those runs, how costs grew, and 100 nations on paper.
 - [the-large-tail](the-large-tail.md): among 32 nations, slow orders wait for lenders and behind deeds, so loans are fewer and larger.
 
 ## Trying it out, and judging it
@@ -339,3 +340,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.
 - [Bug 290](bugs/bug-290-paired-too-soon.md): the status said `paired` before all of the pair were, and did not name the dead replica that others waited for.
 - [Bug 291](bugs/bug-291-a-fork-between-lives.md): partners went on blaming a new life for a fork.
+- [Bug 277](bugs/bug-277-new-lives-in-turn.md): new lives in turn granted nothing for days, and nothing said why (narrowed, and now a stated limit).

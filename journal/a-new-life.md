@@ -32,5 +32,6 @@ A late order's seconds may have been granted again. But that happens only in hou
 A ledger that went on before it knew that it was old has used serials again. The copy's grant now takes its serial back from a refusal. Against another grant it is still dropped, and its id is `unknown`.
 
 **What it costs.** Among three nations a deed needs both witnesses, so the partners can't transfer the next four days' hours. That now follows a thief's false proof too, which an overruling used to end for nothing.
+Several new lives within four days [bar the later ones](bugs/bug-277-new-lives-in-turn.md) from those days.
 A nation that comes back with no backup loses the use of every hour of a satellite in which it had lent anything. Copying its deeds would mend that.
 A vote of the last second is lost like an order, and is then the one hidden vote that safe mode allows for among seven.

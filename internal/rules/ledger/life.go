@@ -268,6 +268,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 		l.review(ln)
 	}
 	l.clearTheWay("")
+	l.testifyAgain()
 	l.copier.changes() // so that every keeper is sent a piece, after which an old site can add none
 	l.note("", "life", "a new life began, under mandate %d", mandate)
 }
