@@ -22,19 +22,21 @@ The driver was a throwaway script, and is not kept. Most attempts were run once,
 | 274 | Order 120 s while one lender is halted, or its new life is not yet reported. | A final `no_time`. Under a new id it was granted later. | Fixed. |
 | 275 | Found a ledger that hears no keeper for 8 s. | Its refusals took the serials 1 to 7, and the copy's grants with those were dropped. | Fixed: none was lost. |
 | 276 | Lose the disks after a cut, with the stations down until just after the vote. Or add an old key just after it. | 37 and 33 orders were `unknown`. | Fixed: with late stations two were lost, from the last 0.5 s. |
-| 277 | Give a second of two or three nations a new life within four days, or a third of four. | Only `uncleared`, for as long as we watched. By the rule that lasts four days. | Open. |
+| 277 | Give a second of two or three nations a new life within four days, or a third of four. | Only `uncleared`, for as long as we watched. By the rule that lasts four days. | [A stated limit](bugs/bug-277-new-lives-in-turn.md). It still grants no near window, and `status` says until when. |
 | 278 | List a replica key that nobody holds. Restart another replica within 15 s. | The nation could neither start nor change its roster. | Fixed by `roster relist`. |
 | 279 | Move the replicas in the roster, lose that site, and start at another. | The replicas never met. | Likewise. |
 | 280 | Roll back every disk in a cut, and start the stations 3 s late. | The same four seconds were granted twice, under one serial, and the first order got 404. | Fixed: 503. |
 | 281 | Found the new site with clocks that are 40 days ahead. | It believed them, though it heard all its partners, and refused every order as past. | Fixed. |
-| 282 | Borrow from that nation. | 43 final `no_time` in 40 s. | Fixed. |
-| 283 | Have a retryable refusal in the backup or the copy, and lose the attempt that was granted. | `refused`, with `ran: no`, for an order that had run. | Fixed. |
-| 284 | As 280, but the first order is granted during the cut, and the links are back before the stations. | As 280: the partners' heads are as old as the disks. | Open. |
+| 282 | Borrow from that nation. | 43 final `no_time` in 40 s. | Fixed, but not run again. |
+| 283 | Have a retryable refusal in the backup or the copy, and lose the attempt that was granted. | `refused`, with `ran: no`, for an order that had run. | Fixed: `no_record`. |
+| 284 | As 280, but the first order is granted during the cut, and the links are back before the stations. | As 280: the partners' heads are as old as the disks. | These steps now get 503. It is open where the only stations that answer had missed the order. |
+
+Each was run again after its fix, except where the table says otherwise.
 
 Smaller things: `paired` showed before all three of five had paired, so a crash just then stopped the nation. Partners kept a `forked` incident against an honest new life.
-Both are fixed. Orders that had ended before the upgrade are not in the copy, as the documents now say.
+Both have fixes. Orders that had ended before the upgrade are not in the copy, as the documents now say.
 
-Ten of the thirteen concern a new life or the start before it. None needed a race: each took two ordinary things at once, or a vote that came some seconds after the restore.
+Nearly all concern a new life or the start before it. None needed a race: each took two ordinary things at once, or a vote that came some seconds after the restore.
 The rehearsals had voted at once, with every keeper up and the old site dead.
 
 ## What held
@@ -77,5 +79,5 @@ Where all disks were lost, so were up to three orders of the last second, which 
 - The first run with wrong clocks showed nothing, since a process reads its clock file only at a signal, and `up` rewrites it at each start.
 - A restored nation once came up with its old ledger. Two of our own runs had shared a folder.
 - Dozens of orders were `missed` at one instant in some runs, on every satellite. We take that for a stall of the busy host. They truly did not run.
-- A third run among five nations ended with one nation down. A replica was restarted between `change-replica` and `roster save`, which needs a majority. A partner's `roster save` avoids that.
+- A third such run among five nations ended with one nation down. A replica was restarted between `change-replica` and `roster save`, which needs a majority. A partner's `roster save` avoids that.
 - Not tried: cuts between one nation's replicas, and so the routes through siblings; thieves and liars; a frozen virtual machine; a full disk.
