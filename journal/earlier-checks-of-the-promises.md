@@ -1,6 +1,6 @@
 # Earlier checks of the promises
 
-The results of [`bench/promises`](../bench/promises/README.md), newest first. [The list of promises](../bench/promises/promises.md) has the latest.
+The results of [`bench/promises`](../bench/promises/README.md), newest first. The latest are on [a page of their own](promises-at-ledger-41.md).
 
 ## Results at c2151f9
 
