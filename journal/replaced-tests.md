@@ -122,3 +122,14 @@ Each rule was taken out alone, with Go's `-overlay`. A trial builds its own prog
 - `runs_once` allows a frozen satellite's late run, by just the length of the freeze. That fault is new, and takes the place of about a quarter of the simulator's steps of satellites' clocks.
 - The simulator no longer lends without witnesses at random, nor holds bookings back at random. The real detector and booker decide both, and gifts by hand still ignore witnesses.
 - CI's long run repeats only the tests that the short one skipped, unless the switch enlarges a test of that package.
+
+## Read last
+Someone who wrote none of these read them at `9643789a`.
+
+| change | verdict |
+|---|---|
+| `TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal/killed` has a nation with no station | As strict about old news of a partner's station. It no longer shows that a nation grants after a restart with its own stations all dead, which was given up to end bug 280, and is a stated limit. |
+| `node/silence_test.go` sends `Admit` | Stricter: the order must wait, where it only had not to be refused. |
+| `ledger/property_test.go` lets an order that ran end `time_unsure` | Sound: it must have run once, with bounds that hold its window's start. |
+| `no_record` in the check of promises allows a former life's retryable refusal | Sound: a lost entry may have granted its next attempt (bug 283). |
+| [four checks of promises, and `stale-epoch`](replaced-tests-promises.md) | Sound by that page's account: each allows only what the documents promise, and two have a new plant. Their code was not read line by line. |

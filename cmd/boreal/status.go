@@ -80,7 +80,7 @@ func statusWarnings(status *client.Status) (warnings []string) {
 		warnings = append(warnings, "HALTED: "+status.Halted)
 	}
 	if down := status.Raft.Down; len(down) > 0 {
-		warnings = append(warnings, fmt.Sprintf("REPLICA DOWN: number %s.%s See A lost disk in the runbook.", showNumbers(down, ""),
+		warnings = append(warnings, fmt.Sprintf("REPLICA DOWN: number %s.%s See A dead replica in the runbook.", showNumbers(down, ""),
 			wordIf(len(down) == status.Raft.Replicas/2, " One more failure stops the nation.")))
 	}
 	if len(status.StationsDown) > 0 {

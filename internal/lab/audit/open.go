@@ -11,7 +11,7 @@ import (
 // This file has what the audit lets pass only because a known bug is still open. A check that fails for
 // such a reason calls excuse, so the report still tells of it. Whoever fixes a bug deletes its part.
 
-const bugRolledBack = 71 // a nation whose disks were all rolled back can spend what it has given, or give what it has spent
+const bugRolledBack = 284 // a nation whose disks were all rolled back can spend what it has given, or give what it has spent
 
 // An Excused is the violations of one check that are put down to one of the README's known issues.
 type Excused struct {
