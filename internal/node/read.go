@@ -91,7 +91,7 @@ func (n *Node) Status() Status {
 		err = errUnchecked
 	}
 	if err == nil && s.Halted == "" && n.CheckCorroborated() != nil {
-		err = errNoStation
+		err = errFewStations
 	}
 	if err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()

@@ -20,9 +20,9 @@ const checkedWithin = 3 * time.Second
 
 var errUnchecked = fmt.Errorf("%w: it has just started, and is asking its stations whether its ledger is current", ErrUnavailable)
 
-var errNoStation = errors.New("it has heard none of its stations since it started, and so can't tell whether its ledger is current")
+var errFewStations = errors.New("it has heard too few of its stations since it started, and so can't tell whether its ledger is current")
 
-var errUncorroborated = fmt.Errorf("%w, or has heard none of its stations since it started, and so can't tell whether its ledger is current", ErrUnavailable)
+var errUncorroborated = fmt.Errorf("%w, or has heard too few of its stations since it started, and so can't tell whether its ledger is current", ErrUnavailable)
 
 func (n *Node) newCopy() *offsite.Copy {
 	return offsite.New(offsite.Config{
@@ -77,11 +77,11 @@ func (n *Node) awaitChecked(ctx context.Context) error {
 	}
 }
 
-// CheckCorroborated fails until this replica, or a sibling that is current, has heard one of the nation's stations since it started.
+// CheckCorroborated fails until this replica, or a sibling that is current, has heard half of the nation's stations since it started.
 // Nothing else shows that the disks have not all gone back in time: a partner lacks what was granted during a cut.
 // So until then the replica must neither save an order nor deny one, and neither give quota nor countersign.
 func (n *Node) CheckCorroborated() error {
-	if n.corroborated.Load() || n.copy.HeardAKeeper() {
+	if n.corroborated.Load() || n.copy.HeardEnough() {
 		return nil
 	}
 	return errUncorroborated

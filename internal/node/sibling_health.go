@@ -19,7 +19,7 @@ type siblingHealth struct {
 	failingSince sync.Map // by member: the time of the first check since it last said that it was up to date
 }
 
-// watchSiblings asks each other replica once a second whether it is up to date, and has heard a station.
+// watchSiblings asks each other replica once a second whether it is up to date, and has heard enough stations.
 func (n *Node) watchSiblings(ctx context.Context) error {
 	watchers, ctx := errgroup.WithContext(ctx)
 	for member := range n.charter.Nations[n.Nation()].Replicas {

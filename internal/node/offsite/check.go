@@ -17,22 +17,23 @@ import (
 // Checked is closed once Check has heard enough. Until then the replica must decide and deny nothing.
 func (c *Copy) Checked() <-chan struct{} { return c.checked }
 
-// HeardAKeeper reports whether this start has compared the ledger with one of the counted keepers, or has none.
-func (c *Copy) HeardAKeeper() bool { return c.heardOne.Load() || c.Keepers() == 0 }
+// HeardEnough reports whether this start has compared the ledger with half of the counted keepers, or has none.
+// Any half has one of every majority, and so all that Progress has reported.
+func (c *Copy) HeardEnough() bool { return c.heardEnough.Load() || c.Keepers() == 0 }
 
 // Check is for a replica that has just started. All the nation's disks may have gone back in time, which no roll call
 // shows. So it asks the keepers for their newest heads, and has the ledger halt if it lacks one.
 //
-// It waits for most of the counted keepers, but only for answerWithin, so that dead stations stop no sound nation.
-// The leader judges each of the others as soon as that answers. Check returns only once it has heard a counted one.
+// It waits for most of the counted keepers, but only for answerWithin, so that the nation can still be administered.
+// The leader judges each of the others as soon as that answers. Check returns only once it has HeardEnough.
 func (c *Copy) Check(ctx context.Context) {
 	checked, heardAll := sync.OnceFunc(func() { close(c.checked) }), sync.OnceFunc(func() { close(c.heardAll) })
-	for again := true; again; again = !c.HeardAKeeper() && ctx.Err() == nil {
+	for again := true; again; again = !c.HeardEnough() && ctx.Err() == nil {
 		c.checkWith(ctx, c.keepers(), checked, heardAll)
 	}
 }
 
-// checkWith gives up on hearing one only if a roster changes the keepers.
+// checkWith gives up on hearing enough only if a roster changes the keepers.
 func (c *Copy) checkWith(ctx context.Context, keepers *keeperList, checked, heardAll func()) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -53,16 +54,18 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList, checked, hear
 	}
 	patience, stop := context.WithTimeout(ctx, answerWithin)
 	defer stop()
-	heard, counted := 0, 0
+	heard, counted, keeping := 0, 0, len(keepers.counted)
 	hearUntil := func(enough func() bool, done func()) {
 		for len(answers) > 0 || !enough() && patience.Err() == nil {
 			select {
 			case a := <-answers:
-				if heard++; a.counted {
+				if heard++; a.counted && a.asked {
 					counted++
+				} else if a.counted {
+					keeping--
 				}
 				c.compare(ctx, a.heads)
-				c.heardOne.CompareAndSwap(false, a.counted && (a.asked || counted == len(keepers.counted)) && ctx.Err() == nil)
+				c.heardEnough.CompareAndSwap(false, 2*counted >= keeping && ctx.Err() == nil)
 			case <-patience.Done():
 			}
 		}
@@ -71,10 +74,10 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList, checked, hear
 		}
 	}
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
-	hearUntil(func() bool { return 2*counted > len(keepers.counted) || heard == len(keepers.all) }, checked)
+	hearUntil(func() bool { return 2*counted > keeping || keeping == 0 || heard == len(keepers.all) }, checked)
 	hearUntil(func() bool { return heard == len(keepers.all) }, heardAll)
-	for !c.HeardAKeeper() && c.keepers() == keepers && clock.Pause(ctx, backlogEvery) {
-		hearUntil(c.HeardAKeeper, heardAll)
+	for !c.HeardEnough() && c.keepers() == keepers && clock.Pause(ctx, backlogEvery) {
+		hearUntil(c.HeardEnough, heardAll)
 	}
 }
 

@@ -59,8 +59,8 @@ type Copy struct {
 	checked chan struct{}
 	// heardAll is closed once Check has heard every keeper, or run out of patience.
 	// An old ledger that sent its own changes sooner could make the newer disks halt.
-	heardAll chan struct{}
-	heardOne atomic.Bool
+	heardAll    chan struct{}
+	heardEnough atomic.Bool
 
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter

@@ -215,12 +215,44 @@ func TestDeadStationsStopNoStartAndAreJudgedWhenTheyReturn(t *testing.T) {
 		began := time.Now()
 		c, stop := r.start(old)
 		defer stop()
-		if took := time.Since(began); took > answerWithin || c.Halted() || c.HeardAKeeper() {
-			r.Errorf("the check took %v; halted: %v; heard a keeper: %v", took, c.Halted(), c.HeardAKeeper())
+		if took := time.Since(began); took > answerWithin || c.Halted() || c.HeardEnough() {
+			r.Errorf("the check took %v; halted: %v; heard enough: %v", took, c.Halted(), c.HeardEnough())
 		}
 		r.serve(2, func(*wire.KeptPieces) {})
 		if r.pass(time.Second); !c.Halted() {
 			r.Error("it goes on")
+		}
+		r.expectReadBack(2)
+	})
+}
+
+// The first station to return had been down when the order was saved.
+func TestAStartWaitsForHalfOfItsStations(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c, stop := r.start(store.NewMemory())
+		r.save(1)
+		r.pass(time.Second)
+		var old *store.Memory
+		r.locked(func() { old = r.disk.Clone() })
+		r.stops[0]()
+		r.save(1)
+		r.pass(time.Second)
+		if end, _ := c.changes.End(r.disk); c.Progress().Position != end {
+			r.Errorf("two stations of three have %d entries, and it reports %v", end, c.Progress())
+		}
+		stop()
+		r.stops[1]()
+		r.stops[2]()
+
+		r.serve(0, func(*wire.KeptPieces) {})
+		c, stop = r.start(old)
+		defer stop()
+		if r.pass(time.Minute); c.HeardEnough() {
+			r.Error("it takes the word of one station of three")
+		}
+		r.serve(1, func(*wire.KeptPieces) {})
+		if r.pass(time.Second); !c.HeardEnough() || !c.Halted() {
+			r.Errorf("it has heard enough: %v; halted: %v", c.HeardEnough(), c.Halted())
 		}
 		r.expectReadBack(2)
 	})

@@ -70,7 +70,7 @@ func (c *Copy) Progress() *ledger.CopyProgress {
 		positions = append(positions, k.position.Load())
 	}
 	if slices.Sort(positions); len(positions) > 0 {
-		progress.Position = positions[len(positions)/2] // any majority has one keeper that is so far
+		progress.Position = positions[(len(positions)-1)/2] // a majority is so far
 	}
 	return progress
 }

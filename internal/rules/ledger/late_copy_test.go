@@ -147,7 +147,7 @@ func TestAGrantInTheCopyTakesItsSerialAndItsIDBackFromRefusals(t *testing.T) {
 	}
 }
 
-// The only station that the old disks heard had been down when the first order was granted.
+// The first order had reached only stations that the old disks didn't hear as they started.
 func TestAGrantInTheCopyOutlivesAnotherUnderItsSerial(t *testing.T) {
 	if knownbug.Open(t, 284, `order-0 should be expired superseded, and is <nil>`) {
 		return
