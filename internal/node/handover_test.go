@@ -38,7 +38,6 @@ func TestAFailedHandOverRefusesNothingThatTheSiblingCouldSendUp(t *testing.T) {
 		for i := range c.Nations[0].Replicas {
 			c.Nations[0].Replicas[i].Address = under.Address()
 		}
-		c.Stations[0].Address = under.Address()
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 
