@@ -56,5 +56,6 @@ In `new-life` and `restored-life`, at most 28 orders were lost, and none from mo
 - A stall excuses a delay or an expiry. `overload` stalled 87 times on 8 cores, and three times on 13. At seed 6103, 27% of `crisis` was excused, when a sweep of the simulator shared its cores.
 - `stale-epoch` needs a fault beyond those that are survived, in which a nation believes in quota that it has given away. No sound nation sends a stale command.
 - No old site runs on beside a new life, and no thief is played. A nation that has lost its ledger is judged on fewer promises than the rest, in its new life too.
-- The selftest caught all 111 plants in each of two records. An earlier try had missed two, and `all_or_nothing` had broken in one run. Those records were not kept, and neither has happened again.
+- The selftest caught all 111 plants in each of two records. In a third (083d937a, seed 6106) it missed one, by the plant's fault: that could pick a queued order that had expired,
+  and so leave untouched the first answer, which the check judges. It now picks a refusal. An earlier try had missed two, and `all_or_nothing` had broken in one run. Those records were not kept.
   `all_or_nothing` broke in `crisis` and `lone-vote` before, by bug 129: a deed that is debited just as the votes against its giver come in. That bug is open, so it can break again.
