@@ -1,4 +1,4 @@
-.PHONY: test lint promises generate
+.PHONY: test lint promises generate fixture
 
 test:
 	go test ./...
@@ -23,3 +23,9 @@ generate:
 		--go_out=paths=source_relative:. --go-grpc_out=paths=source_relative:. \
 		--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+size:. \
 		$$(find internal -name '*.proto' | sort)
+
+# Saves what this release stores, for every later one to open. See docs/upgrades.md.
+ledger := $(shell awk '$$1 == "Ledger" { print $$3 }' internal/world/release/release.go)
+fixture:
+	protoc -o internal/lint/testdata/ledger-$(ledger).binpb $$(find internal -name '*.proto' -not -path '*/compat/*' | sort)
+	BOREAL_LONG=1 go test ./internal/lab/drill -count 1 -run GoesOn -new-fixture

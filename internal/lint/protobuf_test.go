@@ -114,8 +114,8 @@ func signature(m protoreflect.MethodDescriptor) string {
 }
 
 func TestMessagesStillMeanWhatEachReleaseMeant(t *testing.T) {
-	for version := release.OldestLedger; version < release.Ledger; version++ {
-		for _, broken := range breaks(t, messagesOf(t, version), version == release.Ledger-1 && release.OldestWire < release.Wire) {
+	for version := release.OldestLedger; version <= release.Ledger; version++ {
+		for _, broken := range breaks(t, messagesOf(t, version), version == release.Ledger || version == release.Ledger-1 && release.OldestWire < release.Wire) {
 			t.Errorf("since ledger %d, %s", version, broken)
 		}
 	}

@@ -19,7 +19,7 @@ import (
 	"accord.example/boreal/internal/world/release"
 )
 
-var lastRelease = flag.String("last-release", "", "make the fixture anew with this `program`, which is the last release's")
+var newFixture = flag.Bool("new-fixture", false, "make this release's fixture anew")
 
 // The times of a fixture's drill, in mission seconds.
 const (
@@ -52,21 +52,23 @@ func without(w *workload.Workload, drop func(workload.Event) bool) *workload.Wor
 	return &workload.Workload{Header: w.Header, Events: slices.DeleteFunc(slices.Clone(w.Events), drop)}
 }
 
-// makeFixture plays the first part of a drill with the last release's program, and stops each nation in another way,
+// makeFixture plays the first part of a drill with this release's program, and stops each nation in another way,
 // while orders are coming in:
 //
 //   - Nation 0 loses power. Its last half hour of orders is in its logs, and in no replica's state.
 //   - Nation 1 is killed.
 //   - Nation 2 is stopped cleanly, but one of its replicas has been down for an hour.
 //   - Nation 3 is stopped cleanly. It has been revoked, granted a new mandate, and revoked again.
-func makeFixture(t *testing.T) {
+//
+// A later release opens only a ledger that its own has drained, so that comes last. Ledger 40 could not be, and was not.
+func makeFixture(t *testing.T, binary string) {
 	dir := t.TempDir()
 	w := withFaults(t,
 		workload.Event{At: 20 * 60, Fault: &workload.Fault{Do: workload.Revoke, Nation: new(3), For: 20 * 60}},
 		workload.Event{At: 50 * 60, Fault: &workload.Fault{Do: workload.Cut, Nations: []int{2}, For: 15 * 60}},
 		workload.Event{At: 55 * 60, Fault: &workload.Fault{Do: workload.Kill, Satellite: new(0), For: 5 * 60}},
 		workload.Event{At: revokedAt, Fault: &workload.Fault{Do: workload.Revoke, Nation: new(3), For: restoredAt - revokedAt}})
-	accord, err := launch.Start(t.Context(), launchConfig(w, dir, *lastRelease))
+	accord, err := launch.Start(t.Context(), launchConfig(w, dir, binary))
 	must(t, err)
 	defer accord.Stop()
 	d, err := newLabDrill(without(w, func(e workload.Event) bool { return e.At > stoppedAt }), accord, Options{Name: "upgrade", Progress: t.Output()})
@@ -104,11 +106,19 @@ func makeFixture(t *testing.T) {
 		r.Faults, r.Run.Ended = append(r.Faults, lagging), d.now()
 		err = (&Result{Workload: w, Record: r}).Save(filepath.Join(dir, fixture.RecordDir))
 	})
+	drainLedgers(t, launchConfig(w, dir, binary))
 	outputs, _ := filepath.Glob(filepath.Join(accord.LogDir(), "*.log"))
 	for _, output := range outputs {
 		err = errors.Join(err, os.Remove(output))
 	}
-	must(t, errors.Join(err, fixture.Save(release.Ledger-1, dir)))
+	must(t, errors.Join(err, fixture.Save(release.Ledger, dir)))
+}
+
+func drainLedgers(t *testing.T, config launch.Config) {
+	config.Upgradable = true
+	accord, err := launch.Start(t.Context(), config)
+	must(t, err)
+	must(t, errors.Join(accord.Drain(), accord.Stop()))
 }
 
 // administer gives a ledger what no workload does: tokens, a policy, a gift, and a vote that stays open.

@@ -37,9 +37,10 @@ func awaitCores(t *testing.T) {
 	t.Cleanup(func() { <-accords })
 }
 
-// eachFixture runs a test on a copy of each earlier release's fixture.
+// eachFixture runs a test on a copy of each release's fixture. This release's own shows that it still opens
+// what it stored when it was released.
 func eachFixture(t *testing.T, binary string, test func(t *testing.T, binary, dir string, saved *Result)) {
-	for version := release.OldestLedger; version < release.Ledger; version++ {
+	for version := release.OldestLedger; version <= release.Ledger; version++ {
 		t.Run(fmt.Sprint("ledger ", version), func(t *testing.T) {
 			awaitCores(t)
 			dir := t.TempDir()
@@ -53,8 +54,8 @@ func eachFixture(t *testing.T, binary string, test func(t *testing.T, binary, di
 
 // The last release played a drill's first part (see makeFixture), and this one plays the rest. The audit judges both as one.
 func TestAnAccordOfTheLastReleaseGoesOn(t *testing.T) {
-	if long(t); *lastRelease != "" {
-		makeFixture(t)
+	if long(t); *newFixture {
+		makeFixture(t, launchtest.Binary(t))
 	}
 	eachFixture(t, launchtest.Binary(t), finishDrill)
 }
