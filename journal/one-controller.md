@@ -80,3 +80,7 @@ The crisis took a tenth more processor time.
 
 The first whole drills, one each at `8f4615fb`, had worst p99s of 1,063 ms (`crisis` 9200), 324 (`plans` 9201), 191 (`crisis-many` 9202), 193 (`exact` 9203), 225 (`region` 9204) and 1,488 (`random` 9205).
 We put the first down to orders that queue at the start of the cut, wrongly. The fix of bug 113 was turning the hungry nation's orders away with 429, and each such order lost a second.
+With that mended, [new seeds](../docs/performance.md) were played at `afc82f51`.
+
+**A loose end.** `random` 9305 (three nations, no fault) filled 80%, twice, and 0.9% of its orders were needless refusals. Of 380, 355 were a final `no_time`. The three that we read were for about 250 s, and came after one round trip,
+though the auditor found the seconds free. We guess at the lenders' floors, and did not read their quotes. Most other refusals were `behind_lane`.

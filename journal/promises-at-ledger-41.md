@@ -59,3 +59,7 @@ In `new-life` and `restored-life`, at most 28 orders were lost, and none from mo
 - The selftest caught all 111 plants in each of two records. In a third (083d937a, seed 6106) it missed one, by the plant's fault: that could pick a queued order that had expired,
   and so leave untouched the first answer, which the check judges. It now picks a refusal. An earlier try had missed two, and `all_or_nothing` had broken in one run. Those records were not kept.
   `all_or_nothing` broke in `crisis` and `lone-vote` before, by bug 129: a deed that is debited just as the votes against its giver come in. That bug is open, so it can break again.
+
+## After the last change
+At `afc82f51`, seed 7201, the ten scenarios nearest to the last mends all held: `disaster`, `new-life`, `restored-life`, `old-backup`, `kill-all`, `stale-epoch`, `rosters`, `new-station`, `mixed-disks` and `chaos-of-three`.
+That was 133,235 requests and 218 faults. The other 36 were not run again.
