@@ -339,7 +339,8 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 271](bugs/bug-271-a-burst-on-a-deep-queue.md): on a thin link with one deep queue, a burst of orders looked like a cut, and redials kept it so.
 - [Bug 281](bugs/bug-281-superseded-during-a-halt.md): an order that was superseded just before a new life began ended as `no_record`.
 - [Bugs 272, 275 and 276](a-new-life.md): orders that the keepers held were not read back.
-- [Bugs 280 and 284](a-copy-elsewhere.md): a nation that was rolled back while its stations were down granted a second twice.
+- [Bug 280](a-copy-elsewhere.md): a nation that was rolled back while its stations were down granted a second twice.
+- [Bug 284](bugs/bug-284-two-branches.md): after a rollback that a start did not notice, lost orders were denied and dropped.
 - [Bug 283](bugs/bug-283-a-lost-attempt.md): an old ledger said that a retryable refusal never ran, though its next attempt had.
 - [Bug 273](bugs/bug-273-two-lost-nations.md): two nations of four that lost their disks together could never come back.
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.

@@ -62,7 +62,7 @@ func TestOrdersThatAreSavedAreAnsweredWithoutASearch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.corroborated.Store(true) // it has no station to ask
+	n.copy.TakeWord(true) // it has no station to ask
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = n.Run(t.Context()) })

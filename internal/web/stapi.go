@@ -252,7 +252,7 @@ func withTargets(all iter.Seq[*ledger.Order], limit int) (page []*ledger.Order, 
 	looks := 0
 	for o := range all {
 		if looks++; looks > maxLooks && len(page) > 0 || o.Request.Target != nil && len(page) == limit {
-			return page, cursorAt(o.Serial)
+			return page, cursorAt(o.Filed())
 		}
 		if o.Request.Target != nil {
 			page = append(page, o)

@@ -1424,11 +1424,12 @@ func (*ServingRequest) Descriptor() ([]byte, []int) {
 }
 
 type Health struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`           // it has all that its group had committed a moment ago
-	Corroborated  bool                   `protobuf:"varint,3,opt,name=corroborated,proto3" json:"corroborated,omitempty"` // since it started, the nation's ledger has been compared with its copy
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Current           bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`                                                  // it has all that its group had committed a moment ago
+	Corroborated      bool                   `protobuf:"varint,3,opt,name=corroborated,proto3" json:"corroborated,omitempty"`                                        // since it started, the nation's ledger has been compared with its copy
+	HeardEveryStation bool                   `protobuf:"varint,580,opt,name=heard_every_station,json=heardEveryStation,proto3" json:"heard_every_station,omitempty"` // and with that at each station
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -1471,6 +1472,13 @@ func (x *Health) GetCurrent() bool {
 func (x *Health) GetCorroborated() bool {
 	if x != nil {
 		return x.Corroborated
+	}
+	return false
+}
+
+func (x *Health) GetHeardEveryStation() bool {
+	if x != nil {
+		return x.HeardEveryStation
 	}
 	return false
 }
@@ -1913,10 +1921,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"mirrorless\x18\x02 \x01(\bR\n" +
 	"mirrorless\"\x10\n" +
-	"\x0eServingRequest\"L\n" +
+	"\x0eServingRequest\"}\n" +
 	"\x06Health\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\"\n" +
-	"\fcorroborated\x18\x03 \x01(\bR\fcorroboratedJ\x04\b\x02\x10\x03\"7\n" +
+	"\fcorroborated\x18\x03 \x01(\bR\fcorroborated\x12/\n" +
+	"\x13heard_every_station\x18\xc4\x04 \x01(\bR\x11heardEveryStationJ\x04\b\x02\x10\x03\"7\n" +
 	"\x05Shelf\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\rR\x06layout\";\n" +

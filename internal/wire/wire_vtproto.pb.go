@@ -1391,6 +1391,18 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeardEveryStation {
+		i--
+		if m.HeardEveryStation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Corroborated {
 		i--
 		if m.Corroborated {
@@ -2254,6 +2266,9 @@ func (m *Health) SizeVT() (n int) {
 	}
 	if m.Corroborated {
 		n += 2
+	}
+	if m.HeardEveryStation {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5225,6 +5240,26 @@ func (m *Health) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Corroborated = bool(v != 0)
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardEveryStation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeardEveryStation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

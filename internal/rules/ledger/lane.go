@@ -25,7 +25,7 @@ type lane struct {
 	queued      []uint64                // rising serials; some may have left the queue
 	contacts    []Contact               // every nation's, by start
 	aboard      map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
-	enquiries   []booking               // the oldest, by start; they start before every booking that is sealed
+	enquiries   []booking               // the oldest, by start
 	testimonies map[int]*msg.Testimony  // by witness
 
 	unconfirmed int // bookings that are not on board yet

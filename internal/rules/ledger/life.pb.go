@@ -357,6 +357,7 @@ type LifeState struct {
 	// By satellite: the first hour that nothing of a former life can reach. It is beyond all hours until the satellite has heard of this one.
 	FencedFromHour []int64 `protobuf:"varint,6,rep,packed,name=fenced_from_hour,json=fencedFromHour,proto3" json:"fenced_from_hour,omitempty"`
 	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"` // as in Recover: a station's index, or -1 less a partner's
+	Displaced      uint64  `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`    // how many spare numbers all its lives have given to orders whose serials were taken
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -440,6 +441,13 @@ func (x *LifeState) GetDrained() []int32 {
 	return nil
 }
 
+func (x *LifeState) GetDisplaced() uint64 {
+	if x != nil {
+		return x.Displaced
+	}
+	return 0
+}
+
 var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
@@ -469,7 +477,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
 	"\x03ask\x18\x03 \x01(\x06H\x00R\x03ask\x12\x1a\n" +
 	"\adrained\x18\x04 \x01(\x11H\x00R\adrainedB\x06\n" +
-	"\x04step\"\xcf\x01\n" +
+	"\x04step\"\xee\x01\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -477,7 +485,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\tcopy_read\x18\x04 \x01(\bR\bcopyRead\x12\x1b\n" +
 	"\tread_from\x18\x05 \x01(\x05R\breadFrom\x12(\n" +
 	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHour\x12\x18\n" +
-	"\adrained\x18\a \x03(\x11R\adrainedB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\adrained\x18\a \x03(\x11R\adrained\x12\x1d\n" +
+	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplacedB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_life_proto_rawDescOnce sync.Once

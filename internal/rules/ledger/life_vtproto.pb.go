@@ -384,6 +384,13 @@ func (m *LifeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Displaced != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Displaced))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Drained) > 0 {
 		var pksize2 int
 		for _, num := range m.Drained {
@@ -640,6 +647,9 @@ func (m *LifeState) SizeVT() (n int) {
 			l += protohelpers.SizeOfZigzag(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Displaced != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Displaced))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1643,6 +1653,25 @@ func (m *LifeState) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Drained", wireType)
+			}
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			m.Displaced = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Displaced |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

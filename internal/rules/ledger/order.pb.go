@@ -457,14 +457,16 @@ type Order struct {
 	Advice     *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`       // for one that is refused or queued
 	Sightings  []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"` // while it is queued
 	// Its escrow.Backing when it was granted.
-	BackingJ      int64    `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
-	BackingMb     int64    `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
-	BackingDeeds  int32    `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
-	Started       *Bounds  `protobuf:"bytes,350,opt,name=started,proto3" json:"started,omitempty"`                         // if its reason is OFF_TIME or TIME_UNSURE
-	GivenUp       bool     `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`          // it ended as NO_RECORD without its satellite's word, which may still come
-	QueuedOn      *int32   `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"` // the satellite that it showed while queued, if it was granted on another
-	SetBackTo     int64    `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`  // if the ledger's time was set back after it was sealed
-	Missing       *Missing `protobuf:"bytes,25,opt,name=missing,proto3" json:"missing,omitempty"`                          // for one that is refused or queued for want of an answer
+	BackingJ     int64    `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
+	BackingMb    int64    `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
+	BackingDeeds int32    `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
+	Started      *Bounds  `protobuf:"bytes,350,opt,name=started,proto3" json:"started,omitempty"`                         // if its reason is OFF_TIME or TIME_UNSURE
+	GivenUp      bool     `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`          // it ended as NO_RECORD without its satellite's word, which may still come
+	QueuedOn     *int32   `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"` // the satellite that it showed while queued, if it was granted on another
+	SetBackTo    int64    `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`  // if the ledger's time was set back after it was sealed
+	Missing      *Missing `protobuf:"bytes,25,opt,name=missing,proto3" json:"missing,omitempty"`                          // for one that is refused or queued for want of an answer
+	// If another branch of the nation's history had its serial or its window: the number under which it is stored. It holds no quota.
+	DisplacedTo   uint64 `protobuf:"varint,580,opt,name=displaced_to,json=displacedTo,proto3" json:"displaced_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *Order) GetMissing() *Missing {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *Order) GetDisplacedTo() uint64 {
+	if x != nil {
+		return x.DisplacedTo
+	}
+	return 0
 }
 
 // Missing names those whose silence may be all that keeps an order from its window.
@@ -1058,7 +1067,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xb8\x06\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xdc\x06\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1086,7 +1095,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +
 	"\tqueued_on\x18) \x01(\x05H\x00R\bqueuedOn\x88\x01\x01\x12\x1e\n" +
 	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\x120\n" +
-	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissingB\f\n" +
+	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\"\n" +
+	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\f\n" +
 	"\n" +
 	"_queued_on\"\x92\x02\n" +
 	"\aMissing\x12\x1a\n" +

@@ -319,6 +319,13 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DisplacedTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisplacedTo))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Started != nil {
 		size, err := m.Started.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1108,6 +1115,9 @@ func (m *Order) SizeVT() (n int) {
 	if m.Started != nil {
 		l = m.Started.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DisplacedTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisplacedTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2499,6 +2509,25 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedTo", wireType)
+			}
+			m.DisplacedTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisplacedTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

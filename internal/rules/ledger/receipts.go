@@ -123,25 +123,42 @@ func started(r *msg.Receipt) bool {
 	return r.State == msg.State_EXECUTED || r.State == msg.State_EXPIRED && r.Reason == msg.Reason_CUT_SHORT
 }
 
-// receive moves a sealed order to the state that its satellite reports.
+// receive gives a receipt to the orders with its serial.
 func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing) {
-	o := l.archive().Order(receipt.Order)
-	if o == nil {
-		return
+	orders := l.withSerial(receipt.Order)
+	if len(orders) == 0 && receipt.Order > l.totals.SweptThrough {
+		l.haltForUnsent(ln, receipt)
 	}
-	if int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.State == msg.State_REFUSED ||
-		o.Start != receipt.Start || o.aheadS() != receipt.AheadS {
-		l.receiveAnothers(ln, o, receipt, pass)
-		return
+	var meant []*Order
+	for _, o := range orders {
+		if int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.Start == 0 || o.Start != receipt.Start || o.aheadS() != receipt.AheadS {
+			l.receiveAnothers(ln, o, receipt, pass)
+		} else if o.Mandate == receipt.Mandate {
+			meant = append(meant, o)
+		}
 	}
+	for _, o := range meant {
+		if len(meant) > 1 && started(receipt) { // two branches made the very same command
+			l.believe(ln, o, o.ending(msg.Reason_NO_RECORD), pass, timing{})
+		} else {
+			l.believe(ln, o, receipt, pass, run)
+		}
+	}
+}
+
+// believe moves a sealed order to the state that its satellite reports.
+func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, run timing) {
 	advances := o.sealed() && o.State != receipt.State
-	// An old disk may know of an order's start and not of its end, so even cut_short can be corrected.
-	corrects := o.Reason.MayHaveRun() && started(receipt) && receipt.Reason != o.Reason || o.GivenUp && receipt.State.Ended()
-	if o.Mandate != receipt.Mandate || l.unloadedSince(ln, receipt) || !advances && !corrects {
-		return
+	// If the ledger has ended an order without sealing it, that was sealed in entries which are lost.
+	unsent := o.State.Ended() && !slices.ContainsFunc(o.History, func(e *Event) bool { return e.State == msg.State_SEALED })
+	if unsent {
+		l.haltForUnsent(ln, receipt)
 	}
-	if o.GivenUp && !slices.ContainsFunc(o.History, func(e *Event) bool { return e.State == msg.State_SEALED }) {
-		l.haltForUnsent(ln, receipt) // it was sealed in entries that are lost
+	// An old disk may know of an order's start and not of its end, so even cut_short can be corrected.
+	corrects := started(receipt) && (o.Reason.MayHaveRun() && receipt.Reason != o.Reason || unsent && msg.Ran(o.State, o.Reason.Doubt()) == "no") ||
+		o.GivenUp && receipt.State.Ended()
+	if l.unloadedSince(ln, receipt) || !advances && !corrects {
+		return
 	}
 	switch receipt.State {
 	case msg.State_ON_BOARD:
@@ -171,6 +188,9 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing)
 	if mayHaveRun := started(receipt) || o.Reason.MayHaveRun(); mayHaveRun && o.LaneNumber == 0 && !l.stranded(o) {
 		l.number(o)
 	}
+	if unsent && o.DisplacedTo == 0 && ln.clashes(o) {
+		o.DisplacedTo = o.Serial
+	}
 	l.endEnquiry(o)
 	o.Cancelling, o.GivenUp = o.Cancelling && !receipt.State.Ended(), false
 	l.move(o, state, &Event{Pass: pass})
@@ -181,11 +201,18 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing)
 func (l *Ledger) receiveAnothers(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass) {
 	l.haltForUnsent(ln, receipt)
 	// The satellite will never answer for o, so nobody can say more of it than this.
-	if int(o.Satellite) == ln.satellite && o.Mandate == receipt.Mandate && (o.sealed() || l.enquiring(o)) && o.Window().End <= l.Now() {
-		l.receive(ln, &msg.Receipt{
-			Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD,
-		}, pass, timing{})
+	switch {
+	case int(o.Satellite) != ln.satellite || o.Mandate != receipt.Mandate || !o.sealed() && !l.enquiring(o):
+	case l.life.fences(o):
+		l.believe(ln, o, o.ending(msg.Reason_SUPERSEDED), pass, timing{})
+	case o.Window().End <= l.Now():
+		l.believe(ln, o, o.ending(msg.Reason_NO_RECORD), pass, timing{})
 	}
+}
+
+// ending stands in for a receipt that an order's satellite can't give.
+func (o *Order) ending(why msg.Reason) *msg.Receipt {
+	return &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: why}
 }
 
 func (l *Ledger) haltForUnsent(ln *lane, receipt *msg.Receipt) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"slices"
@@ -301,7 +302,11 @@ func (l *Ledger) unsent(ln *lane) (unsent []booking) {
 			unsent = append(unsent, b)
 		}
 	}
-	return slices.Insert(unsent, 0, ln.enquiries[:min(len(ln.enquiries), maxSegmentCommands-len(unsent))]...)
+	unsent = slices.Insert(unsent, 0, ln.enquiries[:min(len(ln.enquiries), maxSegmentCommands-len(unsent))]...)
+	if len(ln.enquiries) > 0 {
+		slices.SortStableFunc(unsent, func(a, b booking) int { return cmp.Compare(a.Start, b.Start) })
+	}
+	return unsent
 }
 
 // overdue reports whether a booking's window is so long past that a segment should ask after it.
