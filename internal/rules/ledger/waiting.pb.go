@@ -181,7 +181,8 @@ type Decide struct {
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	Missing   *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped
 	// Someone was missing when the leader looked. If nobody is now, a loan may have become possible, so the order goes on waiting.
-	Retryable     bool `protobuf:"varint,6,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Retryable     bool      `protobuf:"varint,6,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Darkness      *Darkness `protobuf:"bytes,600,opt,name=darkness,proto3" json:"darkness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +259,60 @@ func (x *Decide) GetRetryable() bool {
 	return false
 }
 
+func (x *Decide) GetDarkness() *Darkness {
+	if x != nil {
+		return x.Darkness
+	}
+	return nil
+}
+
+// A Darkness says that an order has no sighting for want of light.
+type Darkness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of its first sighting after its range. If there is none within the horizon, it is
+	// when the sun is next high enough beyond that, or 0 if it never is.
+	NextLight     int64 `protobuf:"varint,1,opt,name=next_light,json=nextLight,proto3" json:"next_light,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Darkness) Reset() {
+	*x = Darkness{}
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Darkness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Darkness) ProtoMessage() {}
+
+func (x *Darkness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Darkness.ProtoReflect.Descriptor instead.
+func (*Darkness) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Darkness) GetNextLight() int64 {
+	if x != nil {
+		return x.NextLight
+	}
+	return 0
+}
+
 // Restate says which lenders a queued order now waits for in vain, if any.
 type Restate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +324,7 @@ type Restate struct {
 
 func (x *Restate) Reset() {
 	*x = Restate{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +336,7 @@ func (x *Restate) String() string {
 func (*Restate) ProtoMessage() {}
 
 func (x *Restate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +349,7 @@ func (x *Restate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restate.ProtoReflect.Descriptor instead.
 func (*Restate) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Restate) GetSerial() uint64 {
@@ -326,14 +381,18 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\tsightings\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05short\x18\x06 \x01(\bR\x05short\"\xea\x01\n" +
+	"\x05short\x18\x06 \x01(\bR\x05short\"\xa0\x02\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
 	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x125\n" +
 	"\tsightings\x18\x04 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x120\n" +
 	"\amissing\x18\x05 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\x1c\n" +
-	"\tretryable\x18\x06 \x01(\bR\tretryable\"S\n" +
+	"\tretryable\x18\x06 \x01(\bR\tretryable\x124\n" +
+	"\bdarkness\x18\xd8\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\")\n" +
+	"\bDarkness\x12\x1d\n" +
+	"\n" +
+	"next_light\x18\x01 \x01(\x03R\tnextLight\"S\n" +
 	"\aRestate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\amissing\x18\x02 \x01(\v2\x16.boreal.ledger.MissingR\amissingB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
@@ -350,30 +409,32 @@ func file_internal_rules_ledger_waiting_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_waiting_proto_rawDescData
 }
 
-var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Admit)(nil),    // 0: boreal.ledger.Admit
 	(*Waiting)(nil),  // 1: boreal.ledger.Waiting
 	(*Decide)(nil),   // 2: boreal.ledger.Decide
-	(*Restate)(nil),  // 3: boreal.ledger.Restate
-	(*Request)(nil),  // 4: boreal.ledger.Request
-	(*Sighting)(nil), // 5: boreal.ledger.Sighting
-	(*Missing)(nil),  // 6: boreal.ledger.Missing
+	(*Darkness)(nil), // 3: boreal.ledger.Darkness
+	(*Restate)(nil),  // 4: boreal.ledger.Restate
+	(*Request)(nil),  // 5: boreal.ledger.Request
+	(*Sighting)(nil), // 6: boreal.ledger.Sighting
+	(*Missing)(nil),  // 7: boreal.ledger.Missing
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
-	4, // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
-	5, // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
-	4, // 2: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
-	5, // 3: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
-	5, // 4: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	5, // 5: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	6, // 6: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	6, // 7: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
+	6, // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
+	5, // 2: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
+	6, // 3: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
+	6, // 4: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
+	6, // 5: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	7, // 6: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	3, // 7: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	7, // 8: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
@@ -388,7 +449,7 @@ func file_internal_rules_ledger_waiting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_waiting_proto_rawDesc), len(file_internal_rules_ledger_waiting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1898,7 +1898,7 @@ type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"` // the owner's serial number for it
 	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Start         int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	Start         int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"` // of its work; it also takes the satellite's slew before that
 	DurationS     int64                  `protobuf:"varint,4,opt,name=duration_s,json=durationS,proto3" json:"duration_s,omitempty"`
 	EnergyJ       int64                  `protobuf:"varint,5,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,6,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`

@@ -32,12 +32,13 @@ const (
 	Reason_NO_TIME     Reason = 1
 	Reason_NO_ENERGY   Reason = 2
 	Reason_NO_STORAGE  Reason = 3
-	Reason_NO_PASS     Reason = 4  // no reachable station has a contact in time
-	Reason_BEHIND_LANE Reason = 5  // it would run before an order that is already acknowledged
-	Reason_NOT_VISIBLE Reason = 6  // no imager sees the target in that range
-	Reason_NO_KEY      Reason = 19 // the nation lacks the private key of its mandate
-	Reason_LANE_FULL   Reason = 21 // the nation has as many orders open on the satellite as that keeps
-	Reason_UNCLEARED   Reason = 22 // the nation was reinstated, and its witnesses have not cleared those hours
+	Reason_NO_PASS     Reason = 4   // no reachable station has a contact in time
+	Reason_BEHIND_LANE Reason = 5   // it would run before an order that is already acknowledged
+	Reason_NOT_VISIBLE Reason = 6   // no imager sees the target in that range
+	Reason_NO_LIGHT    Reason = 600 // only optical imagers do, and the sun is too low then
+	Reason_NO_KEY      Reason = 19  // the nation lacks the private key of its mandate
+	Reason_LANE_FULL   Reason = 21  // the nation has as many orders open on the satellite as that keeps
+	Reason_UNCLEARED   Reason = 22  // the nation was reinstated, and its witnesses have not cleared those hours
 	// From the ledger, for want of an answer. The order may be granted if it is tried again.
 	Reason_STATION_UNREACHABLE   Reason = 24
 	Reason_PARTNER_UNREACHABLE   Reason = 25
@@ -50,16 +51,20 @@ const (
 	Reason_SUPERSEDED Reason = 23 // a later mandate was granted, and the order's own is not known to be revoked
 	Reason_MISSED     Reason = 16 // its window passed, and it certainly did not run
 	// From the satellite.
-	Reason_STALE_EPOCH   Reason = 9
-	Reason_NOT_HOLDER    Reason = 10
-	Reason_OVER_BUDGET   Reason = 11
-	Reason_OUT_OF_ORDER  Reason = 12
-	Reason_OVERLAP       Reason = 13
-	Reason_BATTERY_LOW   Reason = 14
-	Reason_RECORDER_FULL Reason = 15
-	Reason_NO_RECORD     Reason = 17 // its window passed before this boot, and no outcome is on disk
-	Reason_MALFORMED     Reason = 18
-	Reason_CUT_SHORT     Reason = 20 // it started, and the satellite has no record of having run it to its end
+	Reason_STALE_EPOCH     Reason = 9
+	Reason_NOT_HOLDER      Reason = 10
+	Reason_OVER_BUDGET     Reason = 11
+	Reason_OUT_OF_ORDER    Reason = 12
+	Reason_OVERLAP         Reason = 13
+	Reason_BATTERY_LOW     Reason = 14
+	Reason_RECORDER_FULL   Reason = 15
+	Reason_NO_RECORD       Reason = 17 // its window passed before this boot, and no outcome is on disk
+	Reason_MALFORMED       Reason = 18
+	Reason_NO_TIME_TO_SLEW Reason = 601 // it would have had to turn during another order, or before the command came
+	Reason_UNDER_COST      Reason = 602 // it names less energy or storage than the work takes
+	Reason_OUT_OF_VIEW     Reason = 603 // from where the satellite truly was, the target lay beyond the order's angle
+	Reason_TOO_DARK        Reason = 604 // the sun was below the order's least elevation
+	Reason_CUT_SHORT       Reason = 20  // it started, and the satellite has no record of having run it to its end
 	// From the ledger, for an order that was executed.
 	Reason_OFF_TIME    Reason = 350 // it started well before or after its window opened
 	Reason_TIME_UNSURE Reason = 351 // it may have
@@ -75,6 +80,7 @@ var (
 		4:   "NO_PASS",
 		5:   "BEHIND_LANE",
 		6:   "NOT_VISIBLE",
+		600: "NO_LIGHT",
 		19:  "NO_KEY",
 		21:  "LANE_FULL",
 		22:  "UNCLEARED",
@@ -96,6 +102,10 @@ var (
 		15:  "RECORDER_FULL",
 		17:  "NO_RECORD",
 		18:  "MALFORMED",
+		601: "NO_TIME_TO_SLEW",
+		602: "UNDER_COST",
+		603: "OUT_OF_VIEW",
+		604: "TOO_DARK",
 		20:  "CUT_SHORT",
 		350: "OFF_TIME",
 		351: "TIME_UNSURE",
@@ -108,6 +118,7 @@ var (
 		"NO_PASS":               4,
 		"BEHIND_LANE":           5,
 		"NOT_VISIBLE":           6,
+		"NO_LIGHT":              600,
 		"NO_KEY":                19,
 		"LANE_FULL":             21,
 		"UNCLEARED":             22,
@@ -129,6 +140,10 @@ var (
 		"RECORDER_FULL":         15,
 		"NO_RECORD":             17,
 		"MALFORMED":             18,
+		"NO_TIME_TO_SLEW":       601,
+		"UNDER_COST":            602,
+		"OUT_OF_VIEW":           603,
+		"TOO_DARK":              604,
 		"CUT_SHORT":             20,
 		"OFF_TIME":              350,
 		"TIME_UNSURE":           351,
@@ -763,11 +778,14 @@ func (x *Targets) GetTargets() []*Target {
 }
 
 type Target struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
-	Point         *Point                 `protobuf:"bytes,2,opt,name=point,proto3" json:"point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Order uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	Point *Point                 `protobuf:"bytes,2,opt,name=point,proto3" json:"point,omitempty"`
+	// The limits of a useful image, for a satellite that has a sensor. Left out: the defaults.
+	MinSunDeg      *float32 `protobuf:"fixed32,600,opt,name=min_sun_deg,json=minSunDeg,proto3,oneof" json:"min_sun_deg,omitempty"`
+	MaxOffNadirDeg float32  `protobuf:"fixed32,601,opt,name=max_off_nadir_deg,json=maxOffNadirDeg,proto3" json:"max_off_nadir_deg,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Target) Reset() {
@@ -812,6 +830,20 @@ func (x *Target) GetPoint() *Point {
 		return x.Point
 	}
 	return nil
+}
+
+func (x *Target) GetMinSunDeg() float32 {
+	if x != nil && x.MinSunDeg != nil {
+		return *x.MinSunDeg
+	}
+	return 0
+}
+
+func (x *Target) GetMaxOffNadirDeg() float32 {
+	if x != nil {
+		return x.MaxOffNadirDeg
+	}
+	return 0
 }
 
 type Point struct {
@@ -1139,7 +1171,9 @@ type Receipt struct {
 	AheadS    int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"`           // likewise
 	Run       *Run    `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`                                // if it was executed, by a release that measured that
 	// NO_RECORD only because of the owner's earlier_boots_to. If that was too late, the order did not run.
-	OnOwnersWord  bool `protobuf:"varint,15,opt,name=on_owners_word,json=onOwnersWord,proto3" json:"on_owners_word,omitempty"`
+	OnOwnersWord bool `protobuf:"varint,15,opt,name=on_owners_word,json=onOwnersWord,proto3" json:"on_owners_word,omitempty"`
+	// Where its target truly lay, in the middle of its window, if the satellite has a sensor and looked.
+	OffNadirDeg   *float32 `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,6 +1283,13 @@ func (x *Receipt) GetOnOwnersWord() bool {
 		return x.OnOwnersWord
 	}
 	return false
+}
+
+func (x *Receipt) GetOffNadirDeg() float32 {
+	if x != nil && x.OffNadirDeg != nil {
+		return *x.OffNadirDeg
+	}
+	return 0
 }
 
 // A Run says when an order started, without the satellite's clock.
@@ -1377,10 +1418,13 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\blength_s\x18\x01 \x01(\x03R\alengthS\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"3\n" +
 	"\aTargets\x12(\n" +
-	"\atargets\x18\x01 \x03(\v2\x0e.boreal.TargetR\atargets\"C\n" +
+	"\atargets\x18\x01 \x03(\v2\x0e.boreal.TargetR\atargets\"\xa5\x01\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
-	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\"9\n" +
+	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\x12$\n" +
+	"\vmin_sun_deg\x18\xd8\x04 \x01(\x02H\x00R\tminSunDeg\x88\x01\x01\x12*\n" +
+	"\x11max_off_nadir_deg\x18\xd9\x04 \x01(\x02R\x0emaxOffNadirDegB\x0e\n" +
+	"\f_min_sun_deg\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
 	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xab\x05\n" +
@@ -1413,7 +1457,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"eraMandate\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xd6\x02\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\x92\x03\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
@@ -1426,13 +1470,15 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadS\x12\x1d\n" +
 	"\x03run\x18\t \x01(\v2\v.boreal.RunR\x03run\x12$\n" +
-	"\x0eon_owners_word\x18\x0f \x01(\bR\fonOwnersWordB\v\n" +
-	"\t_ended_by\"X\n" +
+	"\x0eon_owners_word\x18\x0f \x01(\bR\fonOwnersWord\x12(\n" +
+	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x01R\voffNadirDeg\x88\x01\x01B\v\n" +
+	"\t_ended_byB\x10\n" +
+	"\x0e_off_nadir_deg\"X\n" +
 	"\x03Run\x12\x17\n" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
 	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
-	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\x9a\x04\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xf1\x04\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1441,7 +1487,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"NO_STORAGE\x10\x03\x12\v\n" +
 	"\aNO_PASS\x10\x04\x12\x0f\n" +
 	"\vBEHIND_LANE\x10\x05\x12\x0f\n" +
-	"\vNOT_VISIBLE\x10\x06\x12\n" +
+	"\vNOT_VISIBLE\x10\x06\x12\r\n" +
+	"\bNO_LIGHT\x10\xd8\x04\x12\n" +
 	"\n" +
 	"\x06NO_KEY\x10\x13\x12\r\n" +
 	"\tLANE_FULL\x10\x15\x12\r\n" +
@@ -1467,7 +1514,12 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\vBATTERY_LOW\x10\x0e\x12\x11\n" +
 	"\rRECORDER_FULL\x10\x0f\x12\r\n" +
 	"\tNO_RECORD\x10\x11\x12\r\n" +
-	"\tMALFORMED\x10\x12\x12\r\n" +
+	"\tMALFORMED\x10\x12\x12\x14\n" +
+	"\x0fNO_TIME_TO_SLEW\x10\xd9\x04\x12\x0f\n" +
+	"\n" +
+	"UNDER_COST\x10\xda\x04\x12\x10\n" +
+	"\vOUT_OF_VIEW\x10\xdb\x04\x12\r\n" +
+	"\bTOO_DARK\x10\xdc\x04\x12\r\n" +
 	"\tCUT_SHORT\x10\x14\x12\r\n" +
 	"\bOFF_TIME\x10\xde\x02\x12\x10\n" +
 	"\vTIME_UNSURE\x10\xdf\x02B*Z(accord.example/boreal/internal/world/msgb\x06proto3"
@@ -1534,6 +1586,7 @@ func file_internal_world_msg_uplink_proto_init() {
 		return
 	}
 	file_internal_world_msg_authority_proto_init()
+	file_internal_world_msg_uplink_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_world_msg_uplink_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -556,6 +556,22 @@ func (m *Target) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxOffNadirDeg != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.MaxOffNadirDeg))))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xcd
+	}
+	if m.MinSunDeg != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.MinSunDeg))))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc5
+	}
 	if m.Point != nil {
 		size, err := m.Point.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -879,6 +895,14 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OffNadirDeg != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.OffNadirDeg))))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc5
 	}
 	if m.OnOwnersWord {
 		i--
@@ -1228,6 +1252,12 @@ func (m *Target) SizeVT() (n int) {
 		l = m.Point.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinSunDeg != nil {
+		n += 6
+	}
+	if m.MaxOffNadirDeg != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1388,6 +1418,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.OnOwnersWord {
 		n += 2
+	}
+	if m.OffNadirDeg != nil {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2786,6 +2819,29 @@ func (m *Target) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 600:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSunDeg", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			v2 := float32(math.Float32frombits(v))
+			m.MinSunDeg = &v2
+		case 601:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOffNadirDeg", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.MaxOffNadirDeg = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3715,6 +3771,18 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnOwnersWord = bool(v != 0)
+		case 600:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffNadirDeg", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			v2 := float32(math.Float32frombits(v))
+			m.OffNadirDeg = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
