@@ -87,7 +87,8 @@ func (x *Challenge) GetHops() uint32 {
 
 type Countersignatures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"` // one for each deed of the plea; empty if it is refused for now
+	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`       // one for each deed of the plea; empty if it is refused for now
+	Holders       []int32                `protobuf:"zigzag32,520,rep,packed,name=holders,proto3" json:"holders,omitempty"` // if an earmark bars any of those: for each, the nation that holds it, or -1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +126,13 @@ func (*Countersignatures) Descriptor() ([]byte, []int) {
 func (x *Countersignatures) GetSignatures() [][]byte {
 	if x != nil {
 		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Countersignatures) GetHolders() []int32 {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -1821,11 +1829,12 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\tChallenge\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04hops\x18\x03 \x01(\rR\x04hops\"9\n" +
+	"\x04hops\x18\x03 \x01(\rR\x04hops\"T\n" +
 	"\x11Countersignatures\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\fR\n" +
-	"signaturesJ\x04\b\x02\x10\x03\"S\n" +
+	"signatures\x12\x19\n" +
+	"\aholders\x18\x88\x04 \x03(\x11R\aholdersJ\x04\b\x02\x10\x03\"S\n" +
 	"\fDeedsRequest\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12%\n" +
 	"\x04held\x18\x02 \x01(\v2\x11.boreal.DeedsHeldR\x04held\"/\n" +
@@ -1938,14 +1947,15 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Count\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tsteady_ms\x18\x02 \x01(\x03R\bsteadyMs\x12\x14\n" +
-	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xc2\x04\n" +
+	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xed\x04\n" +
 	"\aPartner\x125\n" +
 	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
 	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
-	"\vCountersign\x12\x0e.boreal.Signed\x1a\x1e.boreal.wire.Countersignatures\x128\n" +
+	"\vCountersign\x12\x0e.boreal.Signed\x1a\x1e.boreal.wire.Countersignatures\x12)\n" +
+	"\aEarmark\x12\x0e.boreal.Signed\x1a\x0e.boreal.Signed\x128\n" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
 	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
@@ -2055,42 +2065,44 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	0,  // 27: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
 	40, // 28: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
 	30, // 29: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	2,  // 30: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	4,  // 31: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	6,  // 32: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	26, // 33: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	38, // 34: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
-	39, // 35: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
-	10, // 36: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	26, // 37: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
-	17, // 38: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	26, // 39: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	21, // 40: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	19, // 41: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	23, // 42: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	23, // 43: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	41, // 44: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
-	42, // 45: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
-	43, // 46: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	30, // 47: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	9,  // 48: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 49: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	3,  // 50: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 51: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	7,  // 52: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	27, // 53: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	41, // 54: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
-	42, // 55: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
-	13, // 56: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	28, // 57: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	18, // 58: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	27, // 59: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	22, // 60: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	20, // 61: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	24, // 62: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	25, // 63: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	44, // [44:64] is the sub-list for method output_type
-	24, // [24:44] is the sub-list for method input_type
+	30, // 30: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
+	2,  // 31: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	4,  // 32: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	6,  // 33: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	26, // 34: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	38, // 35: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	39, // 36: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	10, // 37: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	26, // 38: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	17, // 39: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	26, // 40: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	21, // 41: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	19, // 42: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	23, // 43: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	23, // 44: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	41, // 45: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	42, // 46: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	43, // 47: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	30, // 48: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	9,  // 49: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 50: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	30, // 51: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
+	3,  // 52: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	5,  // 53: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	7,  // 54: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	27, // 55: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	41, // 56: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	42, // 57: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	13, // 58: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	28, // 59: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	18, // 60: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	27, // 61: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	22, // 62: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	20, // 63: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	24, // 64: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	25, // 65: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	45, // [45:66] is the sub-list for method output_type
+	24, // [24:45] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name

@@ -29,6 +29,7 @@ const (
 	Partner_Pulse_FullMethodName        = "/boreal.wire.Partner/Pulse"
 	Partner_Borrow_FullMethodName       = "/boreal.wire.Partner/Borrow"
 	Partner_Countersign_FullMethodName  = "/boreal.wire.Partner/Countersign"
+	Partner_Earmark_FullMethodName      = "/boreal.wire.Partner/Earmark"
 	Partner_Deeds_FullMethodName        = "/boreal.wire.Partner/Deeds"
 	Partner_Certificates_FullMethodName = "/boreal.wire.Partner/Certificates"
 	Partner_HoldsKey_FullMethodName     = "/boreal.wire.Partner/HoldsKey"
@@ -53,6 +54,8 @@ type PartnerClient interface {
 	Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error)
 	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
 	Countersign(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*Countersignatures, error)
+	// Earmark answers a signed Word of the caller's nation with signed Yeses.
+	Earmark(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*msg.Signed, error)
 	// Deeds gives the first that the caller lacks of the nation's deeds for one hour of one
 	// satellite, and of all that those rest on.
 	Deeds(ctx context.Context, in *DeedsRequest, opts ...grpc.CallOption) (*Fetched, error)
@@ -142,6 +145,16 @@ func (c *partnerClient) Countersign(ctx context.Context, in *msg.Signed, opts ..
 	return out, nil
 }
 
+func (c *partnerClient) Earmark(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*msg.Signed, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(msg.Signed)
+	err := c.cc.Invoke(ctx, Partner_Earmark_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *partnerClient) Deeds(ctx context.Context, in *DeedsRequest, opts ...grpc.CallOption) (*Fetched, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Fetched)
@@ -200,6 +213,8 @@ type PartnerServer interface {
 	Borrow(context.Context, *msg.Ask) (*Taken, error)
 	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
 	Countersign(context.Context, *msg.Signed) (*Countersignatures, error)
+	// Earmark answers a signed Word of the caller's nation with signed Yeses.
+	Earmark(context.Context, *msg.Signed) (*msg.Signed, error)
 	// Deeds gives the first that the caller lacks of the nation's deeds for one hour of one
 	// satellite, and of all that those rest on.
 	Deeds(context.Context, *DeedsRequest) (*Fetched, error)
@@ -237,6 +252,9 @@ func (UnimplementedPartnerServer) Borrow(context.Context, *msg.Ask) (*Taken, err
 }
 func (UnimplementedPartnerServer) Countersign(context.Context, *msg.Signed) (*Countersignatures, error) {
 	return nil, status.Error(codes.Unimplemented, "method Countersign not implemented")
+}
+func (UnimplementedPartnerServer) Earmark(context.Context, *msg.Signed) (*msg.Signed, error) {
+	return nil, status.Error(codes.Unimplemented, "method Earmark not implemented")
 }
 func (UnimplementedPartnerServer) Deeds(context.Context, *DeedsRequest) (*Fetched, error) {
 	return nil, status.Error(codes.Unimplemented, "method Deeds not implemented")
@@ -372,6 +390,24 @@ func _Partner_Countersign_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Partner_Earmark_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(msg.Signed)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Earmark(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Earmark_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Earmark(ctx, req.(*msg.Signed))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Partner_Deeds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeedsRequest)
 	if err := dec(in); err != nil {
@@ -470,6 +506,10 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Countersign",
 			Handler:    _Partner_Countersign_Handler,
+		},
+		{
+			MethodName: "Earmark",
+			Handler:    _Partner_Earmark_Handler,
 		},
 		{
 			MethodName: "Deeds",

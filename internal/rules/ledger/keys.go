@@ -27,6 +27,8 @@ const (
 	stalledPrefix        = 'S' // number: nothing; that pending deed is stalled
 	testimonyPrefix      = 'V' // satellite, witness: its Testimony, less the deeds that the nation has published
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
+	earmarkPrefix        = '1' // borrower: Earmarked
+	epochPrefix          = '2' // nothing: the WordID that the nation's words begin from
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix         = 'c' // record: Certificate

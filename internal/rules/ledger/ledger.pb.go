@@ -189,6 +189,8 @@ type Command struct {
 	//	*Command_Recover
 	//	*Command_Resight
 	//	*Command_Witness
+	//	*Command_Word
+	//	*Command_NewEpoch
 	//	*Command_Fetched
 	//	*Command_Asked
 	//	*Command_Admit
@@ -468,6 +470,24 @@ func (x *Command) GetWitness() *Witness {
 	return nil
 }
 
+func (x *Command) GetWord() *msg.Word {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Word); ok {
+			return x.Word
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetNewEpoch() bool {
+	if x != nil {
+		if x, ok := x.Does.(*Command_NewEpoch); ok {
+			return x.NewEpoch
+		}
+	}
+	return false
+}
+
 func (x *Command) GetFetched() *Fetched {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Fetched); ok {
@@ -619,6 +639,14 @@ type Command_Witness struct {
 	Witness *Witness `protobuf:"bytes,44,opt,name=witness,proto3,oneof"`
 }
 
+type Command_Word struct {
+	Word *msg.Word `protobuf:"bytes,520,opt,name=word,proto3,oneof"` // whose signature and form the proposer has checked
+}
+
+type Command_NewEpoch struct {
+	NewEpoch bool `protobuf:"varint,521,opt,name=new_epoch,json=newEpoch,proto3,oneof"` // for the nation's own words
+}
+
 type Command_Fetched struct {
 	Fetched *Fetched `protobuf:"bytes,45,opt,name=fetched,proto3,oneof"`
 }
@@ -688,6 +716,10 @@ func (*Command_Recover) isCommand_Does() {}
 func (*Command_Resight) isCommand_Does() {}
 
 func (*Command_Witness) isCommand_Does() {}
+
+func (*Command_Word) isCommand_Does() {}
+
+func (*Command_NewEpoch) isCommand_Does() {}
 
 func (*Command_Fetched) isCommand_Does() {}
 
@@ -1166,7 +1198,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1179,7 +1211,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
 	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xe8\v\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xad\f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1207,7 +1239,9 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
 	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
 	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x122\n" +
-	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
+	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x12#\n" +
+	"\x04word\x18\x88\x04 \x01(\v2\f.boreal.WordH\x00R\x04word\x12\x1e\n" +
+	"\tnew_epoch\x18\x89\x04 \x01(\bH\x00R\bnewEpoch\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
 	"\x05admit\x18\xb6\x02 \x01(\v2\x14.boreal.ledger.AdmitH\x00R\x05admit\x120\n" +
@@ -1293,16 +1327,17 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Recover)(nil),                // 21: boreal.ledger.Recover
 	(*Resight)(nil),                // 22: boreal.ledger.Resight
 	(*Witness)(nil),                // 23: boreal.ledger.Witness
-	(*Fetched)(nil),                // 24: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 25: boreal.ledger.Asked
-	(*Admit)(nil),                  // 26: boreal.ledger.Admit
-	(*Decide)(nil),                 // 27: boreal.ledger.Decide
-	(*Restate)(nil),                // 28: boreal.ledger.Restate
-	(*PassOutcome)(nil),            // 29: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 30: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 31: boreal.Report
-	(*Pass)(nil),                   // 32: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 33: boreal.Chunk
+	(*msg.Word)(nil),               // 24: boreal.Word
+	(*Fetched)(nil),                // 25: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 26: boreal.ledger.Asked
+	(*Admit)(nil),                  // 27: boreal.ledger.Admit
+	(*Decide)(nil),                 // 28: boreal.ledger.Decide
+	(*Restate)(nil),                // 29: boreal.ledger.Restate
+	(*PassOutcome)(nil),            // 30: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 31: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 32: boreal.Report
+	(*Pass)(nil),                   // 33: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 34: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1331,23 +1366,24 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	21, // 23: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
 	22, // 24: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
 	23, // 25: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	24, // 26: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	25, // 27: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	26, // 28: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	27, // 29: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	28, // 30: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 31: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 32: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	29, // 33: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	30, // 34: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	31, // 35: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	32, // 36: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	33, // 37: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	24, // 26: boreal.ledger.Command.word:type_name -> boreal.Word
+	25, // 27: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	26, // 28: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	27, // 29: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	28, // 30: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	29, // 31: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 32: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 33: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	30, // 34: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	31, // 35: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	32, // 36: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	33, // 37: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	34, // 38: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1388,6 +1424,8 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Recover)(nil),
 		(*Command_Resight)(nil),
 		(*Command_Witness)(nil),
+		(*Command_Word)(nil),
+		(*Command_NewEpoch)(nil),
 		(*Command_Fetched)(nil),
 		(*Command_Asked)(nil),
 		(*Command_Admit)(nil),

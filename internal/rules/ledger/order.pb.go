@@ -534,15 +534,16 @@ type Order struct {
 	Advice     *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`       // for one that is refused or queued
 	Sightings  []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"` // while it is queued
 	// Its escrow.Backing when it was granted.
-	BackingJ      int64    `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
-	BackingMb     int64    `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
-	BackingDeeds  int32    `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
-	OffNadirDeg   *float32 `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"` // as its satellite reported it
-	Started       *Bounds  `protobuf:"bytes,350,opt,name=started,proto3" json:"started,omitempty"`                                      // if its reason is OFF_TIME or TIME_UNSURE
-	GivenUp       bool     `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                       // it ended as NO_RECORD without its satellite's word, which may still come
-	QueuedOn      *int32   `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"`              // the satellite that it showed while queued, if it was granted on another
-	SetBackTo     int64    `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`               // if the ledger's time was set back after it was sealed
-	Missing       *Missing `protobuf:"bytes,25,opt,name=missing,proto3" json:"missing,omitempty"`                                       // for one that is refused or queued for want of an answer
+	BackingJ      int64      `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
+	BackingMb     int64      `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
+	BackingDeeds  int32      `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
+	Awaits        []*Awaited `protobuf:"bytes,520,rep,name=awaits,proto3" json:"awaits,omitempty"`                                        // it is not sealed until all of these count
+	OffNadirDeg   *float32   `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"` // as its satellite reported it
+	Started       *Bounds    `protobuf:"bytes,350,opt,name=started,proto3" json:"started,omitempty"`                                      // if its reason is OFF_TIME or TIME_UNSURE
+	GivenUp       bool       `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                       // it ended as NO_RECORD without its satellite's word, which may still come
+	QueuedOn      *int32     `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"`              // the satellite that it showed while queued, if it was granted on another
+	SetBackTo     int64      `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`               // if the ledger's time was set back after it was sealed
+	Missing       *Missing   `protobuf:"bytes,25,opt,name=missing,proto3" json:"missing,omitempty"`                                       // for one that is refused or queued for want of an answer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +695,13 @@ func (x *Order) GetBackingDeeds() int32 {
 		return x.BackingDeeds
 	}
 	return 0
+}
+
+func (x *Order) GetAwaits() []*Awaited {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
 }
 
 func (x *Order) GetOffNadirDeg() float32 {
@@ -1119,7 +1127,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\x80\x04\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1160,7 +1168,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xf4\x06\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xa5\a\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1183,7 +1191,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\tbacking_j\x18\x0f \x01(\x03R\bbackingJ\x12\x1d\n" +
 	"\n" +
 	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
-	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12(\n" +
+	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12/\n" +
+	"\x06awaits\x18\x88\x04 \x03(\v2\x16.boreal.ledger.AwaitedR\x06awaits\x12(\n" +
 	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x00R\voffNadirDeg\x88\x01\x01\x120\n" +
 	"\astarted\x18\xde\x02 \x01(\v2\x15.boreal.ledger.BoundsR\astarted\x12\x19\n" +
 	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +
@@ -1269,6 +1278,7 @@ var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(msg.State)(0),           // 14: boreal.State
 	(msg.Reason)(0),          // 15: boreal.Reason
 	(*msg.Stretch)(nil),      // 16: boreal.Stretch
+	(*Awaited)(nil),          // 17: boreal.ledger.Awaited
 }
 var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	13, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
@@ -1284,16 +1294,17 @@ var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	11, // 10: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
 	10, // 11: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
 	6,  // 12: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 13: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
-	8,  // 14: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	1,  // 15: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	14, // 16: boreal.ledger.Event.state:type_name -> boreal.State
-	12, // 17: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 13: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
+	9,  // 14: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
+	8,  // 15: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
+	1,  // 16: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	14, // 17: boreal.ledger.Event.state:type_name -> boreal.State
+	12, // 18: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }
@@ -1301,6 +1312,7 @@ func file_internal_rules_ledger_order_proto_init() {
 	if File_internal_rules_ledger_order_proto != nil {
 		return
 	}
+	file_internal_rules_ledger_earmark_proto_init()
 	file_internal_rules_ledger_order_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_rules_ledger_order_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

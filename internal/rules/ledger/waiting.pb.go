@@ -175,8 +175,9 @@ type Decide struct {
 	Turn  uint64                 `protobuf:"varint,1,opt,name=turn,proto3" json:"turn,omitempty"`
 	// A grant: the start of a window, and the satellite and range that it was found in. If the nation
 	// could not grant just that window, the order goes on waiting.
-	Start  int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Within *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
+	Start    int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Within   *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
+	Promised *Promised `protobuf:"bytes,520,opt,name=promised,proto3" json:"promised,omitempty"` // on which that grant may rest
 	// Without a start, the order is answered as by a Submit of these sightings.
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	Missing   *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped
@@ -234,6 +235,13 @@ func (x *Decide) GetStart() int64 {
 func (x *Decide) GetWithin() *Sighting {
 	if x != nil {
 		return x.Within
+	}
+	return nil
+}
+
+func (x *Decide) GetPromised() *Promised {
+	if x != nil {
+		return x.Promised
 	}
 	return nil
 }
@@ -370,7 +378,7 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/order.proto\"\x8a\x01\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\x8a\x01\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
@@ -381,11 +389,12 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\tsightings\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05short\x18\x06 \x01(\bR\x05short\"\xa0\x02\n" +
+	"\x05short\x18\x06 \x01(\bR\x05short\"\xd6\x02\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
-	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x125\n" +
+	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x124\n" +
+	"\bpromised\x18\x88\x04 \x01(\v2\x17.boreal.ledger.PromisedR\bpromised\x125\n" +
 	"\tsightings\x18\x04 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x120\n" +
 	"\amissing\x18\x05 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\x1c\n" +
 	"\tretryable\x18\x06 \x01(\bR\tretryable\x124\n" +
@@ -418,23 +427,25 @@ var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Restate)(nil),  // 4: boreal.ledger.Restate
 	(*Request)(nil),  // 5: boreal.ledger.Request
 	(*Sighting)(nil), // 6: boreal.ledger.Sighting
-	(*Missing)(nil),  // 7: boreal.ledger.Missing
+	(*Promised)(nil), // 7: boreal.ledger.Promised
+	(*Missing)(nil),  // 8: boreal.ledger.Missing
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
-	5, // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
-	6, // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
-	5, // 2: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
-	6, // 3: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
-	6, // 4: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	6, // 5: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	7, // 6: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	3, // 7: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	7, // 8: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
+	6,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
+	5,  // 2: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
+	6,  // 3: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 4: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
+	7,  // 5: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
+	6,  // 6: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	8,  // 7: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	3,  // 8: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	8,  // 9: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
@@ -442,6 +453,7 @@ func file_internal_rules_ledger_waiting_proto_init() {
 	if File_internal_rules_ledger_waiting_proto != nil {
 		return
 	}
+	file_internal_rules_ledger_earmark_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
