@@ -48,6 +48,10 @@ const (
 	rosterPrefix         = 'Y' // nation: its whole RosterChain
 	copyPrefix           = 'C' // nothing: CopyProgress
 	lifePrefix           = 'X' // nothing: LifeState
+	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
+	orbitPrefix          = 'J' // satellite: OrbitInUse
+	replanPrefix         = 'M' // hour, nation, satellite: Replan
+	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
 	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet

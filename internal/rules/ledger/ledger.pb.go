@@ -188,6 +188,11 @@ type Command struct {
 	//	*Command_Say
 	//	*Command_Recover
 	//	*Command_Resight
+	//	*Command_Close
+	//	*Command_Reopen
+	//	*Command_LoadOrbits
+	//	*Command_Replans
+	//	*Command_Rechecks
 	//	*Command_Witness
 	//	*Command_Fetched
 	//	*Command_Asked
@@ -459,6 +464,51 @@ func (x *Command) GetResight() *Resight {
 	return nil
 }
 
+func (x *Command) GetClose() *Close {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Close); ok {
+			return x.Close
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReopen() *Reopen {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Reopen); ok {
+			return x.Reopen
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLoadOrbits() *LoadOrbits {
+	if x != nil {
+		if x, ok := x.Does.(*Command_LoadOrbits); ok {
+			return x.LoadOrbits
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReplans() *msg.Replans {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Replans); ok {
+			return x.Replans
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRechecks() *Rechecks {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Rechecks); ok {
+			return x.Rechecks
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetWitness() *Witness {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Witness); ok {
@@ -615,6 +665,26 @@ type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
 
+type Command_Close struct {
+	Close *Close `protobuf:"bytes,620,opt,name=close,proto3,oneof"`
+}
+
+type Command_Reopen struct {
+	Reopen *Reopen `protobuf:"bytes,621,opt,name=reopen,proto3,oneof"`
+}
+
+type Command_LoadOrbits struct {
+	LoadOrbits *LoadOrbits `protobuf:"bytes,622,opt,name=load_orbits,json=loadOrbits,proto3,oneof"`
+}
+
+type Command_Replans struct {
+	Replans *msg.Replans `protobuf:"bytes,623,opt,name=replans,proto3,oneof"` // the nation's own
+}
+
+type Command_Rechecks struct {
+	Rechecks *Rechecks `protobuf:"bytes,624,opt,name=rechecks,proto3,oneof"`
+}
+
 type Command_Witness struct {
 	Witness *Witness `protobuf:"bytes,44,opt,name=witness,proto3,oneof"`
 }
@@ -686,6 +756,16 @@ func (*Command_Say) isCommand_Does() {}
 func (*Command_Recover) isCommand_Does() {}
 
 func (*Command_Resight) isCommand_Does() {}
+
+func (*Command_Close) isCommand_Does() {}
+
+func (*Command_Reopen) isCommand_Does() {}
+
+func (*Command_LoadOrbits) isCommand_Does() {}
+
+func (*Command_Replans) isCommand_Does() {}
+
+func (*Command_Rechecks) isCommand_Does() {}
 
 func (*Command_Witness) isCommand_Does() {}
 
@@ -1091,6 +1171,7 @@ type Hear struct {
 	// The places in the chunk of timetables that the orbits rule out. That takes floating point, on
 	// which replicas might differ.
 	OutOfSight []int32 `protobuf:"varint,9,rep,packed,name=out_of_sight,json=outOfSight,proto3" json:"out_of_sight,omitempty"`
+	Doubtful   []int32 `protobuf:"varint,620,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"` // satellites for which it has a contact that the elements in use rule out
 	// Its head may lack its nation's voice: the proposer has seen a later one that bears it, and vouches for these entries.
 	VouchedFor    bool `protobuf:"varint,59,opt,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1155,6 +1236,13 @@ func (x *Hear) GetOutOfSight() []int32 {
 	return nil
 }
 
+func (x *Hear) GetDoubtful() []int32 {
+	if x != nil {
+		return x.Doubtful
+	}
+	return nil
+}
+
 func (x *Hear) GetVouchedFor() bool {
 	if x != nil {
 		return x.VouchedFor
@@ -1166,7 +1254,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1179,7 +1267,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
 	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xe8\v\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xee\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1206,7 +1294,13 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
 	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
-	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x122\n" +
+	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x12-\n" +
+	"\x05close\x18\xec\x04 \x01(\v2\x14.boreal.ledger.CloseH\x00R\x05close\x120\n" +
+	"\x06reopen\x18\xed\x04 \x01(\v2\x15.boreal.ledger.ReopenH\x00R\x06reopen\x12=\n" +
+	"\vload_orbits\x18\xee\x04 \x01(\v2\x19.boreal.ledger.LoadOrbitsH\x00R\n" +
+	"loadOrbits\x12,\n" +
+	"\areplans\x18\xef\x04 \x01(\v2\x0f.boreal.ReplansH\x00R\areplans\x126\n" +
+	"\brechecks\x18\xf0\x04 \x01(\v2\x17.boreal.ledger.RechecksH\x00R\brechecks\x122\n" +
 	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
@@ -1245,13 +1339,14 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
 	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x19\n" +
-	"\aarrived\x18\xde\x02 \x01(\x03R\aarrived\"\xa0\x01\n" +
+	"\aarrived\x18\xde\x02 \x01(\x03R\aarrived\"\xbd\x01\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
 	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +
 	"\achecked\x18\x03 \x01(\bR\achecked\x12 \n" +
 	"\fout_of_sight\x18\t \x03(\x05R\n" +
-	"outOfSight\x12\x1f\n" +
+	"outOfSight\x12\x1b\n" +
+	"\bdoubtful\x18\xec\x04 \x03(\x05R\bdoubtful\x12\x1f\n" +
 	"\vvouched_for\x18; \x01(\bR\n" +
 	"vouchedForB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
@@ -1292,17 +1387,22 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*msg.SignedRosterChange)(nil), // 20: boreal.SignedRosterChange
 	(*Recover)(nil),                // 21: boreal.ledger.Recover
 	(*Resight)(nil),                // 22: boreal.ledger.Resight
-	(*Witness)(nil),                // 23: boreal.ledger.Witness
-	(*Fetched)(nil),                // 24: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 25: boreal.ledger.Asked
-	(*Admit)(nil),                  // 26: boreal.ledger.Admit
-	(*Decide)(nil),                 // 27: boreal.ledger.Decide
-	(*Restate)(nil),                // 28: boreal.ledger.Restate
-	(*PassOutcome)(nil),            // 29: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 30: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 31: boreal.Report
-	(*Pass)(nil),                   // 32: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 33: boreal.Chunk
+	(*Close)(nil),                  // 23: boreal.ledger.Close
+	(*Reopen)(nil),                 // 24: boreal.ledger.Reopen
+	(*LoadOrbits)(nil),             // 25: boreal.ledger.LoadOrbits
+	(*msg.Replans)(nil),            // 26: boreal.Replans
+	(*Rechecks)(nil),               // 27: boreal.ledger.Rechecks
+	(*Witness)(nil),                // 28: boreal.ledger.Witness
+	(*Fetched)(nil),                // 29: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 30: boreal.ledger.Asked
+	(*Admit)(nil),                  // 31: boreal.ledger.Admit
+	(*Decide)(nil),                 // 32: boreal.ledger.Decide
+	(*Restate)(nil),                // 33: boreal.ledger.Restate
+	(*PassOutcome)(nil),            // 34: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 35: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 36: boreal.Report
+	(*Pass)(nil),                   // 37: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 38: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1330,24 +1430,29 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	2,  // 22: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
 	21, // 23: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
 	22, // 24: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	23, // 25: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	24, // 26: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	25, // 27: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	26, // 28: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	27, // 29: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	28, // 30: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 31: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 32: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	29, // 33: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	30, // 34: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	31, // 35: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	32, // 36: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	33, // 37: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	23, // 25: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
+	24, // 26: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
+	25, // 27: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
+	26, // 28: boreal.ledger.Command.replans:type_name -> boreal.Replans
+	27, // 29: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
+	28, // 30: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	29, // 31: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	30, // 32: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	31, // 33: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	32, // 34: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	33, // 35: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 36: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 37: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	34, // 38: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	35, // 39: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	36, // 40: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	37, // 41: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	38, // 42: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1356,6 +1461,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		return
 	}
 	file_internal_rules_ledger_admin_proto_init()
+	file_internal_rules_ledger_flight_proto_init()
 	file_internal_rules_ledger_hearing_proto_init()
 	file_internal_rules_ledger_life_proto_init()
 	file_internal_rules_ledger_order_proto_init()
@@ -1387,6 +1493,11 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Say)(nil),
 		(*Command_Recover)(nil),
 		(*Command_Resight)(nil),
+		(*Command_Close)(nil),
+		(*Command_Reopen)(nil),
+		(*Command_LoadOrbits)(nil),
+		(*Command_Replans)(nil),
+		(*Command_Rechecks)(nil),
 		(*Command_Witness)(nil),
 		(*Command_Fetched)(nil),
 		(*Command_Asked)(nil),

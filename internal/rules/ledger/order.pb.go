@@ -79,6 +79,7 @@ const (
 	Event_CHANGED      Event_Kind = 0 // it entered state
 	Event_ACKNOWLEDGED Event_Kind = 1 // it got its lane number after it was sealed
 	Event_CANCEL_ASKED Event_Kind = 2
+	Event_SPOILED      Event_Kind = 620
 	Event_INHERITED    Event_Kind = 380 // a new life asks its satellite what became of it
 	Event_RESTARTED    Event_Kind = 3   // its satellite restarted, so it must be sent again
 	Event_ADOPTED      Event_Kind = 360 // likewise, since the nation has changed its key
@@ -90,6 +91,7 @@ var (
 		0:   "CHANGED",
 		1:   "ACKNOWLEDGED",
 		2:   "CANCEL_ASKED",
+		620: "SPOILED",
 		380: "INHERITED",
 		3:   "RESTARTED",
 		360: "ADOPTED",
@@ -98,6 +100,7 @@ var (
 		"CHANGED":      0,
 		"ACKNOWLEDGED": 1,
 		"CANCEL_ASKED": 2,
+		"SPOILED":      620,
 		"INHERITED":    380,
 		"RESTARTED":    3,
 		"ADOPTED":      360,
@@ -531,8 +534,9 @@ type Order struct {
 	Borrowed   bool                   `protobuf:"varint,10,opt,name=borrowed,proto3" json:"borrowed,omitempty"`     // the charter share alone would not have covered it
 	Cancelling bool                   `protobuf:"varint,11,opt,name=cancelling,proto3" json:"cancelling,omitempty"` // it is sealed, so a cancellation needs the satellite's word
 	History    []*Event               `protobuf:"bytes,12,rep,name=history,proto3" json:"history,omitempty"`
-	Advice     *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`       // for one that is refused or queued
-	Sightings  []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"` // while it is queued
+	Spoiled    msg.Reason             `protobuf:"varint,620,opt,name=spoiled,proto3,enum=boreal.Reason" json:"spoiled,omitempty"` // it is sealed, and is being withdrawn for this reason
+	Advice     *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`                        // for one that is refused or queued
+	Sightings  []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"`                  // while it is queued
 	// Its escrow.Backing when it was granted.
 	BackingJ      int64    `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
 	BackingMb     int64    `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
@@ -659,6 +663,13 @@ func (x *Order) GetHistory() []*Event {
 		return x.History
 	}
 	return nil
+}
+
+func (x *Order) GetSpoiled() msg.Reason {
+	if x != nil {
+		return x.Spoiled
+	}
+	return msg.Reason(0)
 }
 
 func (x *Order) GetAdvice() *Advice {
@@ -1160,7 +1171,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xf4\x06\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\x9f\a\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1177,7 +1188,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"cancelling\x18\v \x01(\bR\n" +
 	"cancelling\x12.\n" +
-	"\ahistory\x18\f \x03(\v2\x14.boreal.ledger.EventR\ahistory\x12-\n" +
+	"\ahistory\x18\f \x03(\v2\x14.boreal.ledger.EventR\ahistory\x12)\n" +
+	"\aspoiled\x18\xec\x04 \x01(\x0e2\x0e.boreal.ReasonR\aspoiled\x12-\n" +
 	"\x06advice\x18\r \x01(\v2\x15.boreal.ledger.AdviceR\x06advice\x125\n" +
 	"\tsightings\x18\x0e \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x1b\n" +
 	"\tbacking_j\x18\x0f \x01(\x03R\bbackingJ\x12\x1d\n" +
@@ -1217,7 +1229,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"clear_from\x18\x03 \x01(\x03R\tclearFrom\x12\x1e\n" +
 	"\n" +
-	"next_light\x18\xd8\x04 \x01(\x03R\tnextLight\"\xb8\x02\n" +
+	"next_light\x18\xd8\x04 \x01(\x03R\tnextLight\"\xc6\x02\n" +
 	"\x05Event\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.boreal.ledger.Event.KindR\x04kind\x12#\n" +
 	"\x05state\x18\x02 \x01(\x0e2\r.boreal.StateR\x05state\x12\x0e\n" +
@@ -1225,11 +1237,12 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12'\n" +
 	"\x04pass\x18\x05 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x16\n" +
 	"\x06grants\x18\x14 \x01(\x04R\x06grants\x12\x14\n" +
-	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"d\n" +
+	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"r\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCHANGED\x10\x00\x12\x10\n" +
 	"\fACKNOWLEDGED\x10\x01\x12\x10\n" +
-	"\fCANCEL_ASKED\x10\x02\x12\x0e\n" +
+	"\fCANCEL_ASKED\x10\x02\x12\f\n" +
+	"\aSPOILED\x10\xec\x04\x12\x0e\n" +
 	"\tINHERITED\x10\xfc\x02\x12\r\n" +
 	"\tRESTARTED\x10\x03\x12\f\n" +
 	"\aADOPTED\x10\xe8\x02\"6\n" +
@@ -1282,18 +1295,19 @@ var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	15, // 8: boreal.ledger.Order.reason:type_name -> boreal.Reason
 	16, // 9: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
 	11, // 10: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	10, // 11: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	6,  // 12: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 13: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
-	8,  // 14: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	1,  // 15: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	14, // 16: boreal.ledger.Event.state:type_name -> boreal.State
-	12, // 17: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 11: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
+	10, // 12: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	6,  // 13: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 14: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
+	8,  // 15: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
+	1,  // 16: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	14, // 17: boreal.ledger.Event.state:type_name -> boreal.State
+	12, // 18: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }

@@ -393,6 +393,13 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Spoiled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Spoiled))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.OffNadirDeg != nil {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.OffNadirDeg))))
@@ -1226,6 +1233,9 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if m.OffNadirDeg != nil {
 		n += 6
+	}
+	if m.Spoiled != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Spoiled))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2782,6 +2792,25 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 4
 			v2 := float32(math.Float32frombits(v))
 			m.OffNadirDeg = &v2
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spoiled", wireType)
+			}
+			m.Spoiled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Spoiled |= msg.Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

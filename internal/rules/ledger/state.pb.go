@@ -67,6 +67,7 @@ type Totals struct {
 	VoiceShown      []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`             // the last voice for which both logs were given an entry
 	BootstrapMark   string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
 	BootstrapKept   string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
+	AllReadFlight   bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"` // every nation has said that it reads closures, orbits and replans
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -388,6 +389,13 @@ func (x *Totals) GetBootstrapKept() string {
 	return ""
 }
 
+func (x *Totals) GetAllReadFlight() bool {
+	if x != nil {
+		return x.AllReadFlight
+	}
+	return false
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +583,8 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\xea\t\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\x93\n" +
+	"\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -625,7 +634,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\vvoice_shown\x18m \x01(\fR\n" +
 	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
-	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKeptJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xe3\x04\n" +
+	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\x12'\n" +
+	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlightJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xe3\x04\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +

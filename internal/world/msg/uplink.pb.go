@@ -50,6 +50,10 @@ const (
 	Reason_REVOKED    Reason = 8
 	Reason_SUPERSEDED Reason = 23 // a later mandate was granted, and the order's own is not known to be revoked
 	Reason_MISSED     Reason = 16 // its window passed, and it certainly did not run
+	// From the ledger, for a refusal or a spoiled grant. The satellite too can say BLACKOUT.
+	Reason_BLACKOUT       Reason = 620 // its pilot has closed the satellite
+	Reason_STATION_OUTAGE Reason = 621 // the stations that could send it up are closed
+	Reason_NEW_ORBIT      Reason = 622 // by fresh elements its target is out of view, or no contact is left before its window
 	// From the satellite.
 	Reason_STALE_EPOCH     Reason = 9
 	Reason_NOT_HOLDER      Reason = 10
@@ -93,6 +97,9 @@ var (
 		8:   "REVOKED",
 		23:  "SUPERSEDED",
 		16:  "MISSED",
+		620: "BLACKOUT",
+		621: "STATION_OUTAGE",
+		622: "NEW_ORBIT",
 		9:   "STALE_EPOCH",
 		10:  "NOT_HOLDER",
 		11:  "OVER_BUDGET",
@@ -131,6 +138,9 @@ var (
 		"REVOKED":               8,
 		"SUPERSEDED":            23,
 		"MISSED":                16,
+		"BLACKOUT":              620,
+		"STATION_OUTAGE":        621,
+		"NEW_ORBIT":             622,
 		"STALE_EPOCH":           9,
 		"NOT_HOLDER":            10,
 		"OVER_BUDGET":           11,
@@ -207,6 +217,7 @@ type Segment struct {
 	// Rises whenever the owner loses count of the time, as when all its machines restart.
 	Gap       uint64      `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
 	OpenVotes []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
+	Blackouts *Closures   `protobuf:"bytes,620,opt,name=blackouts,proto3" json:"blackouts,omitempty"`                 // the owner's, without their reasons. They count while it is the pilot
 	// The owner had this boot's report with that watch_s by this time at the latest, if it has had
 	// any. So the satellite can tell how late it may be.
 	ReportedWatchS   int64    `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
@@ -357,6 +368,13 @@ func (x *Segment) GetGap() uint64 {
 func (x *Segment) GetOpenVotes() []*OpenVote {
 	if x != nil {
 		return x.OpenVotes
+	}
+	return nil
+}
+
+func (x *Segment) GetBlackouts() *Closures {
+	if x != nil {
+		return x.Blackouts
 	}
 	return nil
 }
@@ -1357,7 +1375,7 @@ var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\"\xf5\x05\n" +
+	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xa6\x06\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1378,7 +1396,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\x10\n" +
 	"\x03gap\x18) \x01(\x04R\x03gap\x12/\n" +
 	"\n" +
-	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12(\n" +
+	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12/\n" +
+	"\tblackouts\x18\xec\x04 \x01(\v2\x10.boreal.ClosuresR\tblackouts\x12(\n" +
 	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x10 \x01(\x03R\n" +
 	"reportedBy\x12(\n" +
@@ -1478,7 +1497,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
 	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
-	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xf1\x04\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xa5\x05\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1503,7 +1522,10 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x17\x12\n" +
 	"\n" +
-	"\x06MISSED\x10\x10\x12\x0f\n" +
+	"\x06MISSED\x10\x10\x12\r\n" +
+	"\bBLACKOUT\x10\xec\x04\x12\x13\n" +
+	"\x0eSTATION_OUTAGE\x10\xed\x04\x12\x0e\n" +
+	"\tNEW_ORBIT\x10\xee\x04\x12\x0f\n" +
 	"\vSTALE_EPOCH\x10\t\x12\x0e\n" +
 	"\n" +
 	"NOT_HOLDER\x10\n" +
@@ -1554,30 +1576,32 @@ var file_internal_world_msg_uplink_proto_goTypes = []any{
 	(*Run)(nil),         // 12: boreal.Run
 	(*Certificate)(nil), // 13: boreal.Certificate
 	(*Signed)(nil),      // 14: boreal.Signed
-	(*DeedID)(nil),      // 15: boreal.DeedID
-	(State)(0),          // 16: boreal.State
+	(*Closures)(nil),    // 15: boreal.Closures
+	(*DeedID)(nil),      // 16: boreal.DeedID
+	(State)(0),          // 17: boreal.State
 }
 var file_internal_world_msg_uplink_proto_depIdxs = []int32{
 	13, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
 	14, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
 	4,  // 2: boreal.Segment.commands:type_name -> boreal.Command
 	3,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
-	2,  // 4: boreal.Segment.given:type_name -> boreal.Given
-	5,  // 5: boreal.Command.epochs:type_name -> boreal.Stretch
-	7,  // 6: boreal.Targets.targets:type_name -> boreal.Target
-	8,  // 7: boreal.Target.point:type_name -> boreal.Point
-	11, // 8: boreal.Report.receipts:type_name -> boreal.Receipt
-	13, // 9: boreal.Report.certificates:type_name -> boreal.Certificate
-	10, // 10: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
-	15, // 11: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
-	16, // 12: boreal.Receipt.state:type_name -> boreal.State
-	0,  // 13: boreal.Receipt.reason:type_name -> boreal.Reason
-	12, // 14: boreal.Receipt.run:type_name -> boreal.Run
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 4: boreal.Segment.blackouts:type_name -> boreal.Closures
+	2,  // 5: boreal.Segment.given:type_name -> boreal.Given
+	5,  // 6: boreal.Command.epochs:type_name -> boreal.Stretch
+	7,  // 7: boreal.Targets.targets:type_name -> boreal.Target
+	8,  // 8: boreal.Target.point:type_name -> boreal.Point
+	11, // 9: boreal.Report.receipts:type_name -> boreal.Receipt
+	13, // 10: boreal.Report.certificates:type_name -> boreal.Certificate
+	10, // 11: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
+	16, // 12: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	17, // 13: boreal.Receipt.state:type_name -> boreal.State
+	0,  // 14: boreal.Receipt.reason:type_name -> boreal.Reason
+	12, // 15: boreal.Receipt.run:type_name -> boreal.Run
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_uplink_proto_init() }
@@ -1586,6 +1610,7 @@ func file_internal_world_msg_uplink_proto_init() {
 		return
 	}
 	file_internal_world_msg_authority_proto_init()
+	file_internal_world_msg_flight_proto_init()
 	file_internal_world_msg_uplink_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_world_msg_uplink_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
