@@ -137,3 +137,7 @@ Someone who wrote none of these read them at `9643789a`.
 ## Bug 293
 `TestEveryUndisturbedGrantOfSeed36009745Runs` was an expected failure of one seed, which any change of a rule plays differently. It passed with the fix alone.
 `TestANewKeyGivesTheTimeForWhatTheOldOneLoaded` stages its cause. The check `grants_run` is unchanged.
+
+## The auditor's floor
+Not yet checked by anyone else. `needless` now allows for [the floor that lenders must keep](needless-refusals.md#the-auditor-had-another-floor-than-the-ledger), which is higher than the one that it knew.
+Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new, and the twin follows.
