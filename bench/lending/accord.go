@@ -32,11 +32,11 @@ type accord struct {
 	nowMs int64
 	due   btree.Map[int64, []func()]
 
-	outcomes         map[workload.Key]reference.Outcome
-	answered, waited map[string]int // by class
-	asks             []ask
-	deeds            int
-	races            races
+	outcomes map[workload.Key]reference.Outcome
+	replies  []reply
+	asks     []ask
+	deeds    int
+	races    races
 }
 
 func newAccord(h workload.Header) *accord {
@@ -51,7 +51,7 @@ func newAccord(h workload.Header) *accord {
 	a := &accord{
 		header: h, charter: c, keys: keys, sky: c.NewSky(), cut: map[int]bool{},
 		mirror:   mirror.New(c, mirrored, func(write func(store.Store)) { write(mirrored) }),
-		outcomes: map[workload.Key]reference.Outcome{}, answered: map[string]int{}, waited: map[string]int{},
+		outcomes: map[workload.Key]reference.Outcome{},
 	}
 	for index := range h.Nations {
 		a.nations = append(a.nations, newNation(a, index))
@@ -66,6 +66,13 @@ func (a *accord) now() int64 {
 func (a *accord) wallMs(s float64) int64     { return int64(s * 1000 / a.header.Speed) }
 func (a *accord) oneWayMs() int64            { return int64(a.header.RTTMs / 2) }
 func (a *accord) linked(one, other int) bool { return a.cut[one] == a.cut[other] }
+
+func (a *accord) toWitnessMs() int64 {
+	if *instant {
+		return 0
+	}
+	return a.oneWayMs()
+}
 
 func (a *accord) after(ms int64, do func()) {
 	others, _ := a.due.Get(a.nowMs + ms)
@@ -148,10 +155,9 @@ func (a *accord) order(o *workload.Order) {
 		case answer.Borrowed:
 			class = "borrowed"
 		}
-		if a.answered[class]++; a.nowMs-sentMs > a.oneWayMs() {
-			if a.waited[class]++; class == "borrowed" {
-				a.races.grants = append(a.races.grants, waitedGrant{o.Nation, int(answer.Satellite), answer.Window(), sentMs, a.nowMs})
-			}
+		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs})
+		if a.nowMs-sentMs > a.oneWayMs() && class == "borrowed" {
+			a.races.grants = append(a.races.grants, waitedGrant{o.Nation, int(answer.Satellite), answer.Window(), sentMs, a.nowMs})
 		}
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
 			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}

@@ -101,7 +101,7 @@ func (n *nation) step(event control.Event) {
 			n.after(n.oneWayMs(), func() { from.step(answered) })
 		case control.Plead:
 			pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
-			n.call(a.Witness, a.ID, a.Timeout, 2*n.oneWayMs()+commitMs, func() { n.step(pleaded) })
+			n.call(a.Witness, a.ID, a.Timeout, 2*n.toWitnessMs()+commitMs, func() { n.step(pleaded) })
 		case control.Publish:
 			n.after(commitMs, func() { n.publish(a) })
 		}
