@@ -90,7 +90,7 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 	}
 	if view.Term != c.term {
 		if c.term, c.broker, c.pleader = view.Term, nil, nil; view.Term != 0 {
-			c.broker, c.pleader = newBroker(len(view.Partners)), newPleader(len(view.Partners))
+			c.broker, c.pleader = newBroker(len(view.Partners), view.Ledger.Waitlist().LastTurn()), newPleader(len(view.Partners))
 		}
 	}
 	s := &step{View: view, rules: view.lending(c.memory), now: now, wake: now, past: &c.past, lastID: &c.lastID}
