@@ -347,3 +347,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 291](bugs/bug-291-a-fork-between-lives.md): partners went on blaming a new life for a fork.
 - [Bug 277](bugs/bug-277-new-lives-in-turn.md): new lives in turn granted nothing for days, and nothing said why (narrowed, and now a stated limit).
 - [Bug 292](bugs/bug-292-a-boot-that-was-dated-late.md): after a late first report, windows well after a restart ended as `no_record`.
+- [Bug 294](bugs/bug-294-each-leader-gave-one-more-second.md): each new leader gave a faltering lender one more second, so elections put off a refusal.

@@ -133,3 +133,8 @@ Someone who wrote none of these read them at `9643789a`.
 | `ledger/property_test.go` lets an order that ran end `time_unsure` | Sound: it must have run once, with bounds that hold its window's start. |
 | `no_record` in the check of promises allows a former life's retryable refusal | Sound: a lost entry may have granted its next attempt (bug 283). |
 | [four checks of promises, and `stale-epoch`](replaced-tests-promises.md) | Sound by that page's account: each allows only what the documents promise, and two have a new plant. Their code was not read line by line. |
+
+## Since ledger 41
+| was | is | why |
+|---|---|---|
+| `TestACutOffNationOfSeed36010535AnswersWithinTenSeconds`, expected to fail | `TestNoRunOfElectionsPutsOffTheAnswerToAnOrderWhoseLenderFalters` | Any change of a rule moves a seed. The seed passed with the fix alone; the new test shows its cause, and fails without the fix. |

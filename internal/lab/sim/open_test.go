@@ -14,12 +14,6 @@ func TestEveryUndisturbedGrantOfSeed36009745Runs(t *testing.T) {
 	}
 }
 
-func TestACutOffNationOfSeed36010535AnswersWithinTenSeconds(t *testing.T) {
-	if !knownbug.Open(t, 294, `cut_off_keeps_granting`) {
-		requireHeld(t, 36010535)
-	}
-}
-
 func requireHeld(t *testing.T, seed uint64) {
 	for _, f := range Run(seed, nil).Failures {
 		t.Errorf("it broke %s: %s", f.Check, f.What)
