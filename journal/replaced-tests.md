@@ -138,3 +138,7 @@ Someone who wrote none of these read them at `9643789a`.
 | was | is | why |
 |---|---|---|
 | `TestACutOffNationOfSeed36010535AnswersWithinTenSeconds`, expected to fail | `TestNoRunOfElectionsPutsOffTheAnswerToAnOrderWhoseLenderFalters` | Any change of a rule moves a seed. The seed passed with the fix alone; the new test shows its cause, and fails without the fix. |
+
+## Bug 293
+`TestEveryUndisturbedGrantOfSeed36009745Runs` was an expected failure of one seed, which any change of a rule plays differently. It passed with the fix alone.
+`TestANewKeyGivesTheTimeForWhatTheOldOneLoaded` stages its cause. The check `grants_run` is unchanged.
