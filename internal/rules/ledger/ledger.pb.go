@@ -194,6 +194,8 @@ type Command struct {
 	//	*Command_Replans
 	//	*Command_Rechecks
 	//	*Command_Witness
+	//	*Command_Word
+	//	*Command_NewEpoch
 	//	*Command_Fetched
 	//	*Command_Asked
 	//	*Command_Admit
@@ -518,6 +520,24 @@ func (x *Command) GetWitness() *Witness {
 	return nil
 }
 
+func (x *Command) GetWord() *msg.Word {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Word); ok {
+			return x.Word
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetNewEpoch() bool {
+	if x != nil {
+		if x, ok := x.Does.(*Command_NewEpoch); ok {
+			return x.NewEpoch
+		}
+	}
+	return false
+}
+
 func (x *Command) GetFetched() *Fetched {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Fetched); ok {
@@ -689,6 +709,14 @@ type Command_Witness struct {
 	Witness *Witness `protobuf:"bytes,44,opt,name=witness,proto3,oneof"`
 }
 
+type Command_Word struct {
+	Word *msg.Word `protobuf:"bytes,520,opt,name=word,proto3,oneof"` // whose signature and form the proposer has checked
+}
+
+type Command_NewEpoch struct {
+	NewEpoch bool `protobuf:"varint,521,opt,name=new_epoch,json=newEpoch,proto3,oneof"` // for the nation's own words
+}
+
 type Command_Fetched struct {
 	Fetched *Fetched `protobuf:"bytes,45,opt,name=fetched,proto3,oneof"`
 }
@@ -768,6 +796,10 @@ func (*Command_Replans) isCommand_Does() {}
 func (*Command_Rechecks) isCommand_Does() {}
 
 func (*Command_Witness) isCommand_Does() {}
+
+func (*Command_Word) isCommand_Does() {}
+
+func (*Command_NewEpoch) isCommand_Does() {}
 
 func (*Command_Fetched) isCommand_Does() {}
 
@@ -1254,7 +1286,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1267,7 +1299,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
 	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xee\r\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xb3\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1301,7 +1333,9 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"loadOrbits\x12,\n" +
 	"\areplans\x18\xef\x04 \x01(\v2\x0f.boreal.ReplansH\x00R\areplans\x126\n" +
 	"\brechecks\x18\xf0\x04 \x01(\v2\x17.boreal.ledger.RechecksH\x00R\brechecks\x122\n" +
-	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
+	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x12#\n" +
+	"\x04word\x18\x88\x04 \x01(\v2\f.boreal.WordH\x00R\x04word\x12\x1e\n" +
+	"\tnew_epoch\x18\x89\x04 \x01(\bH\x00R\bnewEpoch\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
 	"\x05admit\x18\xb6\x02 \x01(\v2\x14.boreal.ledger.AdmitH\x00R\x05admit\x120\n" +
@@ -1393,16 +1427,17 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*msg.Replans)(nil),            // 26: boreal.Replans
 	(*Rechecks)(nil),               // 27: boreal.ledger.Rechecks
 	(*Witness)(nil),                // 28: boreal.ledger.Witness
-	(*Fetched)(nil),                // 29: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 30: boreal.ledger.Asked
-	(*Admit)(nil),                  // 31: boreal.ledger.Admit
-	(*Decide)(nil),                 // 32: boreal.ledger.Decide
-	(*Restate)(nil),                // 33: boreal.ledger.Restate
-	(*PassOutcome)(nil),            // 34: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 35: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 36: boreal.Report
-	(*Pass)(nil),                   // 37: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 38: boreal.Chunk
+	(*msg.Word)(nil),               // 29: boreal.Word
+	(*Fetched)(nil),                // 30: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 31: boreal.ledger.Asked
+	(*Admit)(nil),                  // 32: boreal.ledger.Admit
+	(*Decide)(nil),                 // 33: boreal.ledger.Decide
+	(*Restate)(nil),                // 34: boreal.ledger.Restate
+	(*PassOutcome)(nil),            // 35: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 36: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 37: boreal.Report
+	(*Pass)(nil),                   // 38: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 39: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1436,23 +1471,24 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	26, // 28: boreal.ledger.Command.replans:type_name -> boreal.Replans
 	27, // 29: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
 	28, // 30: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	29, // 31: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	30, // 32: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	31, // 33: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	32, // 34: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	33, // 35: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 36: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 37: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	34, // 38: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	35, // 39: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	36, // 40: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	37, // 41: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	38, // 42: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	29, // 31: boreal.ledger.Command.word:type_name -> boreal.Word
+	30, // 32: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	31, // 33: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	32, // 34: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	33, // 35: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	34, // 36: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 37: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 38: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	35, // 39: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	36, // 40: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	37, // 41: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	38, // 42: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	39, // 43: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1499,6 +1535,8 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Replans)(nil),
 		(*Command_Rechecks)(nil),
 		(*Command_Witness)(nil),
+		(*Command_Word)(nil),
+		(*Command_NewEpoch)(nil),
 		(*Command_Fetched)(nil),
 		(*Command_Asked)(nil),
 		(*Command_Admit)(nil),
