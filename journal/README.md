@@ -19,7 +19,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
 - [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
-- [holds](holds.md): the rules and the plan for borrowing in one round trip, which is not built. [Their review](holds-review.md), and [the design that lost](holds-on-quota.md).
+- [earmarks](earmarks.md): borrowing in one round trip. The designs before it were [holds on quota](holds-on-quota.md) and [holds on a place](holds.md), with [its review](holds-review.md).
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.

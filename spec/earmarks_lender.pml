@@ -1,19 +1,19 @@
 /*
- * Holds on a place, and a ruling that ends the lender's mandate (journal/holds-review.md).
+ * Earmarks, and a ruling that ends the lender's mandate (journal/earmarks.md).
  *
  * The lender's old key signs a deed for one second, and may plead for it at any time. Whether a former life or a thief did
  * that, the ledger that has the new mandate knows nothing of it. That ledger uses the second once a quorum has cleared the slot.
  * Each witness hears of the ruling in its own time, and the borrower never does. Its words arrive at any time, and again.
  * One witness of the six lies, and FORGETS of the others may lose their records and begin a new life.
- * In the end the borrower releases its hold, and the slot must then be cleared unless a witness has recorded the deed or forgotten.
+ * In the end the borrower releases its earmark, and the slot must then be cleared unless a witness has recorded the deed or forgotten.
  *
  *   REACH  must fail: the borrower has granted, a quorum has testified that the slot is held, and it is cleared after all
  *
  * Each of these plants a mistake that must be found:
- *   DEEDS_ONLY      testimony names the recorded deeds, but no hold
+ *   DEEDS_ONLY      testimony names the recorded deeds, but no earmark
  *   ANY_MANDATE     a yes under the new mandate counts for a deed of the old one
- *   REFRESHES       a repeated word moves a hold to the lender's new mandate
- *   FIRST_TESTIMONY the lender keeps each witness's first testimony, as ledger/testimony.go does
+ *   REFRESHES       a repeated word moves an earmark to the lender's new mandate
+ *   FIRST_TESTIMONY the lender keeps each witness's first testimony
  */
 #ifndef FORGETS
 #define FORGETS 0
@@ -23,7 +23,7 @@
 
 #define KNOWS     1 /* of the ruling */
 #define HOLDS     2
-#define UNDER_OLD 4 /* the hold was taken under the old mandate */
+#define UNDER_OLD 4 /* the earmark was taken under the old mandate */
 #define SAID_YES  8
 #define SIGNED    16
 #define SAID_HELD 32
@@ -52,24 +52,24 @@
 #define UNCLEARED (SIGNED | FORGOT)
 #endif
 
-bool named, released;
+bool granted, released;
 hidden byte twice, occurs, settled;
 
 inline check() {
-	twice = quorum(CLEARED) && (named && !released || quorum(SIGNED)); assert(!twice);
+	twice = quorum(CLEARED) && (granted && !released || quorum(SIGNED)); assert(!twice);
 #ifdef REACH
-	occurs = named && quorum(SAID_HELD) && quorum(CLEARED); assert(!occurs)
+	occurs = granted && quorum(SAID_HELD) && quorum(CLEARED); assert(!occurs)
 #endif
 }
 
-/* A hold that arrives after its release is left out, since it gives no yes that can be used, and ends in the same way. */
+/* An earmark that arrives after its release is left out, since it gives no yes that can be used, and ends in the same way. */
 #define takes(w) (!released && !is(w, HOLDS | SAID_YES | FORGOT))
 #define WITNESS(w) \
 	:: d_step { takes(w) && !is(w, KNOWS) -> change(w, (HOLDS | UNDER_OLD | SAID_YES), 0) } \
 	:: d_step { takes(w) && is(w, KNOWS) && !is(w, SIGNED) -> change(w, (HOLDS | LATE_YES), 0) } \
 	:: d_step { refreshes(w) -> change(w, 0, UNDER_OLD) } \
-	:: d_step { is(w, HOLDS) && (released || named && is(w, SIGNED)) -> change(w, 0, HOLDS | UNDER_OLD) } \
-	:: d_step { !is(w, KNOWS | SIGNED | FORGOT) && (named || !is(w, HOLDS)) -> change(w, SIGNED, 0); check() } \
+	:: d_step { is(w, HOLDS) && released -> change(w, 0, HOLDS | UNDER_OLD) } \
+	:: d_step { !is(w, KNOWS | SIGNED | FORGOT) -> change(w, SIGNED, 0); check() } \
 	:: d_step { !is(w, KNOWS) -> change(w, (KNOWS | (suspects(w) -> SAID_HELD : 0)), 0) } \
 	:: d_step { is(w, KNOWS) && !is(w, CLEARED | UNCLEARED) && !suspects(w) -> change(w, CLEARED, 0); check() } \
 	:: d_step { !is(w, FORGOT) && those(FORGOT) < FORGETS -> change(w, FORGOT, HOLDS | UNDER_OLD) }
@@ -77,7 +77,7 @@ inline check() {
 active proctype accord() {
 	do
 	EACH_WITNESS
-	:: d_step { !named && !released && quorum(SAID_YES) -> named = true; check() }
+	:: d_step { !granted && !released && quorum(SAID_YES) -> granted = true; check() }
 	:: d_step { !released -> released = true }
 	:: timeout -> break
 	od;
