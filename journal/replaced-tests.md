@@ -134,6 +134,11 @@ Someone who wrote none of these read them at `9643789a`.
 | `no_record` in the check of promises allows a former life's retryable refusal | Sound: a lost entry may have granted its next attempt (bug 283). |
 | [four checks of promises, and `stale-epoch`](replaced-tests-promises.md) | Sound by that page's account: each allows only what the documents promise, and two have a new plant. Their code was not read line by line. |
 
+## Since ledger 41
+| was | is | why |
+|---|---|---|
+| `TestACutOffNationOfSeed36010535AnswersWithinTenSeconds`, expected to fail | `TestNoRunOfElectionsPutsOffTheAnswerToAnOrderWhoseLenderFalters` | Any change of a rule moves a seed. The seed passed with the fix alone; the new test shows its cause, and fails without the fix. |
+
 ## Bug 293
 `TestEveryUndisturbedGrantOfSeed36009745Runs` was an expected failure of one seed, which any change of a rule plays differently. It passed with the fix alone.
 `TestANewKeyGivesTheTimeForWhatTheOldOneLoaded` stages its cause. The check `grants_run` is unchanged.
