@@ -19,7 +19,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
 - [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
-- [holds](holds.md): the rules and the plan for borrowing in one round trip, which is not built. [Their review](holds-review.md), and [the design that lost](holds-on-quota.md).
+- [earmarks](earmarks.md): borrowing in one round trip. The designs before it were [holds on quota](holds-on-quota.md) and [holds on a place](holds.md), with [its review](holds-review.md).
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.
@@ -348,3 +348,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 291](bugs/bug-291-a-fork-between-lives.md): partners went on blaming a new life for a fork.
 - [Bug 277](bugs/bug-277-new-lives-in-turn.md): new lives in turn granted nothing for days, and nothing said why (narrowed, and now a stated limit).
 - [Bug 292](bugs/bug-292-a-boot-that-was-dated-late.md): after a late first report, windows well after a restart ended as `no_record`.
+- [Bug 294](bugs/bug-294-each-leader-gave-one-more-second.md): each new leader gave a faltering lender one more second, so elections put off a refusal.
+- [Bug 293](bugs/bug-293-the-time-under-a-new-key.md): an order that went up under the old key was missed, since only the new key gave the time.

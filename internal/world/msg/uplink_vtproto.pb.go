@@ -50,6 +50,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Blackouts != nil {
+		size, err := m.Blackouts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Partial {
 		i--
 		if m.Partial {
@@ -556,6 +568,22 @@ func (m *Target) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxOffNadirDeg != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.MaxOffNadirDeg))))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xcd
+	}
+	if m.MinSunDeg != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.MinSunDeg))))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc5
+	}
 	if m.Point != nil {
 		size, err := m.Point.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -880,6 +908,14 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OffNadirDeg != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.OffNadirDeg))))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc5
+	}
 	if m.OnOwnersWord {
 		i--
 		if m.OnOwnersWord {
@@ -1085,6 +1121,10 @@ func (m *Segment) SizeVT() (n int) {
 	if m.Partial {
 		n += 3
 	}
+	if m.Blackouts != nil {
+		l = m.Blackouts.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1227,6 +1267,12 @@ func (m *Target) SizeVT() (n int) {
 	if m.Point != nil {
 		l = m.Point.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinSunDeg != nil {
+		n += 6
+	}
+	if m.MaxOffNadirDeg != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1388,6 +1434,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.OnOwnersWord {
 		n += 2
+	}
+	if m.OffNadirDeg != nil {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1941,6 +1990,42 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blackouts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Blackouts == nil {
+				m.Blackouts = &Closures{}
+			}
+			if err := m.Blackouts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2786,6 +2871,29 @@ func (m *Target) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 600:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSunDeg", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			v2 := float32(math.Float32frombits(v))
+			m.MinSunDeg = &v2
+		case 601:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOffNadirDeg", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.MaxOffNadirDeg = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3715,6 +3823,18 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnOwnersWord = bool(v != 0)
+		case 600:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffNadirDeg", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			v2 := float32(math.Float32frombits(v))
+			m.OffNadirDeg = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
