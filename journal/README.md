@@ -257,7 +257,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 172](bugs/bug-172-a-lapsed-vote-holds-safe-mode.md): a lapsed vote kept a nation in safe mode for 33 days.
 - [Bug 188](bugs/bug-188-a-change-of-key-lifts-a-revocation.md): a routine change of key lifted a revocation on some satellites.
 - [Bug 192](bugs/bug-192-a-revocation-that-ends-nothing.md): a revocation could carry and end nothing.
-- [Bug 201](bugs/bug-201-a-change-of-key-undoes-a-reinstatement.md): a change of key undid a reinstatement that was open beside it (partly open).
+- [Bug 201](bugs/bug-201-a-change-of-key-undoes-a-reinstatement.md): a change of key undid a reinstatement that was open beside it.
 - [Bug 209](bugs/bug-209-the-last-mandate.md): one motion could use up a nation's mandates.
 - [Bug 211](bugs/bug-211-a-key-replaced-on-some-satellites.md): a key that was replaced on only some satellites could get them back.
 - [Bug 174](bugs/bug-174-a-clean-restart-among-five.md): with two replicas of five dead, a clean restart of a third stops the nation.

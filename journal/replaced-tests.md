@@ -133,3 +133,10 @@ Someone who wrote none of these read them at `9643789a`.
 | `ledger/property_test.go` lets an order that ran end `time_unsure` | Sound: it must have run once, with bounds that hold its window's start. |
 | `no_record` in the check of promises allows a former life's retryable refusal | Sound: a lost entry may have granted its next attempt (bug 283). |
 | [four checks of promises, and `stale-epoch`](replaced-tests-promises.md) | Sound by that page's account: each allows only what the documents promise, and two have a new plant. Their code was not read line by line. |
+
+## Bugs 173 and 201, yet to be checked
+| expected failure | what took its place |
+|---|---|
+| `TestANationWhoseEveryClockWasStoppedDecidesNothingByTheOldTime` | It gave the keeper no input that differs from no fault, so only a keeper that never tells the time could pass ([the argument](bugs/bug-173-windows-in-the-past-after-a-thaw.md#the-last-half-second)). `TestAfterAnySignOfAThawNothingIsDecidedByTheOldTime` demands the same after each sign, and `TestAThawWithNoSignCostsOnlyTheOrdersOfAQuarterSecondWhichEndTruly` holds the limit |
+| `TestAmongThreeNationsReinstatementsThatCrossLeaveTheNewKeyInCommand` | A limit now. `TestALateReinstatementGivesAReplacedKeyNeitherSatellitesNorTheVoice` has the same crossing, in both orders, and the grant that mends it |
+| `TestAmongThreeNationsGrantsThatCrossBringNoOldKeyBack` | Likewise, `TestAmongThreeNationsTheLastOfGrantsThatCrossCommands` |

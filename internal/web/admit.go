@@ -98,13 +98,11 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)
 			defer cancel()
 		}
-		if sent := r.Header[client.TimeHeader]; sent != nil {
-			unix, err := strconv.ParseInt(sent[0], 10, 40)
-			if err != nil {
-				writeProblem(w, invalid.about(client.TimeHeader, "give whole Unix seconds, or leave the header out"))
-				return
-			}
-			s.node.CheckTime(ctx, time.Unix(unix, 0))
+		if sent, wrong := clientsClock(r.Header); wrong != nil {
+			writeProblem(w, wrong)
+			return
+		} else if !sent.IsZero() {
+			s.node.CheckTime(ctx, sent)
 		}
 		if to.role == client.Read && !to.skipsTouchCheck {
 			if err := s.checkInTouch(ctx); err != nil {
@@ -114,6 +112,22 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 		}
 		handle(w, r.WithContext(ctx))
 	}
+}
+
+// clientsClock returns the time at which a request says that it was sent, or zero.
+func clientsClock(header http.Header) (time.Time, *problem) {
+	if sent := header[client.TimeHeader]; sent != nil {
+		unix, err := strconv.ParseInt(sent[0], 10, 40)
+		if err != nil {
+			return time.Time{}, invalid.about(client.TimeHeader, "give whole Unix seconds, or leave the header out")
+		}
+		return time.Unix(unix, 0), nil
+	}
+	var sent time.Time
+	if date := header["Date"]; date != nil {
+		sent, _ = http.ParseTime(date[0]) // the header is not ours, so a bad one refuses nothing
+	}
+	return sent, nil
 }
 
 // trustTokensFor is how long a replica that has lost its majority goes by the tokens that it knows.

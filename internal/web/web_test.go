@@ -272,3 +272,11 @@ func TestAClientsClockIsReadStrictlyAndRefusesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandardDateGivesAClientsClockToo(t *testing.T) {
+	for date, want := range map[string]time.Time{"Fri, 08 Jan 2027 14:00:00 GMT": time.Date(2027, 1, 8, 14, 0, 0, 0, time.UTC), "noon": {}} {
+		if sent, wrong := clientsClock(http.Header{"Date": {date}}); wrong != nil || !sent.Equal(want) {
+			t.Errorf("%s was read as %v (%v)", date, sent, wrong)
+		}
+	}
+}

@@ -83,6 +83,7 @@ type Config struct {
 	// Roster, if set, names the members' keys. When it changes, the connections of the keys that were replaced are closed already.
 	Roster  func() string
 	Machine Machine
+	Stamper Stamper // may be nil
 	// ElectionTimeout is the least silence after which a leader is replaced; the most is twice that. Default 300 ms.
 	ElectionTimeout time.Duration
 	// KeepLogBytes is how much applied log is kept for replicas that fall behind. Default 128 MiB.
