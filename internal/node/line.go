@@ -295,7 +295,7 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient, i
 		ln.hear(message, inflow)
 		switch about := message.About.(type) {
 		case *wire.FromStation_Heartbeat:
-			ln.node.time.hearBeat(ln.station, about.Heartbeat)
+			ln.hearClock(about.Heartbeat)
 		case *wire.FromStation_Plan:
 			ln.takePlan(about.Plan)
 		case *wire.FromStation_Passed:

@@ -118,10 +118,10 @@ func (t *timekeeper) HearStamp(member int, clockMs int64) {
 	t.glimpse(timekeeping.Source{Index: member}, clockMs)
 }
 
-// hearBeat takes the clock in a station's heartbeat. Those that were sent during a freeze wait in the network's buffers.
-func (t *timekeeper) hearBeat(station int, clockS int64) {
-	if t.node.charter.Station(station).Nation == t.node.Nation() {
-		t.glimpse(timekeeping.Source{Station: true, Index: station}, clockS*1000)
+// hearClock takes the clock in a station's heartbeat. Those that were sent during a freeze wait in the network's buffers.
+func (ln *line) hearClock(clockS int64) {
+	if n := ln.node; n.charter.Station(ln.station).Nation == n.Nation() {
+		n.time.glimpse(timekeeping.Source{Station: true, Index: ln.station}, clockS*1000)
 	}
 }
 
