@@ -140,3 +140,15 @@ Someone who wrote none of these read them at `9643789a`.
 | `TestANationWhoseEveryClockWasStoppedDecidesNothingByTheOldTime` | It gave the keeper no input that differs from no fault, so only a keeper that never tells the time could pass ([the argument](bugs/bug-173-windows-in-the-past-after-a-thaw.md#the-last-half-second)). `TestAfterAnySignOfAThawNothingIsDecidedByTheOldTime` demands the same after each sign, and `TestAThawWithNoSignCostsOnlyTheOrdersOfAQuarterSecondWhichEndTruly` holds the limit |
 | `TestAmongThreeNationsReinstatementsThatCrossLeaveTheNewKeyInCommand` | A limit now. `TestALateReinstatementGivesAReplacedKeyNeitherSatellitesNorTheVoice` has the same crossing, in both orders, and the grant that mends it |
 | `TestAmongThreeNationsGrantsThatCrossBringNoOldKeyBack` | Likewise, `TestAmongThreeNationsTheLastOfGrantsThatCrossCommands` |
+## Since ledger 41
+| was | is | why |
+|---|---|---|
+| `TestACutOffNationOfSeed36010535AnswersWithinTenSeconds`, expected to fail | `TestNoRunOfElectionsPutsOffTheAnswerToAnOrderWhoseLenderFalters` | Any change of a rule moves a seed. The seed passed with the fix alone; the new test shows its cause, and fails without the fix. |
+
+## Bug 293
+`TestEveryUndisturbedGrantOfSeed36009745Runs` was an expected failure of one seed, which any change of a rule plays differently. It passed with the fix alone.
+`TestANewKeyGivesTheTimeForWhatTheOldOneLoaded` stages its cause. The check `grants_run` is unchanged.
+
+## The auditor's floor
+Not yet checked by anyone else. `needless` now allows for [the floor that lenders must keep](needless-refusals.md#the-auditor-had-another-floor-than-the-ledger), which is higher than the one that it knew.
+Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new, and the twin follows.

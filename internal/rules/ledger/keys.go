@@ -27,6 +27,8 @@ const (
 	stalledPrefix        = 'S' // number: nothing; that pending deed is stalled
 	testimonyPrefix      = 'V' // satellite, witness: its Testimony, less the deeds that the nation has published
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
+	earmarkPrefix        = '1' // borrower: Earmarked
+	epochPrefix          = '2' // nothing: the WordID that the nation's words begin from
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix         = 'c' // record: Certificate
@@ -48,6 +50,10 @@ const (
 	rosterPrefix         = 'Y' // nation: its whole RosterChain
 	copyPrefix           = 'C' // nothing: CopyProgress
 	lifePrefix           = 'X' // nothing: LifeState
+	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
+	orbitPrefix          = 'J' // satellite: OrbitInUse
+	replanPrefix         = 'M' // hour, nation, satellite: Replan
+	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
 	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet

@@ -393,6 +393,13 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Spoiled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Spoiled))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.OffNadirDeg != nil {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.OffNadirDeg))))
@@ -400,6 +407,20 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x25
 		i--
 		dAtA[i] = 0xc5
+	}
+	if len(m.Awaits) > 0 {
+		for iNdEx := len(m.Awaits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Awaits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.Started != nil {
 		size, err := m.Started.MarshalToSizedBufferVT(dAtA[:i])
@@ -1224,8 +1245,17 @@ func (m *Order) SizeVT() (n int) {
 		l = m.Started.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Awaits) > 0 {
+		for _, e := range m.Awaits {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.OffNadirDeg != nil {
 		n += 6
+	}
+	if m.Spoiled != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Spoiled))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2770,6 +2800,40 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 520:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Awaits = append(m.Awaits, &Awaited{})
+			if err := m.Awaits[len(m.Awaits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 600:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OffNadirDeg", wireType)
@@ -2782,6 +2846,25 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 4
 			v2 := float32(math.Float32frombits(v))
 			m.OffNadirDeg = &v2
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spoiled", wireType)
+			}
+			m.Spoiled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Spoiled |= msg.Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
