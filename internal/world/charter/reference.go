@@ -20,6 +20,9 @@ type Size struct {
 	Antennas   int       // a station; default satellites over stations, rounded up
 	Shares     []int64   // default equal
 	Start      time.Time // default the first hour of 2027
+	// Physical asks for the physical fleet: the same orbits and budgets, but with
+	// sensors, slew and least costs, and with stations on land.
+	Physical bool
 }
 
 // Reference is Draft with fresh keys. The caller fills in the addresses that it
@@ -80,6 +83,9 @@ func Draft(size Size) (*Charter, error) {
 		}
 		name := fmt.Sprintf("%s-%d", [...]string{Imaging: "imager", Relay: "relay"}[kind], i)
 		c.Satellites = append(c.Satellites, NewSatellite(name, kind, referenceOrbit(i, kind, c.Start)))
+	}
+	if size.Physical {
+		c.makePhysical()
 	}
 	return c, nil
 }

@@ -30,6 +30,8 @@ func eachField(path string, value reflect.Value, visit func(path string)) {
 	case value.Kind() == reflect.Slice:
 		eachField(path, value.Index(value.Len()-1), visit)
 		return
+	case value.Kind() == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
 	case value.Kind() == reflect.Bool:
 		value.SetBool(!value.Bool())
 	case value.CanInt():

@@ -22,6 +22,7 @@ const (
 	maxAntennas   = 1_000
 	maxShare      = 10_000
 	maxAmount     = 1_000_000_000_000
+	maxSlewS      = 120
 	maxSpanS      = 30 * 24 * 3600
 )
 
@@ -55,7 +56,11 @@ func (c *Charter) validate(p *problems) error {
 		p.station(fmt.Sprintf("station %d (%s)", i, station.Name), station, len(c.Nations))
 	}
 	for i, satellite := range c.Satellites {
-		p.satellite(fmt.Sprintf("satellite %d (%s)", i, satellite.Name), satellite, c.Start.Unix())
+		where := fmt.Sprintf("satellite %d (%s)", i, satellite.Name)
+		p.satellite(where, satellite, c.Start.Unix())
+		if satellite.Pilot != nil {
+			p.within(where, "pilot", int64(*satellite.Pilot), 0, int64(len(c.Nations))-1)
+		}
 	}
 	return p.err()
 }
@@ -138,6 +143,12 @@ func (p *problems) satellite(where string, s Satellite, startS int64) {
 	p.within(where, "charge_w", s.ChargeW, 0, maxAmount)
 	p.within(where, "recorder_mb", s.RecorderMB, 0, maxAmount)
 	p.within(where, "retention_s", s.RetentionS, 1, maxSpanS)
+	if s.Sensor != NoSensor && (s.Kind != Imaging || s.Sensor != Optical && s.Sensor != Radar) {
+		p.add(where, "the sensor is %v; only an imager has one, which is optical or radar", s.Sensor)
+	}
+	p.within(where, "slew_s", s.SlewS, 0, maxSlewS)
+	p.within(where, "least_j_s", s.LeastRate.EnergyJ, 0, max(0, s.Budget.EnergyJ))
+	p.within(where, "least_mb_s", s.LeastRate.StorageMB, 0, max(0, s.Budget.StorageMB))
 
 	// Escrow keeps owners within the budgets. These keep the budgets within the hardware.
 	if need := 2 * s.Budget.EnergyJ; s.BatteryJ < need {
