@@ -74,6 +74,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
 
 ## Speed and size
+- [Remembering good signatures](remembering-signatures.md): a third of the simulator's time, by checking each once.
 - [baseline](baseline.md): the first commit that kept every promise, which later ones are measured against.
 - [earlier-figures](earlier-figures.md): what was measured up to `164d889`, with every target and miss.
 - [flat-out](flat-out.md): one thread decides, and everything else is moved off it.
