@@ -54,6 +54,7 @@ to it, or five of seven.`,
 			if shared.Charter, err = charter.Load(charterPath); err != nil {
 				return err
 			}
+			shrinkHeap()
 			fleet, ctx := errgroup.WithContext(cmd.Context())
 			for _, name := range names {
 				fleet.Go(func() error { return runSatellite(ctx, shared, name, keyPath, keysDir) })
