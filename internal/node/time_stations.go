@@ -64,8 +64,6 @@ func (t *timekeeper) askStations(ctx context.Context) {
 			}
 		})
 	}
-	beats := time.NewTicker(compareEvery)
-	defer beats.Stop()
 	for beat, all := 0, true; slices.Equal(t.stations, t.node.ownStations()); beat++ {
 		for i, bell := range bells {
 			if all || i == beat%len(bells) {
@@ -73,7 +71,7 @@ func (t *timekeeper) askStations(ctx context.Context) {
 			}
 		}
 		select {
-		case <-beats.C:
+		case <-time.After(clock.UntilBeat(compareEvery, 0)):
 			t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { all = k.WantsStations(m) })
 		case <-t.askAll:
 			all = true

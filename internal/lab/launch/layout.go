@@ -73,6 +73,9 @@ func (a *Accord) newStation(i int, address string) *process {
 		"station", "--station", strconv.Itoa(i), "--key", a.folder.stationKey(i), "--log-dir", a.LogDir())
 }
 
+// large reports whether the Accord has so many processes that their wake-ups are worth saving.
+func (a *Accord) large() bool { return len(a.Charter.Stations)+len(a.folder.Hosts) > 100 }
+
 // crowded reports whether merely waking the processes takes much of the machine.
 func (a *Accord) crowded() bool {
 	const processesPerCore = 40
