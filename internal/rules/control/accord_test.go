@@ -58,8 +58,10 @@ type desk struct {
 
 func (d *desk) granted() bool { return d.Order.GetStart() != 0 }
 
-func newAccordOf(t testing.TB, nations int) *accord {
-	a := &accord{Accord: lendingtest.New(t, nations)}
+func newAccordOf(t testing.TB, nations int) *accord { return controlling(lendingtest.New(t, nations)) }
+
+func controlling(ledgers *lendingtest.Accord) *accord {
+	a := &accord{Accord: ledgers}
 	for i, n := range a.Nations {
 		a.Partners[i].RoundTrip = roundTrip
 		a.leaders = append(a.leaders, &leader{accord: a, index: i, ledger: n.Ledger, desks: map[uint64][]*desk{}})

@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"iter"
 	"slices"
 	"sort"
 )
@@ -120,4 +121,12 @@ func (s Runs) First(seconds int64) (taken Runs) {
 		seconds -= run.Len()
 	}
 	return taken
+}
+
+// Hours yields the hours that a run touches.
+func (r Run) Hours() iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for hour := r.Start / HourS; hour*HourS < r.End && yield(hour); hour++ {
+		}
+	}
 }

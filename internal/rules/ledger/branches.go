@@ -201,8 +201,8 @@ func (o *Order) endUnsaved(why msg.Reason, now int64) {
 
 // clashes reports whether another order has some of an order's window.
 func (ln *lane) clashes(o *Order) bool {
-	for b := range ln.before(o.Window().End) {
-		return b.serial != o.Serial && b.End > o.Start
+	for b := range ln.before(o.Window().End + ln.slewS) {
+		return b.serial != o.Serial && b.End > o.Start-ln.slewS
 	}
 	return false
 }

@@ -81,7 +81,7 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 			break
 		}
 		nation := l.charter.Stations[c.Station].Nation
-		if c.Start < l.soonest() || c.End >= starts.End || !l.carries(nation, ln) {
+		if c.Start < l.soonest() || ln.opens(c) >= starts.End || !l.carries(nation, ln) {
 			continue
 		}
 		if h.has(hopeStations) && !l.reaches(c) {
@@ -114,12 +114,12 @@ func including(sorted []int32, n int) []int32 {
 	return sorted
 }
 
-// unpublishedEnd is the soonest that a new command could be on board, through a contact that a nation has yet to publish.
+// unpublishedEnd is the soonest that a new command could start, through a contact that a nation has yet to publish.
 func (l *Ledger) unpublishedEnd(ln *lane, nation int) int64 {
 	if l.publishedTo[nation] == noStations || !l.carries(nation, ln) {
 		return maxTime
 	}
-	return max(l.publishedTo[nation]*escrow.HourS, l.soonest()+l.delayS) + 1
+	return max(l.publishedTo[nation]*escrow.HourS, l.soonest()+l.delayS) + 1 + ln.slewS
 }
 
 // hopedEnd is the soonest end of a contact that is only hoped for, or maxTime.

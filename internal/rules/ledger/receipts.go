@@ -180,6 +180,7 @@ func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, r
 	default:
 		return
 	}
+	o.OffNadirDeg = receipt.OffNadirDeg
 	state := receipt.State
 	if state.Ended() && !started(receipt) && ln.untraceable(o.Start, o.SetBackTo != 0) {
 		state, o.Reason = msg.State_EXPIRED, msg.Reason_NO_RECORD

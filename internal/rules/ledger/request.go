@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -58,7 +59,7 @@ func (r *Request) Check(c *charter.Charter) error {
 	case r.Acknowledge < Request_UNSTATED || r.Acknowledge > Request_IN_TURN:
 		return invalid("acknowledge", "give now or in_turn")
 	}
-	return nil
+	return cmp.Or(r.checkImage(), r.checkFleet(c))
 }
 
 func checkName(field, name string) error {

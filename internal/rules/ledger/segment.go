@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -43,7 +44,7 @@ func (l *Ledger) Revision(satellite int) uint64 { return l.lanes[satellite].revi
 // Needed returns the oldest revision of a satellite's segment with which a contact's station could be left in a cut.
 // An older one lacks an order that the contact can take up, and the nation's own stations can't.
 func (l *Ledger) Needed(satellite int, c Contact) uint64 {
-	if ln := &l.lanes[satellite]; c.End <= ln.exposedTo && !l.owns(c) {
+	if ln := &l.lanes[satellite]; ln.opens(c) <= ln.exposedTo && !l.owns(c) {
 		return ln.exposedIn
 	}
 	return 0
@@ -223,8 +224,8 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld [][]
 		return d
 	}
 	most := func(from []booking) []booking {
-		return urgent(from, c, sort.Search(len(from), func(n int) bool {
-			_, fits := try(urgent(from, c, n+1))
+		return urgent(from, ln.opens(c), sort.Search(len(from), func(n int) bool {
+			_, fits := try(urgent(from, ln.opens(c), n+1))
 			return !fits
 		}))
 	}
@@ -321,10 +322,10 @@ func (l *Ledger) anyOverdue(ln *lane) bool {
 	return false
 }
 
-// urgent picks n bookings. It prefers those that start after the contact, soonest first. Any places
+// urgent picks n bookings. It prefers those that the contact is in time for, soonest first. Any places
 // left go to the latest of the earlier ones, which are sent only to learn their outcome.
-func urgent(unsent []booking, c Contact, n int) []booking {
-	first, _ := slices.BinarySearchFunc(unsent, c.End, func(b booking, t int64) int { return int(b.Start - t) })
+func urgent(unsent []booking, opens int64, n int) []booking {
+	first, _ := slices.BinarySearchFunc(unsent, opens, func(b booking, t int64) int { return int(b.Start - t) })
 	last := min(first+n, len(unsent))
 	return unsent[last-n : last]
 }
@@ -335,11 +336,14 @@ func (l *Ledger) fill(d *Draft, ln *lane, load []booking) {
 		d.Segment.Commands = append(d.Segment.Commands, &msg.Command{
 			Order: b.serial, Mandate: b.mandate, LaneNumber: b.number, Start: b.Start, AheadS: int64(b.aheadS), DurationS: b.Len(),
 			EnergyJ: b.budget.EnergyJ, StorageMb: b.budget.StorageMB, Cancel: b.cancelling || ln.untraceable(b.Start, b.setBack),
-			CreditJ: b.backing.Credit.EnergyJ, CreditMb: b.backing.Credit.StorageMB, Epochs: l.book.Epochs(ln.satellite, b.Run),
+			CreditJ: b.backing.Credit.EnergyJ, CreditMb: b.backing.Credit.StorageMB, Epochs: l.book.Epochs(ln.satellite, ln.claim(b.Run)),
 		})
 		if b.aimed && l.mayRun(b) {
-			point := &msg.Point{LonDeg: b.lonDeg, LatDeg: b.latDeg}
-			d.Targets.Targets = append(d.Targets.Targets, &msg.Target{Order: b.serial, Point: point})
+			target := b.aim().Target(b.serial)
+			if l.charter.Satellites[ln.satellite].Sensor == charter.NoSensor { // it doesn't look
+				target.MinSunDeg, target.MaxOffNadirDeg = nil, 0
+			}
+			d.Targets.Targets = append(d.Targets.Targets, target)
 		}
 	}
 	proof, given := l.proof(ln, load)

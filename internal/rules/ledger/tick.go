@@ -121,11 +121,11 @@ func (l *Ledger) reach(ln *lane) int64 {
 	own, all, spare := 0, 0, int64(0)
 	for c := range l.usable(ln) {
 		if all++; all == ownChances+1 {
-			spare = c.End
+			spare = ln.opens(c)
 		}
 		if l.owns(c) {
 			if own++; own > ownChances {
-				return c.End
+				return ln.opens(c)
 			}
 		}
 	}

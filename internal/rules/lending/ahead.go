@@ -71,7 +71,7 @@ func (v View) rehearse(satellite int, withinS int64, lenders Nations) (r rehears
 		}
 		slot := b.Slots()[0]
 		budget := escrow.Excess(b.Budget, m.pool(slot).holders[m.self].budget)
-		seconds := b.Window.Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Window).Len()
+		seconds := b.Claim().Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Claim()).Len()
 		if budget != (charter.Budget{}) || seconds > 0 {
 			r.helped, r.budget, r.seconds = r.helped+1, escrow.Plus(r.budget, budget), r.seconds+seconds
 		}
@@ -90,7 +90,7 @@ func (v View) betterNextHour(slot escrow.Slot, d ledger.Demand) bool {
 	fitsDeal := func(hour int64) bool {
 		within := d.Range.Clip(escrow.Hour(hour))
 		for block := range v.Ledger.Charter().Dealt(d.Satellite, self, within.Start, within.End) {
-			if block.End-block.Start >= d.DurationS {
+			if block.End-block.Start >= d.SlewS+d.DurationS {
 				return true
 			}
 		}

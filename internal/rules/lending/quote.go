@@ -96,15 +96,15 @@ type floor struct {
 }
 
 // barredStarts returns where a window of some length can't start, since it would take too much of the lender's seconds.
-func (f *floor) barredStarts(seconds escrow.Runs, durationS int64) escrow.Runs {
+func (f *floor) barredStarts(seconds escrow.Runs, slewS, durationS int64) escrow.Runs {
 	barred, known := f.barred[durationS]
 	if known {
 		return barred
 	}
 	start := int64(0)
 	for _, run := range seconds.Intersect(f.Kept) {
-		for start = max(start, run.Start-durationS+1); start < run.End; start++ {
-			if !f.Allows(seconds.Within(escrow.Run{Start: start, End: start + durationS})) {
+		for start = max(start, run.Start-durationS+1); start < run.End+slewS; start++ {
+			if !f.Allows(seconds.Within(escrow.Run{Start: start - slewS, End: start + durationS})) {
 				barred.Add(escrow.Run{Start: start, End: start + 1})
 			}
 		}

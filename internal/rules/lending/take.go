@@ -62,7 +62,7 @@ func (m *Market) Asked(from Source, want Want) {
 func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
 	slots := b.Slots()
 	for _, slot := range slots {
-		m.takeTime(slot, b.Window.Clip(escrow.Hour(slot.Hour)), lenders, wants)
+		m.takeTime(slot, b.Claim().Clip(escrow.Hour(slot.Hour)), lenders, wants)
 	}
 	m.takeBudget(slots[0], b.Budget, lenders, wants)
 }

@@ -72,7 +72,7 @@ func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, c.Order, why)
 			} else if why == "" && sh.summary.keeps(c.Order, c.Start, m.charter.HorizonS) {
 				was := sh.pages.set(m.saved, sh.nation, c.Order, standingOf(c))
-				if n.add(c, was); was == lacked {
+				if n.add(c, was, m.charter.Satellites[c.Satellite].SlewS); was == lacked {
 					n.lacked = append(n.lacked, glance{c.Order, c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb})
 				}
 			}
@@ -118,7 +118,7 @@ func fault(c *charter.Charter, claim *msg.Claim) string {
 		return "is in no state that a granted order can have"
 	case claim.Doubt != msg.Doubt_NO_DOUBT && (claim.State != msg.State_EXPIRED || msg.Doubt_name[int32(claim.Doubt)] == ""):
 		return "has a doubt that no order in its state can have"
-	case claim.Start < 0 || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
+	case claim.Start < c.Satellites[claim.Satellite].SlewS || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
 		return "has an impossible window"
 	case claim.EnergyJ < 0 || claim.EnergyJ > budget.EnergyJ || claim.StorageMb < 0 || claim.StorageMb > budget.StorageMB:
 		return "claims less than nothing, or more than the satellite has"
@@ -131,7 +131,7 @@ func takesQuota(state msg.State, s standing) bool {
 	return s&stranded == 0 && (state.Claims() || state == msg.State_EXPIRED && doubtOf(s) != msg.Doubt_NO_DOUBT)
 }
 
-func (n *news) add(claim *msg.Claim, was standing) {
+func (n *news) add(claim *msg.Claim, was standing, slewS int64) {
 	n.counts[claim.State]++
 	first := claim.Was == msg.State_STATE_UNKNOWN
 	if !first {
@@ -154,12 +154,14 @@ func (n *news) add(claim *msg.Claim, was standing) {
 	if sign == 0 && !first {
 		return
 	}
-	use := Use{EnergyJ: sign * claim.EnergyJ, StorageMB: sign * claim.StorageMb}
-	for start, end := claim.Start, claim.Start+claim.DurationS; start < end; use = (Use{}) {
+	for start, end := claim.Start-slewS, claim.Start+claim.DurationS; start < end; {
 		number := start / hourS
 		next := min(end, (number+1)*hourS)
 		h := n.hour(number, claim)
-		use.Seconds = sign * (next - start)
+		use := Use{Seconds: sign * (next - start)}
+		if number == claim.Start/hourS {
+			use.EnergyJ, use.StorageMB = sign*claim.EnergyJ, sign*claim.StorageMb
+		}
 		if sign != 0 {
 			h.edits = append(h.edits, edit{claim.Satellite, escrow.Run{Start: start, End: next}, use})
 		}

@@ -37,6 +37,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // Config says which satellite this is.
@@ -44,6 +45,9 @@ type Config struct {
 	Charter   *charter.Charter
 	Satellite int
 	Key       ed25519.PrivateKey
+	// Flight is where the satellite truly is around a time, as its own navigation receiver would tell it. If it is
+	// nil, the satellite flies the charter's elements.
+	Flight func(t int64) *orbit.Propagator
 	// Meanwhile, if it is set, is called between the steps of Receive, which together can take
 	// seconds. It may call Next, Flush and Advance, so that no window waits for a segment. What they
 	// return must be saved together with what Receive does.

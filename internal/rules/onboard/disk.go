@@ -183,9 +183,9 @@ func (c *Computer) past() int64 { return min(c.now, c.lastWritten) }
 
 // compact drops, once an hour, what can no longer decide anything.
 func (c *Computer) compact() {
-	hour := c.past() / escrow.HourS
+	hour := (c.past() - c.model().SlewS) / escrow.HourS // an hour's first orders may slew on the last one's deeds
 	if _, o, ok := c.waiting.Min(); ok {
-		hour = min(hour, o.hour()) // it may wait for the order before it until the next hour
+		hour = min(hour, (o.Start-c.model().SlewS)/escrow.HourS) // it may wait for the order before it until the next hour
 	}
 	if hour <= c.compactedHour {
 		return

@@ -49,7 +49,7 @@ type LoggedCommand struct {
 	DurationS  int64           `json:"duration_s"`
 	EnergyJ    int64           `json:"energy_j"`
 	StorageMB  int64           `json:"storage_mb"`
-	Epochs     []LoggedSeconds `json:"epochs,omitempty"` // none means epoch 0 throughout
+	Epochs     []LoggedSeconds `json:"epochs,omitempty"` // from the start of its slew; none means epoch 0 throughout
 	Target     *[2]float64     `json:"target,omitempty"` // lon and lat; on execution only
 	// AdoptedBy is the later mandate whose key signed it, if any.
 	AdoptedBy uint32 `json:"adopted_by,omitempty"`

@@ -1,6 +1,7 @@
 package onboard
 
 import (
+	"cmp"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -87,7 +88,7 @@ func (c *Computer) checkExecution(o *order, m Moment) msg.Reason {
 	if !c.affords(o, c.used(o.Nation, o.hour()).spent) {
 		return msg.Reason_OVER_BUDGET
 	}
-	return c.hardware.check(c.model(), o)
+	return cmp.Or(c.hardware.check(c.model(), o), c.checkTarget(o))
 }
 
 // spend notes that an order has run.

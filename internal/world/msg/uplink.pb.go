@@ -572,7 +572,7 @@ type Command struct {
 	DurationS  int64                  `protobuf:"varint,5,opt,name=duration_s,json=durationS,proto3" json:"duration_s,omitempty"`
 	EnergyJ    int64                  `protobuf:"varint,6,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb  int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	Epochs     []*Stretch             `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"` // covers the window; none means epoch 0 throughout
+	Epochs     []*Stretch             `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"` // covers the slew and the window; none means epoch 0 throughout
 	Cancel     bool                   `protobuf:"varint,9,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// How long before its start the order was saved. With the start, it tells apart
 	// two orders to which a ledger and an old copy of it gave the same serial.
@@ -800,8 +800,8 @@ type Target struct {
 	Order uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
 	Point *Point                 `protobuf:"bytes,2,opt,name=point,proto3" json:"point,omitempty"`
 	// The limits of a useful image, for a satellite that has a sensor. Left out: the defaults.
-	MinSunDeg      *float32 `protobuf:"fixed32,600,opt,name=min_sun_deg,json=minSunDeg,proto3,oneof" json:"min_sun_deg,omitempty"`
-	MaxOffNadirDeg float32  `protobuf:"fixed32,601,opt,name=max_off_nadir_deg,json=maxOffNadirDeg,proto3" json:"max_off_nadir_deg,omitempty"`
+	MinSunDeg      *float32 `protobuf:"fixed32,3,opt,name=min_sun_deg,json=minSunDeg,proto3,oneof" json:"min_sun_deg,omitempty"`
+	MaxOffNadirDeg float32  `protobuf:"fixed32,4,opt,name=max_off_nadir_deg,json=maxOffNadirDeg,proto3" json:"max_off_nadir_deg,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1437,12 +1437,12 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\blength_s\x18\x01 \x01(\x03R\alengthS\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"3\n" +
 	"\aTargets\x12(\n" +
-	"\atargets\x18\x01 \x03(\v2\x0e.boreal.TargetR\atargets\"\xa5\x01\n" +
+	"\atargets\x18\x01 \x03(\v2\x0e.boreal.TargetR\atargets\"\xa3\x01\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
-	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\x12$\n" +
-	"\vmin_sun_deg\x18\xd8\x04 \x01(\x02H\x00R\tminSunDeg\x88\x01\x01\x12*\n" +
-	"\x11max_off_nadir_deg\x18\xd9\x04 \x01(\x02R\x0emaxOffNadirDegB\x0e\n" +
+	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\x12#\n" +
+	"\vmin_sun_deg\x18\x03 \x01(\x02H\x00R\tminSunDeg\x88\x01\x01\x12)\n" +
+	"\x11max_off_nadir_deg\x18\x04 \x01(\x02R\x0emaxOffNadirDegB\x0e\n" +
 	"\f_min_sun_deg\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +

@@ -573,16 +573,12 @@ func (m *Target) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.MaxOffNadirDeg))))
 		i--
 		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xcd
 	}
 	if m.MinSunDeg != nil {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.MinSunDeg))))
 		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xc5
+		dAtA[i] = 0x1d
 	}
 	if m.Point != nil {
 		size, err := m.Point.MarshalToSizedBufferVT(dAtA[:i])
@@ -1269,10 +1265,10 @@ func (m *Target) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MinSunDeg != nil {
-		n += 6
+		n += 5
 	}
 	if m.MaxOffNadirDeg != 0 {
-		n += 6
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2871,7 +2867,7 @@ func (m *Target) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 600:
+		case 3:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinSunDeg", wireType)
 			}
@@ -2883,7 +2879,7 @@ func (m *Target) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 4
 			v2 := float32(math.Float32frombits(v))
 			m.MinSunDeg = &v2
-		case 601:
+		case 4:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxOffNadirDeg", wireType)
 			}
