@@ -87,12 +87,16 @@ func (l *Ledger) seal(ln *lane, before int64, limit int) int {
 	if ln.unsealedFrom >= reach {
 		return 0
 	}
-	due := ln.serials(escrow.Run{Start: ln.unsealedFrom, End: reach}, limit, booking.unsealed)
+	due := ln.serials(escrow.Run{Start: ln.unsealedFrom, End: reach}, limit, func(b booking) bool {
+		return b.unsealed() && (b.Start <= l.Now() || !l.promises.awaits(b.serial))
+	})
 	first := l.nextPass(ln)
 	for _, serial := range due {
 		switch o := l.order(serial); {
 		case o.Start > l.Now():
 			l.move(o, msg.State_SEALED, &Event{Pass: first})
+		case o.Awaits != nil:
+			l.expire(o, msg.Reason_WITNESSES_UNREACHABLE)
 		case l.LacksKey(ln.satellite):
 			l.expire(o, msg.Reason_NO_KEY)
 		default: // the nation was down, whatever passes there were
@@ -212,6 +216,7 @@ func (l *Ledger) turnHour(was int64) {
 	kept := uint64(max(l.Settled()-l.totals.Policy.RetentionS, 0) / escrow.HourS)
 	l.totals.KeptFromHour = max(l.totals.KeptFromHour, int64(kept))
 	l.forgetDeeds(kept)
+	l.earmarks.forget(l.store, int64(kept))
 	l.forgetArrivals(kept)
 	l.repeatArrivals(was)
 	l.forgetUsage()
