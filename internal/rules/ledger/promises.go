@@ -28,6 +28,10 @@ type awaiting struct {
 	deeds     []*Awaited
 }
 
+func (a awaiting) slot(d *Awaited) escrow.Slot {
+	return escrow.Slot{Satellite: a.satellite, Hour: d.Hour}
+}
+
 func loadPromises(r store.Reader) *promises {
 	value, _ := r.Get(key(epochPrefix))
 	return &promises{epoch: decode(value, new(msg.WordID))}
@@ -64,12 +68,17 @@ func (l *Ledger) InEpoch(id *msg.WordID) bool {
 	return id != nil && id.Epoch == l.promises.epoch.Epoch && id.Voice == voice && !l.halted()
 }
 
-// Awaited yields, for each open order that awaits deeds, its satellite and those deeds. The caller must not change them.
-func (l *Ledger) Awaited() iter.Seq2[int, []*Awaited] {
-	return func(yield func(int, []*Awaited) bool) {
-		l.promises.awaiting.Scan(func(_ uint64, a awaiting) bool { return yield(a.satellite, a.deeds) })
+// Awaited yields the deeds that open orders await and that don't count yet, once for each order. The caller must not change them.
+func (l *Ledger) Awaited() iter.Seq2[escrow.Slot, *Awaited] {
+	return func(yield func(escrow.Slot, *Awaited) bool) {
+		l.promises.awaiting.Scan(func(_ uint64, a awaiting) bool {
+			return !slices.ContainsFunc(a.deeds, func(d *Awaited) bool { return !l.honours(a.slot(d), d.ID(), d.Digest) && !yield(a.slot(d), d) })
+		})
 	}
 }
+
+// Awaiting counts the open orders that await deeds.
+func (l *Ledger) Awaiting() int { return l.promises.awaiting.Len() }
 
 // Overdrawn is how much more the nation's orders take of a slot than it holds. They await the rest.
 func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
@@ -146,10 +155,7 @@ func (a *Awaited) ID() escrow.DeedID {
 func (l *Ledger) redeemPromises() {
 	var freed []uint64
 	l.promises.awaiting.Scan(func(serial uint64, a awaiting) bool {
-		missing := func(d *Awaited) bool {
-			return !l.honours(escrow.Slot{Satellite: a.satellite, Hour: d.Hour}, d.ID(), d.Digest)
-		}
-		if !slices.ContainsFunc(a.deeds, missing) {
+		if !slices.ContainsFunc(a.deeds, func(d *Awaited) bool { return !l.honours(a.slot(d), d.ID(), d.Digest) }) {
 			freed = append(freed, serial)
 		}
 		return true

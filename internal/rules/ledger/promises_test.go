@@ -53,7 +53,8 @@ func TestAnOrderOnAPromiseIsSealedOnlyOnceItsWholeChainCounts(t *testing.T) {
 		t.Error("the order still awaits")
 	}
 	w.pass(1)
-	w.runAll(4)
+	w.wait(window.End + 1)
+	w.pass(1)
 	if o := w.findOrder(1, "promised"); o.State != msg.State_EXECUTED {
 		t.Errorf("the order is %v %v", o.State, o.Reason)
 	}
