@@ -77,8 +77,8 @@ func (l *Ledger) Awaited() iter.Seq2[escrow.Slot, *Awaited] {
 	}
 }
 
-// Awaiting counts the open orders that await deeds.
-func (l *Ledger) Awaiting() int { return l.promises.awaiting.Len() }
+// OrdersOnPromises counts the open orders that await deeds.
+func (l *Ledger) OrdersOnPromises() int { return l.promises.awaiting.Len() }
 
 // Overdrawn is how much more the nation's orders take of a slot than it holds. They await the rest.
 func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
