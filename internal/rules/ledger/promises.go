@@ -123,14 +123,15 @@ func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Orde
 // neededOf picks the promised deeds that bring a window's seconds or a budget that it lacks, and those that come before them.
 // So an order hangs on no lender that it doesn't need.
 func (l *Ledger) neededOf(r *Request, d *Decide) (needed []*escrow.Deed) {
-	ln, window := &l.lanes[d.Within.GetSatellite()], escrow.Run{Start: d.Start, End: d.Start + r.DurationS}
+	ln := &l.lanes[d.Within.GetSatellite()]
+	claim := ln.claim(escrow.Run{Start: d.Start, End: d.Start + r.DurationS})
 	lacking, lenders := escrow.Excess(r.Budget(), l.freeBudget(ln, d.Start/escrow.HourS)), map[source]bool{}
 	for _, body := range slices.Backward(d.Promised.Deeds) {
 		deed, err := l.book.Parse(&msg.Signed{Body: body})
 		if err != nil || deed.Satellite != ln.satellite || l.honours(deed.Slot(), deed.ID, digestOf(deed)) {
 			continue
 		}
-		helps := slices.ContainsFunc(deed.Time, func(t escrow.Tenure) bool { return t.Clip(window).Len() > 0 }) ||
+		helps := slices.ContainsFunc(deed.Time, func(t escrow.Tenure) bool { return t.Clip(claim).Len() > 0 }) ||
 			deed.Hour == d.Start/escrow.HourS && escrow.Least(deed.Budget, lacking) != charter.Budget{}
 		if from := (source{deed.ID.Giver, deed.Slot()}); lenders[from] || helps && deed.Receiver == l.self {
 			lenders[from], needed = true, append(needed, deed)
