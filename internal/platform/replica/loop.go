@@ -64,6 +64,7 @@ type loop struct {
 	fence
 	proposals
 	reads
+	thrift
 }
 
 func newLoop(r *Replica, peers map[int]*peer) *loop {
@@ -116,6 +117,7 @@ func (l *loop) run(work context.Context, leave <-chan struct{}) {
 			return
 		}
 		l.observe()
+		l.followCommit()
 		l.submitParked()
 		l.advanceReads()
 		l.flush()
@@ -281,7 +283,7 @@ func (l *loop) dispatch(m stamped) {
 	case m.GetType() == raftpb.MsgPreVote && (!l.settled || l.leaving):
 		// With no pre-votes asked for, no campaign begins.
 	default:
-		l.send(l.peers[memberOf(m.GetTo())], parcel{stamped: m})
+		l.sendOrHold(l.peers[memberOf(m.GetTo())], m)
 	}
 }
 
