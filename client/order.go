@@ -83,7 +83,7 @@ const (
 	Unknown State = "unknown"
 )
 
-// Ended reports whether nothing more will happen to an order in this state.
+// Ended reports whether nothing more will happen to an order in this state, but to its Data.
 func (s State) Ended() bool {
 	return s == Executed || s == Expired || s == Cancelled || s == Refused
 }
@@ -125,6 +125,8 @@ type Order struct {
 	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
 
 	SatelliteSilent bool `json:"satellite_silent,omitzero" doc:"Its satellite has stopped answering, so it runs only if that comes back in time"`
+
+	Data *Data `json:"data,omitempty" doc:"For a granted order that uses storage, unless it has ended without running"`
 }
 
 // A Window is the seconds from Start up to, but without, End.

@@ -34,6 +34,7 @@ const (
 
 // A link is one station's radio link. Each station has one at a time.
 type link struct {
+	station int
 	stream  wire.Satellite_PassServer
 	uplinks chan *wire.Uplink // closed if the stream fails
 	hangUp  context.CancelFunc
@@ -47,7 +48,7 @@ func (s *Satellite) Pass(stream wire.Satellite_PassServer) error {
 	}
 	ctx, hangUp := context.WithCancel(stream.Context())
 	defer hangUp()
-	l := &link{stream: stream, uplinks: make(chan *wire.Uplink), hangUp: hangUp}
+	l := &link{station: caller.Index, stream: stream, uplinks: make(chan *wire.Uplink), hangUp: hangUp}
 	defer s.register(caller.Index, l)()
 
 	// Both may block in the stream, which only returning from here ends.
@@ -183,8 +184,7 @@ func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
 		return errors.New("the station hung up")
 	}
 	return s.answer(l, func(c *onboard.Computer, m onboard.Moment) onboard.Output {
-		c.Downlink(signOff - opened/1000)
-		return c.Hail(m)
+		return c.SignOff(m, l.station, signOff-opened/1000)
 	})
 }
 

@@ -199,7 +199,7 @@ func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, explainID(err, in.ID)
 	}
-	view := s.shown(viewOrderWithHistory(order, s.nation, s.node.Now()))
+	view := s.shown(order, viewOrderWithHistory(order, s.nation, s.node.Now()))
 	if err := checkKnown(view); err != nil {
 		return nil, err
 	}
@@ -239,7 +239,7 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 	err = s.browseOrders(c.Context(), func(archive ledger.Archive) error {
 		orders, next := withTargets(archive.Orders(listing), query.Limit)
 		for _, o := range orders {
-			page.Items = append(page.Items, s.shown(viewOrderWithHistory(o, s.nation, s.node.Now())))
+			page.Items = append(page.Items, s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())))
 		}
 		page.Next = next
 		return checkKnown(page.Items...)

@@ -33,6 +33,7 @@ var checks = []check{
 	{"targets_in_view", "An order for a point gets a window in which its satellite sees it.", false, targetsInView},
 	{"orders_end", "A saved order is executed or reported ended, never silently dropped.", true, ordersEnd},
 	{"endings_are_true", "An order reported executed ran; one reported otherwise did not.", true, endingsAreTrue},
+	{"data_is_true", "An order says when and where its data came down, and no more than is known.", true, dataIsTrue},
 	{"no_overlap", "No two grants overlap in time, energy or storage.", false, noOverlap},
 	{"within_quota", "Nothing is granted beyond its owner's quota.", false, withinQuota},
 	{"cut_off_keeps_granting", "A nation that is cut off goes on granting its own quota.", false, cutOffKeepsGranting},

@@ -87,6 +87,11 @@ func recordedOrder(o *client.Order) record.Order {
 	if order.Ran = string(o.Ran); o.Started != nil {
 		order.Started = [2]int64{o.Started.Earliest.Unix(), o.Started.Latest.Unix()}
 	}
+	if d := o.Data; d != nil && o.State.Ended() {
+		if order.Data = (record.Data{State: string(d.State), Reason: d.Reason}); d.Came != nil {
+			order.Data.Station, order.Data.At = d.Came.Station, d.Came.At.Unix()
+		}
+	}
 	if order.Retryable = o.Retryable; o.Missing != nil {
 		order.Missing = record.Missing(*o.Missing)
 	}

@@ -76,11 +76,21 @@ type Order struct {
 
 	Started [2]int64 `json:"started,omitzero"` // the earliest and the latest, if it is not known to have run on time
 
+	Data Data `json:"data,omitzero"` // once it has ended
+
 	// Zero if the answer had no history, or the grant or its ending has yet to come.
 	GrantTurn Turn `json:"grant_turn,omitzero"`
 	EndTurn   Turn `json:"end_turn,omitzero"`
 
 	Dates Dates `json:"dates,omitzero"` // likewise
+}
+
+// Data is where an ended order's data was said to be.
+type Data struct {
+	State   string `json:"state"`
+	Reason  string `json:"reason,omitempty"`
+	Station int    `json:"station,omitempty"` // and At: if it is down
+	At      int64  `json:"at,omitempty"`
 }
 
 // Dates are from an order's history, by its ledger's clock. A step that it never took is zero.

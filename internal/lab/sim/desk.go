@@ -225,6 +225,11 @@ func (n *nation) orderOf(o *ledger.Order) *record.Order {
 		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}
+	if d := o.DataStanding(); o.State.Ended() {
+		if order.Data = (record.Data{State: d.State, Reason: d.Reason}); o.Data.GetFate() == msg.Data_DOWN {
+			order.Data.Station, order.Data.At = int(o.Data.Station), o.Data.At
+		}
+	}
 	order.Retryable, order.Missing = o.Retryable(), missingOf(o.Missing)
 	if r := o.Request; o.Start != 0 {
 		order.Grant = record.Grant{Satellite: int(o.Satellite), Start: o.Start, DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}

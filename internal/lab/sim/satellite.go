@@ -69,6 +69,10 @@ func (s *satellite) advance() { s.carryOut(s.computer.Advance(s.moment())) }
 
 func (s *satellite) hail() []onboard.Report { return s.carryOut(s.computer.Hail(s.moment())) }
 
+func (s *satellite) signOff(station int, linkS int64) []onboard.Report {
+	return s.carryOut(s.computer.SignOff(s.moment(), station, linkS))
+}
+
 func (s *satellite) receive(segment *msg.Signed) []onboard.Report {
 	out := s.computer.Receive(s.moment(), segment)
 	reports := s.carryOut(out)

@@ -49,6 +49,7 @@ const (
 	lastTurnPrefix       = 'O' // the last turn that an order has had
 	nearMissPrefix       = 'A' // motion: a Certificate with too few votes, until a renewal has voided them
 	rosterPrefix         = 'Y' // nation: its whole RosterChain
+	recorderPrefix       = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix           = 'C' // nothing: CopyProgress
 	lifePrefix           = 'X' // nothing: LifeState
 	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures

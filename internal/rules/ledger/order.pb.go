@@ -543,6 +543,7 @@ type Order struct {
 	BackingDeeds int32      `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
 	Awaits       []*Awaited `protobuf:"bytes,520,rep,name=awaits,proto3" json:"awaits,omitempty"`                                        // it is not sealed until all of these count
 	OffNadirDeg  *float32   `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"` // as its satellite reported it
+	Data         *msg.Data  `protobuf:"bytes,640,opt,name=data,proto3" json:"data,omitempty"`                                            // once it has started, if its satellite reports on data
 	Started      *Bounds    `protobuf:"bytes,350,opt,name=started,proto3" json:"started,omitempty"`                                      // if its reason is OFF_TIME or TIME_UNSURE
 	GivenUp      bool       `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                       // it ended as NO_RECORD without its satellite's word, which may still come
 	QueuedOn     *int32     `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"`              // the satellite that it showed while queued, if it was granted on another
@@ -722,6 +723,13 @@ func (x *Order) GetOffNadirDeg() float32 {
 		return *x.OffNadirDeg
 	}
 	return 0
+}
+
+func (x *Order) GetData() *msg.Data {
+	if x != nil {
+		return x.Data
+	}
+	return nil
 }
 
 func (x *Order) GetStarted() *Bounds {
@@ -1188,7 +1196,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xf4\a\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\x97\b\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1214,7 +1222,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
 	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12/\n" +
 	"\x06awaits\x18\x88\x04 \x03(\v2\x16.boreal.ledger.AwaitedR\x06awaits\x12(\n" +
-	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x00R\voffNadirDeg\x88\x01\x01\x120\n" +
+	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x00R\voffNadirDeg\x88\x01\x01\x12!\n" +
+	"\x04data\x18\x80\x05 \x01(\v2\f.boreal.DataR\x04data\x120\n" +
 	"\astarted\x18\xde\x02 \x01(\v2\x15.boreal.ledger.BoundsR\astarted\x12\x19\n" +
 	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +
 	"\tqueued_on\x18) \x01(\x05H\x01R\bqueuedOn\x88\x01\x01\x12\x1e\n" +
@@ -1302,6 +1311,7 @@ var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(msg.Reason)(0),          // 15: boreal.Reason
 	(*msg.Stretch)(nil),      // 16: boreal.Stretch
 	(*Awaited)(nil),          // 17: boreal.ledger.Awaited
+	(*msg.Data)(nil),         // 18: boreal.Data
 }
 var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	13, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
@@ -1319,16 +1329,17 @@ var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	10, // 12: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
 	6,  // 13: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
 	17, // 14: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
-	9,  // 15: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
-	8,  // 16: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	1,  // 17: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	14, // 18: boreal.ledger.Event.state:type_name -> boreal.State
-	12, // 19: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 15: boreal.ledger.Order.data:type_name -> boreal.Data
+	9,  // 16: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
+	8,  // 17: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
+	1,  // 18: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	14, // 19: boreal.ledger.Event.state:type_name -> boreal.State
+	12, // 20: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }

@@ -34,7 +34,8 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	// Boot ids are random, so they don't say which of two boots is the later. But a report that
 	// echoes the lane's generation was written after we took up the lane's boot, so its own
 	// boot is the later one.
-	if report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed {
+	restarted := report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed
+	if restarted {
 		l.allowForGaps(ln, report.UptimeS)
 		l.narrowLeeway(ln, report)
 		l.restart(ln, report.Boot)
@@ -52,13 +53,15 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		ln.BootedBy = min(ln.BootedBy, l.latest()-report.UptimeS)
 	}
 	timer, retry := l.runTimer(ln, d), false
+	changed, dataChanged := len(l.outcome.Changed), len(l.outcome.DataChanged)
 	for _, receipt := range report.Receipts {
 		if current && timer.wantsRetry(receipt) && !l.halted() && !l.LacksKey(ln.satellite) {
 			retry = true
 		} else if current || started(receipt) {
-			l.receive(ln, receipt, d.Pass, timer.judge(receipt))
+			l.receive(ln, receipt, d.Pass, timer.judge(receipt), l.dataIn(ln, receipt, current))
 		}
 	}
+	l.awaitData(report, restarted, slices.Concat(l.outcome.Changed[changed:], l.outcome.DataChanged[dataChanged:]))
 	if current {
 		if l.timed && (ln.ReportedBy == 0 || report.WatchS > ln.ReportedWatchS) {
 			ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = report.WatchS, l.latest(), l.doubtS
@@ -124,7 +127,7 @@ func started(r *msg.Receipt) bool {
 }
 
 // receive gives a receipt to the orders with its serial.
-func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing) {
+func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing, data *msg.Data) {
 	orders := l.withSerial(receipt.Order)
 	if len(orders) == 0 && receipt.Order > l.totals.SweptThrough {
 		l.haltForUnsent(ln, receipt)
@@ -139,15 +142,15 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing)
 	}
 	for _, o := range meant {
 		if len(meant) > 1 && started(receipt) { // two branches made the very same command
-			l.believe(ln, o, o.ending(msg.Reason_NO_RECORD), pass, timing{})
+			l.believe(ln, o, o.ending(msg.Reason_NO_RECORD), pass, timing{}, nil)
 		} else {
-			l.believe(ln, o, receipt, pass, run)
+			l.believe(ln, o, receipt, pass, run, data)
 		}
 	}
 }
 
 // believe moves a sealed order to the state that its satellite reports.
-func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, run timing) {
+func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, run timing, data *msg.Data) {
 	advances := o.sealed() && o.State != receipt.State
 	// If the ledger has ended an order without sealing it, that was sealed in entries which are lost.
 	unsent := o.State.Ended() && !slices.ContainsFunc(o.History, func(e *Event) bool { return e.State == msg.State_SEALED })
@@ -157,7 +160,11 @@ func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, r
 	// An old disk may know of an order's start and not of its end, so even cut_short can be corrected.
 	corrects := started(receipt) && (o.Reason.MayHaveRun() && receipt.Reason != o.Reason || unsent && msg.Ran(o.State, o.Reason.Doubt()) == "no") ||
 		o.GivenUp && receipt.State.Ended()
+	newData := o.learnOfData(data)
 	if l.unloadedSince(ln, receipt) || !advances && !corrects {
+		if newData && o.State.Ended() {
+			l.saveData(o)
+		}
 		return
 	}
 	switch receipt.State {
@@ -204,9 +211,9 @@ func (l *Ledger) receiveAnothers(ln *lane, o *Order, receipt *msg.Receipt, pass 
 	switch {
 	case int(o.Satellite) != ln.satellite || o.Mandate != receipt.Mandate || !o.sealed() && !l.enquiring(o):
 	case l.life.fences(o):
-		l.believe(ln, o, o.ending(msg.Reason_SUPERSEDED), pass, timing{})
+		l.believe(ln, o, o.ending(msg.Reason_SUPERSEDED), pass, timing{}, nil)
 	case o.Window().End <= l.Now():
-		l.believe(ln, o, o.ending(msg.Reason_NO_RECORD), pass, timing{})
+		l.believe(ln, o, o.ending(msg.Reason_NO_RECORD), pass, timing{}, nil)
 	}
 }
 

@@ -31,11 +31,12 @@ type order struct {
 
 	State     msg.State // EXECUTED from its start on, with the reason CUT_SHORT unless it has run to its end
 	Reason    msg.Reason
-	At        int64  // when it took this state
-	Boot      uint64 // in which it did
-	Confirmed bool   // its owner has saved the receipt for this state
-	Stranded  bool   `json:",omitempty"` // it ran by a time that its owner took back, and has no place in its lane
-	Run       *run   `json:",omitempty"` // from its start on
+	At        int64        // when it took this state
+	Boot      uint64       // in which it did
+	Confirmed bool         // its owner has saved the receipt for this state
+	Stranded  bool         `json:",omitempty"` // it ran by a time that its owner took back, and has no place in its lane
+	Run       *run         `json:",omitempty"` // from its start on
+	Data      *whereabouts `json:",omitempty"` // likewise, if it uses storage
 
 	epochs []*msg.Stretch
 	credit charter.Budget // that it was granted on
@@ -49,6 +50,7 @@ type order struct {
 type lane struct {
 	orders   map[uint64]*order        // by serial
 	numbered btree.Map[int64, *order] // waiting and executed, with a lane number, by start
+	recorded int                      // how many of orders have data on the recorder
 
 	heard          bool   // a segment has named this boot
 	era            uint64 // of the owner's time
@@ -77,6 +79,9 @@ type lane struct {
 	heardS     int64 // the uptime at which its last segment came
 	answeredS  int64 // the uptime of the newest report that a segment has answered
 }
+
+// counted is how many orders count towards maxOrders. The recorder has a bound of its own, and must not crowd out commands.
+func (l *lane) counted() int { return len(l.orders) - l.recorded }
 
 // An account is one nation's part of one hour.
 type account struct {
@@ -109,7 +114,7 @@ func (c *Computer) horizon() int64 { return c.now + c.config.Charter.HorizonS + 
 // some of the segment's deeds could not be applied yet.
 func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, incomplete bool) {
 	owner := &c.owners[s.Nation]
-	if len(owner.lane(s.Mandate).orders)+len(s.Commands) > maxOrders {
+	if owner.lane(s.Mandate).counted()+len(s.Commands) > maxOrders {
 		c.makeRoom(owner, owner.lane(s.Mandate), len(s.Commands))
 	}
 	former := c.unloadOldKey(s)
@@ -126,7 +131,7 @@ func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, 
 			lane := owner.lane(command.Mandate)
 			if known := lane.orders[command.Order]; known != nil {
 				c.takeRepeat(known, command)
-			} else if len(lane.orders) < maxOrders && s.ReceiptsThrough >= lane.clearedThrough && (cancel || command.Start <= c.horizon()) {
+			} else if lane.counted() < maxOrders && s.ReceiptsThrough >= lane.clearedThrough && (cancel || command.Start <= c.horizon()) {
 				if !cancel && command.Start > c.now && command.DurationS <= c.config.Charter.HorizonS {
 					if leftS -= max(command.DurationS, 0); leftS < 0 {
 						return

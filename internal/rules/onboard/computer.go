@@ -24,7 +24,7 @@
 // A command's way through the files: segment.go opens it, authority.go takes the
 // deeds and certificates that came with it, command.go checks and loads it,
 // execute.go runs it once time.go agrees that it is due and safemode.go that no lost
-// certificate can have revoked it, and receipts.go reports it. doubt.go and steer.go
+// certificate can have revoked it, and receipts.go reports it. recorder.go sends its data down. doubt.go and steer.go
 // use what a majority of the owners say of the time.
 package onboard
 
@@ -109,6 +109,7 @@ type Computer struct {
 	waiting  btree.Map[int64, *order]
 	usage    map[account]*usage
 	hardware hardware
+	recorder recorder
 
 	lastWritten   int64 // the latest time that any owner's segment showed
 	compactedHour int64
@@ -176,13 +177,6 @@ func (c *Computer) Report(m Moment, nation int) Output {
 	c.advance(m)
 	c.report(nation)
 	return c.flush()
-}
-
-// Downlink frees as much of the recorder as some seconds of contact can send down. That is
-// saved only with the next execution, so a restart may find the recorder fuller than it is, but
-// never emptier.
-func (c *Computer) Downlink(seconds int64) {
-	c.hardware.downlink(c.config.Charter.DownlinkBitS / 8 * seconds / 1e6)
 }
 
 func (c *Computer) meanwhile() {

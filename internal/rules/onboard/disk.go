@@ -170,7 +170,10 @@ func (c *Computer) restoreOutcome(key string, value []byte) error {
 		c.spend(o)
 		c.now = max(c.now, o.Start) // until most owners say that it is earlier
 	}
-	if !o.Confirmed {
+	if o.onRecorder() {
+		c.keepData(o)
+	}
+	if !o.Confirmed || o.onRecorder() { // its owner doubts all data that a new boot doesn't speak of
 		c.issueReceipt(o)
 	}
 	return nil
@@ -217,7 +220,7 @@ func (c *Computer) compact() {
 func (c *Computer) forgetOutcomes(lane *lane, ageS int64) {
 	before := c.past() - ageS
 	for serial, o := range lane.orders {
-		if !o.State.Ended() || !o.Confirmed || max(o.Start, o.At) >= before {
+		if !o.State.Ended() || !o.Confirmed || o.onRecorder() || max(o.Start, o.At) >= before {
 			continue
 		}
 		if o.State == msg.State_EXECUTED {
@@ -237,7 +240,7 @@ func (c *Computer) forgetOutcomes(lane *lane, ageS int64) {
 // confirmed. Their owner has ended those, so only its older segments can hold
 // them. No later boot takes commands from any of these.
 func (c *Computer) makeRoom(owner *owner, lane *lane, commands int) {
-	if c.forgetOutcomes(lane, keepWhenFullS); len(lane.orders)+commands <= maxOrders {
+	if c.forgetOutcomes(lane, keepWhenFullS); lane.counted()+commands <= maxOrders {
 		return
 	}
 	for serial, o := range lane.orders {

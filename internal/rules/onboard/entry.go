@@ -17,6 +17,8 @@ const (
 	Expired        Event = "expired"         // Command was waiting and will never run, for Reason
 	Executed       Event = "executed"        // Command started
 	Finished       Event = "finished"        // Command ran to its end, unless there is a Reason
+	Downlinked     Event = "downlinked"      // Data has come down
+	Erased         Event = "erased"          // Data grew too old on the recorder
 	Rejected       Event = "rejected"        // a whole segment was forged or malformed, as Detail says; Nation is -1
 )
 
@@ -36,6 +38,7 @@ type Entry struct {
 
 	Command *LoggedCommand `json:"command,omitempty"`
 	Deed    *LoggedDeed    `json:"deed,omitempty"`
+	Data    *LoggedData    `json:"data,omitempty"`
 	Reason  string         `json:"reason,omitempty"` // a msg.Reason's word
 	Disk    string         `json:"disk,omitempty"`   // "kept" (though it may be old) or "empty"
 	Detail  string         `json:"detail,omitempty"`
@@ -53,6 +56,13 @@ type LoggedCommand struct {
 	Target     *[2]float64     `json:"target,omitempty"` // lon and lat; on execution only
 	// AdoptedBy is the later mandate whose key signed it, if any.
 	AdoptedBy uint32 `json:"adopted_by,omitempty"`
+}
+
+// LoggedData is an order's data as it left the recorder.
+type LoggedData struct {
+	Order   uint64 `json:"order"`
+	At      int64  `json:"at"` // when its last byte did
+	Station *int   `json:"station,omitempty"`
 }
 
 // A LoggedDeed is a deed as the satellite applied it.

@@ -20,7 +20,7 @@ type owner struct {
 	putOff bool
 
 	// Unconfirmed receipts, oldest first; the first has number confirmed+1. An
-	// order has at most two here: that it is on board, and how it ended.
+	// order has at most three here: that it is on board, how it ended, and where its data went.
 	receipts  []*msg.Receipt
 	confirmed uint64
 }
@@ -79,6 +79,7 @@ func (c *Computer) issueReceipt(o *order) {
 	o.Confirmed = false
 	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At, Start: o.Start, AheadS: o.AheadS}
 	receipt.OnOwnersWord = o.onOwnersWord
+	receipt.Data = o.Data.reported()
 	if o.State == msg.State_ON_BOARD {
 		receipt.AdoptedBy = o.AdoptedBy
 	}
@@ -105,7 +106,7 @@ func (c *Computer) confirm(owner *owner, mandate uint32, through uint64) {
 			break
 		}
 		dropped++
-		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o != nil && o.State.Ended() == receipt.State.Ended() {
+		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o != nil && o.isToldBy(receipt) {
 			if o.Confirmed = true; o.State.Ended() {
 				c.saveJSON(o.key(), o)
 			}
@@ -113,6 +114,11 @@ func (c *Computer) confirm(owner *owner, mandate uint32, through uint64) {
 	}
 	owner.receipts = slices.Delete(owner.receipts, 0, dropped)
 	owner.confirmed += uint64(dropped)
+}
+
+// isToldBy reports whether a receipt is an order's latest.
+func (o *order) isToldBy(r *msg.Receipt) bool {
+	return o.State.Ended() == r.State.Ended() && (o.Data == nil || o.Data.Fate == r.Data.GetFate())
 }
 
 func (c *Computer) report(nation int) {

@@ -80,6 +80,9 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 	if o.Ran != "" {
 		properties["ran"] = o.Ran
 	}
+	if o.Data != nil {
+		properties["data"] = o.Data
+	}
 	if o.SatelliteSilent {
 		properties["satellite_silent"] = true
 	}

@@ -187,6 +187,62 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{0}
 }
 
+// A later fate says more, and takes the place of an earlier one.
+type Data_Fate int32
+
+const (
+	Data_DOUBTED   Data_Fate = 0 // only in a ledger: it was on board before a restart, and the new boot has not spoken of it
+	Data_ABOARD    Data_Fate = 1
+	Data_NO_RECORD Data_Fate = 2 // a later boot erased it, whose disk may be from before it came down
+	Data_ERASED    Data_Fate = 3
+	Data_DOWN      Data_Fate = 4
+)
+
+// Enum value maps for Data_Fate.
+var (
+	Data_Fate_name = map[int32]string{
+		0: "DOUBTED",
+		1: "ABOARD",
+		2: "NO_RECORD",
+		3: "ERASED",
+		4: "DOWN",
+	}
+	Data_Fate_value = map[string]int32{
+		"DOUBTED":   0,
+		"ABOARD":    1,
+		"NO_RECORD": 2,
+		"ERASED":    3,
+		"DOWN":      4,
+	}
+)
+
+func (x Data_Fate) Enum() *Data_Fate {
+	p := new(Data_Fate)
+	*p = x
+	return p
+}
+
+func (x Data_Fate) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Data_Fate) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_world_msg_uplink_proto_enumTypes[1].Descriptor()
+}
+
+func (Data_Fate) Type() protoreflect.EnumType {
+	return &file_internal_world_msg_uplink_proto_enumTypes[1]
+}
+
+func (x Data_Fate) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Data_Fate.Descriptor instead.
+func (Data_Fate) EnumDescriptor() ([]byte, []int) {
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11, 0}
+}
+
 // A Segment is all that one owner has to tell one satellite. It is signed with
 // the key of its mandate, and is safe to repeat, delay or replay.
 type Segment struct {
@@ -1191,7 +1247,9 @@ type Receipt struct {
 	// NO_RECORD only because of the owner's earlier_boots_to. If that was too late, the order did not run.
 	OnOwnersWord bool `protobuf:"varint,15,opt,name=on_owners_word,json=onOwnersWord,proto3" json:"on_owners_word,omitempty"`
 	// Where its target truly lay, in the middle of its window, if the satellite has a sensor and looked.
-	OffNadirDeg   *float32 `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"`
+	OffNadirDeg *float32 `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"`
+	// If it started, and uses storage. The receipt comes once more when the data has left. Wire 11 sends none.
+	Data          *Data `protobuf:"bytes,10,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1368,82 @@ func (x *Receipt) GetOffNadirDeg() float32 {
 	return 0
 }
 
+func (x *Receipt) GetData() *Data {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// Data says where the data of an order is.
+type Data struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fate          Data_Fate              `protobuf:"varint,1,opt,name=fate,proto3,enum=boreal.Data_Fate" json:"fate,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`                             // when it left. ABOARD, in a ledger: it is not expected before this
+	Station       int32                  `protobuf:"varint,3,opt,name=station,proto3" json:"station,omitempty"`                   // DOWN
+	BehindMb      int64                  `protobuf:"varint,4,opt,name=behind_mb,json=behindMb,proto3" json:"behind_mb,omitempty"` // ABOARD, in a receipt: what the recorder held when the order started
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Data) Reset() {
+	*x = Data{}
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Data) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Data) ProtoMessage() {}
+
+func (x *Data) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Data.ProtoReflect.Descriptor instead.
+func (*Data) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Data) GetFate() Data_Fate {
+	if x != nil {
+		return x.Fate
+	}
+	return Data_DOUBTED
+}
+
+func (x *Data) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Data) GetStation() int32 {
+	if x != nil {
+		return x.Station
+	}
+	return 0
+}
+
+func (x *Data) GetBehindMb() int64 {
+	if x != nil {
+		return x.BehindMb
+	}
+	return 0
+}
+
 // A Run says when an order started, without the satellite's clock.
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1322,7 +1456,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1468,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1481,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Run) GetWatchS() int64 {
@@ -1476,7 +1610,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"eraMandate\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\x92\x03\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xb4\x03\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
@@ -1490,9 +1624,24 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadS\x12\x1d\n" +
 	"\x03run\x18\t \x01(\v2\v.boreal.RunR\x03run\x12$\n" +
 	"\x0eon_owners_word\x18\x0f \x01(\bR\fonOwnersWord\x12(\n" +
-	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x01R\voffNadirDeg\x88\x01\x01B\v\n" +
+	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x01R\voffNadirDeg\x88\x01\x01\x12 \n" +
+	"\x04data\x18\n" +
+	" \x01(\v2\f.boreal.DataR\x04dataB\v\n" +
 	"\t_ended_byB\x10\n" +
-	"\x0e_off_nadir_deg\"X\n" +
+	"\x0e_off_nadir_deg\"\xba\x01\n" +
+	"\x04Data\x12%\n" +
+	"\x04fate\x18\x01 \x01(\x0e2\x11.boreal.Data.FateR\x04fate\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x18\n" +
+	"\astation\x18\x03 \x01(\x05R\astation\x12\x1b\n" +
+	"\tbehind_mb\x18\x04 \x01(\x03R\bbehindMb\"D\n" +
+	"\x04Fate\x12\v\n" +
+	"\aDOUBTED\x10\x00\x12\n" +
+	"\n" +
+	"\x06ABOARD\x10\x01\x12\r\n" +
+	"\tNO_RECORD\x10\x02\x12\n" +
+	"\n" +
+	"\x06ERASED\x10\x03\x12\b\n" +
+	"\x04DOWN\x10\x04\"X\n" +
 	"\x03Run\x12\x17\n" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
@@ -1558,50 +1707,54 @@ func file_internal_world_msg_uplink_proto_rawDescGZIP() []byte {
 	return file_internal_world_msg_uplink_proto_rawDescData
 }
 
-var file_internal_world_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_world_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_world_msg_uplink_proto_goTypes = []any{
 	(Reason)(0),         // 0: boreal.Reason
-	(*Segment)(nil),     // 1: boreal.Segment
-	(*Given)(nil),       // 2: boreal.Given
-	(*OpenVote)(nil),    // 3: boreal.OpenVote
-	(*Command)(nil),     // 4: boreal.Command
-	(*Stretch)(nil),     // 5: boreal.Stretch
-	(*Targets)(nil),     // 6: boreal.Targets
-	(*Target)(nil),      // 7: boreal.Target
-	(*Point)(nil),       // 8: boreal.Point
-	(*Report)(nil),      // 9: boreal.Report
-	(*DeedsHeld)(nil),   // 10: boreal.DeedsHeld
-	(*Receipt)(nil),     // 11: boreal.Receipt
-	(*Run)(nil),         // 12: boreal.Run
-	(*Certificate)(nil), // 13: boreal.Certificate
-	(*Signed)(nil),      // 14: boreal.Signed
-	(*Closures)(nil),    // 15: boreal.Closures
-	(*DeedID)(nil),      // 16: boreal.DeedID
-	(State)(0),          // 17: boreal.State
+	(Data_Fate)(0),      // 1: boreal.Data.Fate
+	(*Segment)(nil),     // 2: boreal.Segment
+	(*Given)(nil),       // 3: boreal.Given
+	(*OpenVote)(nil),    // 4: boreal.OpenVote
+	(*Command)(nil),     // 5: boreal.Command
+	(*Stretch)(nil),     // 6: boreal.Stretch
+	(*Targets)(nil),     // 7: boreal.Targets
+	(*Target)(nil),      // 8: boreal.Target
+	(*Point)(nil),       // 9: boreal.Point
+	(*Report)(nil),      // 10: boreal.Report
+	(*DeedsHeld)(nil),   // 11: boreal.DeedsHeld
+	(*Receipt)(nil),     // 12: boreal.Receipt
+	(*Data)(nil),        // 13: boreal.Data
+	(*Run)(nil),         // 14: boreal.Run
+	(*Certificate)(nil), // 15: boreal.Certificate
+	(*Signed)(nil),      // 16: boreal.Signed
+	(*Closures)(nil),    // 17: boreal.Closures
+	(*DeedID)(nil),      // 18: boreal.DeedID
+	(State)(0),          // 19: boreal.State
 }
 var file_internal_world_msg_uplink_proto_depIdxs = []int32{
-	13, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
-	14, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
-	4,  // 2: boreal.Segment.commands:type_name -> boreal.Command
-	3,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
-	15, // 4: boreal.Segment.blackouts:type_name -> boreal.Closures
-	2,  // 5: boreal.Segment.given:type_name -> boreal.Given
-	5,  // 6: boreal.Command.epochs:type_name -> boreal.Stretch
-	7,  // 7: boreal.Targets.targets:type_name -> boreal.Target
-	8,  // 8: boreal.Target.point:type_name -> boreal.Point
-	11, // 9: boreal.Report.receipts:type_name -> boreal.Receipt
-	13, // 10: boreal.Report.certificates:type_name -> boreal.Certificate
-	10, // 11: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
-	16, // 12: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
-	17, // 13: boreal.Receipt.state:type_name -> boreal.State
+	15, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
+	16, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
+	5,  // 2: boreal.Segment.commands:type_name -> boreal.Command
+	4,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
+	17, // 4: boreal.Segment.blackouts:type_name -> boreal.Closures
+	3,  // 5: boreal.Segment.given:type_name -> boreal.Given
+	6,  // 6: boreal.Command.epochs:type_name -> boreal.Stretch
+	8,  // 7: boreal.Targets.targets:type_name -> boreal.Target
+	9,  // 8: boreal.Target.point:type_name -> boreal.Point
+	12, // 9: boreal.Report.receipts:type_name -> boreal.Receipt
+	15, // 10: boreal.Report.certificates:type_name -> boreal.Certificate
+	11, // 11: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
+	18, // 12: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	19, // 13: boreal.Receipt.state:type_name -> boreal.State
 	0,  // 14: boreal.Receipt.reason:type_name -> boreal.Reason
-	12, // 15: boreal.Receipt.run:type_name -> boreal.Run
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 15: boreal.Receipt.run:type_name -> boreal.Run
+	13, // 16: boreal.Receipt.data:type_name -> boreal.Data
+	1,  // 17: boreal.Data.fate:type_name -> boreal.Data.Fate
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_uplink_proto_init() }
@@ -1618,8 +1771,8 @@ func file_internal_world_msg_uplink_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_uplink_proto_rawDesc), len(file_internal_world_msg_uplink_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,7 @@ const (
 	// Backup is the version of the stream that a backup or a snapshot is. The ledger in it has its own.
 	Backup = 2
 
-	SatelliteDisk = "satellite 8"
+	SatelliteDisk = "satellite 9"
 	StationDisk   = "station 3"
 	// Mirror is the layout of a replica's copy of partners' claims. One with another is fetched again.
 	Mirror = 6

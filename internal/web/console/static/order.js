@@ -27,6 +27,7 @@ export const stateOf = order => [
   badge(order.state), mayHaveRun(order) && badge('doubt', order.ran === 'partly' ? 'ran partly' : 'may have run'), order.state === 'executed' && order.reason && badge('doubt', spaced(order.reason)),
   order.retryable && badge('doubt', 'for now'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
   order.satellite_silent && badge('lost', 'satellite silent'),
+  order.data?.state === 'down' && badge('own', 'data down'), order.data?.state === 'lost' && badge('lost', 'data lost'),
 ];
 
 // followOrder keeps root showing an order. It returns the function that says
@@ -82,6 +83,13 @@ export function followOrder(root, signal, onChange) {
   return watch;
 }
 
+function whereabouts({ state, expected, came, partial, why }) {
+  const through = ({ at, station }) => `${time(at)}, through ${stationName(station)}`;
+  const due = expected ? `expected by ${through(expected)}` : 'no contact is planned for it yet';
+  const words = came ? `came down at ${through(came)}` : { expected: due, on_board: `on board, ${due}` }[state] ?? `${state}. ${why}`;
+  return [words, partial && ' (perhaps only in part)'];
+}
+
 function describe(order) {
   const history = order.history ?? [];
   const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
@@ -89,11 +97,13 @@ function describe(order) {
   return [
     h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), order.advice ?? meanings[order.state],
       order.satellite_silent && ' Its satellite has stopped answering, so it runs only if that comes back in time.'),
-    order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name))),
+    order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name)),
+      order.storage_mb > 0 && h('li', { class: order.data?.state === 'down' && 'reached' }, 'Data down')),
     h('dl.facts',
       order.window ? fact('Window', `${time(order.window.start)} for ${order.duration_s} s, ${until(order.window.start)}`)
         : fact('Asked for', `${order.duration_s} s, from ${order.not_before ? time(order.not_before) : 'now'}`, order.not_after && ` to ${time(order.not_after)}`),
       order.ran && order.window && fact('Ran', runs[order.ran], order.started && `, starting between ${time(order.started.earliest)} and ${time(order.started.latest)}`),
+      order.data && fact('Data', whereabouts(order.data)),
       order.attempt && fact('Tried again', plural(order.attempt, 'time')),
       fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
       order.target && fact('Target', place(order.target)),
