@@ -24,6 +24,9 @@ func (w *world) found() {
 	must(err)
 	c.HorizonS = pick[int64](w, 3, 3, 4, 4, 8) * escrow.HourS
 	c.UplinkBitS = pick[int64](w, ampleBitS, ampleBitS, 2_000, 600)
+	if w.chance(0.25) { // so that data waits its turn, and some is erased
+		c.DownlinkBitS, c.Satellites[0].RetentionS = 40_000_000, 2*escrow.HourS
+	}
 
 	keys := new(charter.Keyring)
 	for i := range c.Nations {

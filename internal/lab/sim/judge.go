@@ -67,8 +67,8 @@ func (n *nation) readOrders() {
 	for o := range n.archive().Orders(ledger.Listing{}) {
 		n.record.Orders = append(n.record.Orders, *n.orderOf(o))
 		n.Tally[strings.TrimSpace("orders "+o.State.Word()+" "+o.Reason.Word())]++
-		if state := o.DataStanding().State; state != "" {
-			n.Tally["data "+state]++
+		if data := o.DataStanding(); data.State != "" && o.State == msg.State_EXECUTED {
+			n.Tally["executed orders with data "+data.State]++
 		}
 		if o.Borrowed && o.State == msg.State_EXECUTED {
 			n.Tally["orders executed on borrowed quota"]++

@@ -111,7 +111,8 @@ func TestAnOldDiskCallsNoDataLostThatCameDown(t *testing.T) {
 
 func TestWhatACutShortOrderRecordedComesDown(t *testing.T) {
 	w, o := startRecording(t)
-	if w.signOff(100); w.uplink(0, new(msg.Signed)).GetReceipts()[0].Data != nil {
+	logged := w.logged(0)
+	if w.signOff(100); logged[onboard.Downlinked] > 0 {
 		t.Fatal("data came down while it was being recorded")
 	}
 	w.reboot(w.disk)

@@ -194,6 +194,7 @@ func (c *Computer) compact() {
 		return
 	}
 	c.compactedHour = hour
+	c.eraseOldData(c.past())
 	c.book.Forget(hour)
 	for deedHour, keys := range c.deedKeys {
 		if deedHour < hour {

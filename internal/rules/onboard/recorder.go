@@ -22,7 +22,7 @@ type recorder struct {
 // A whereabouts is a msg.Data as it is saved.
 type whereabouts struct {
 	Fate     msg.Data_Fate
-	At       int64 `json:",omitempty"`
+	At       int64 // while it is on board: when its order started
 	Station  int32 `json:",omitempty"`
 	BehindMB int64 `json:",omitempty"`
 }
@@ -39,14 +39,14 @@ func (o *order) onRecorder() bool { return o.Data != nil && o.Data.Fate == msg.D
 // record takes an order's whole storage as it starts. One that is cut short keeps that, and what it has recorded comes down.
 func (c *Computer) record(o *order) {
 	if o.Budget.StorageMB > 0 {
-		o.Data = &whereabouts{Fate: msg.Data_ABOARD, BehindMB: c.recorder.usedMB - c.recorder.sentBits/bitsPerMB}
+		o.Data = &whereabouts{Fate: msg.Data_ABOARD, At: o.Start, BehindMB: c.recorder.usedMB - c.recorder.sentBits/bitsPerMB}
 		c.keepData(o)
 	}
 }
 
 func (c *Computer) keepData(o *order) {
 	r := &c.recorder
-	at, _ := slices.BinarySearchFunc(r.orders, o, func(a, b *order) int { return cmp.Compare(a.Start, b.Start) })
+	at, _ := slices.BinarySearchFunc(r.orders, o, func(a, b *order) int { return cmp.Compare(a.Data.At, b.Data.At) })
 	if at == 0 {
 		r.sentBits = 0
 	}
@@ -62,9 +62,7 @@ func (c *Computer) SignOff(m Moment, station int, linkS int64) Output {
 	r, bitS := &c.recorder, c.config.Charter.DownlinkBitS
 	for sentToMs := (c.now - linkS) * 1000; len(r.orders) > 0 && r.orders[0] != c.running; {
 		o := r.orders[0]
-		if !o.Stranded { // whose window is dated by a time that was taken back
-			sentToMs = max(sentToMs, (o.Start+o.DurationS)*1000)
-		}
+		sentToMs = max(sentToMs, (o.Data.At+o.DurationS)*1000)
 		needMs := float64(o.Budget.StorageMB*bitsPerMB-r.sentBits) * 1000 / float64(bitS)
 		if leftMs := c.now*1000 - sentToMs; needMs > float64(leftMs) {
 			r.sentBits += max(0, leftMs) / 1000 * bitS
@@ -77,7 +75,7 @@ func (c *Computer) SignOff(m Moment, station int, linkS int64) Output {
 }
 
 func (c *Computer) eraseOldData(now int64) {
-	for r := &c.recorder; len(r.orders) > 0 && r.orders[0] != c.running && r.orders[0].Start+c.model().RetentionS <= now; {
+	for r := &c.recorder; len(r.orders) > 0 && r.orders[0] != c.running && r.orders[0].Data.At+c.model().RetentionS <= now; {
 		fate := msg.Data_ERASED
 		if r.orders[0].Boot != c.boot { // the disk may be an old one, from before the data came down
 			fate = msg.Data_NO_RECORD
@@ -107,4 +105,11 @@ func (c *Computer) checkRecorder(o *order) msg.Reason {
 		return msg.Reason_RECORDER_FULL
 	}
 	return msg.Reason_NO_REASON
+}
+
+// setBack redates the data that was recorded by a time which has proved wrong. It would otherwise stay until then.
+func (r *recorder) setBack(now int64) {
+	for _, o := range r.orders {
+		o.Data.At = min(o.Data.At, now)
+	}
 }
