@@ -152,3 +152,9 @@ Someone who wrote none of these read them at `9643789a`.
 ## The auditor's floor
 Not yet checked by anyone else. `needless` now allows for [the floor that lenders must keep](needless-refusals.md#the-auditor-had-another-floor-than-the-ledger), which is higher than the one that it knew.
 Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new, and the twin follows.
+
+## Direct delivery
+| was | is | why |
+|---|---|---|
+| `TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled` | `TestARefusedDeedHoldsUpOnlyItsOwnSlot` | It wanted other slots' deeds to wait, for borrowers that went by the lender's highest number. Since ledger 41 they go by the slot. It now wants those deeds to pass at once. |
+| `TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | `TestAnotherSlotsDeedPassesOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | Likewise. The deed with the bad countersignature must still be pending after 5 s. |

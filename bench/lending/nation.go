@@ -98,12 +98,27 @@ func (n *nation) step(event control.Event) {
 			for _, deed := range a.Answer.Deeds {
 				answered.Deeds = append(answered.Deeds, must(n.ledger.Book().Parse(deed)))
 			}
+			for _, deed := range a.Promised {
+				signed := &msg.Signed{Body: deed.Body, Signature: make([]byte, ed25519.SignatureSize)}
+				answered.Promised = append(answered.Promised, must(n.ledger.Book().Parse(signed)))
+			}
 			n.after(n.oneWayMs(), func() { from.step(answered) })
 		case control.Plead:
 			pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
-			n.call(a.Witness, a.ID, a.Timeout, 2*n.toWitnessMs()+commitMs, func() { n.step(pleaded) })
+			n.call(a.Witness, a.ID, a.Timeout, 2*n.toWitnessMs()+commitMs, func() {
+				n.step(pleaded)
+				n.deliver(a, pleaded.Signatures)
+			})
 		case control.Publish:
 			n.after(commitMs, func() { n.publish(a) })
+		}
+	}
+}
+
+func (n *nation) deliver(a control.Plead, signatures [][]byte) {
+	for to, delivery := range control.Deliveries(len(n.nations), &msg.Signed{Body: msg.Encode(a.Plea)}, signatures) {
+		if delivery != nil && n.linked(a.Witness, to) {
+			n.nations[to].step(control.Delivered{Witness: a.Witness, Panel: a.Panel, Deeds: delivery.Deeds})
 		}
 	}
 }

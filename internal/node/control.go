@@ -28,7 +28,7 @@ type driver struct {
 	terms, term atomic.Uint64 // how often the replica has led, and the same while it does
 	asksSent    atomic.Uint64
 	calls       atomic.Uint64
-	answers     sync.Map // by call: a chan *msg.Answer, with room for one
+	answers     sync.Map // by call: a chan control.Answer, with room for one
 }
 
 func newDriver(n *Node) *driver {
@@ -60,7 +60,7 @@ func (d *driver) run(ctx context.Context) {
 				rest = a.At - time.Since(began)
 			case control.Answer:
 				if caller, waits := d.answers.LoadAndDelete(a.Call); waits {
-					caller.(chan *msg.Answer) <- a.Answer
+					caller.(chan control.Answer) <- a
 				}
 			case control.Propose:
 				d.work(func() control.Event { return d.propose(ctx, a.ID, a.Commands...) })
@@ -89,14 +89,21 @@ func (d *driver) lead(ctx context.Context) {
 	defer calls.Wait()
 	for d.signing.await(ctx, watchdogEvery/2) {
 		n.watchdog.cameRound(signing)
+		var last control.Plead
+		var signed *msg.Signed // its plea
 		for _, action := range d.signing.take() {
 			switch a := action.(type) {
 			case control.Plead:
-				if key, err := n.keys.find(a.Key); err != nil { // the next tick tells the ledger that the key is missing
-					d.events.put(a.Open(nil))
-				} else {
-					calls.Go(func() { d.events.put(d.plead(ctx, a, n.accord.Sign(key, a.Plea))) })
+				if a.Plea != last.Plea || !a.Key.Equal(last.Key) {
+					key, err := n.keys.find(a.Key)
+					if err != nil { // the next tick tells the ledger that the key is missing
+						d.events.put(a.Open(nil))
+						continue
+					}
+					last, signed = a, n.accord.Sign(key, a.Plea)
 				}
+				plea := signed
+				calls.Go(func() { d.events.put(d.plead(ctx, a, plea)) })
 			case control.Publish:
 				if command, err := a.Sign(n.accord, n.keys.find); err != nil {
 					n.log.Warn("deeds wait to be published", "error", err)
@@ -144,13 +151,13 @@ func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) c
 
 // answer has the controller answer a partner's ask.
 func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (*msg.Answer, error) {
-	call, answered := d.calls.Add(1), make(chan *msg.Answer, 1)
+	call, answered := d.calls.Add(1), make(chan control.Answer, 1)
 	d.answers.Store(call, answered)
 	defer d.answers.Delete(call)
 	d.events.put(control.Asked{Call: call, Borrower: borrower, Ask: ask})
 	select {
 	case answer := <-answered:
-		return answer, nil
+		return answer.Sign(d.node.accord, d.node.keys.find), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

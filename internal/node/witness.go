@@ -72,6 +72,7 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 			answer.Signatures[i] = panel.Countersign(key, body)
 		}
 	}
+	n.deliver(panel, plea, answer.Signatures)
 	return answer, nil
 }
 
@@ -98,8 +99,9 @@ func (s *partnerService) Deeds(ctx context.Context, request *wire.DeedsRequest) 
 		return nil, err
 	}
 	fetched := new(wire.Fetched)
+	caller, _ := wire.Caller(ctx)
 	if err := s.node.Peek(func(l *ledger.Ledger) error {
-		fetched.Deeds = l.DeedsFor(int(request.Satellite), request.Held)
+		fetched.Deeds = l.DeedsFor(caller.Nation, int(request.Satellite), request.Held)
 		return nil
 	}); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

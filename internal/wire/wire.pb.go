@@ -137,6 +137,42 @@ func (x *Countersignatures) GetHolders() []int32 {
 	return nil
 }
 
+type Delivered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivered) Reset() {
+	*x = Delivered{}
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivered) ProtoMessage() {}
+
+func (x *Delivered) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
+func (*Delivered) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+}
+
 type DeedsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
@@ -147,7 +183,7 @@ type DeedsRequest struct {
 
 func (x *DeedsRequest) Reset() {
 	*x = DeedsRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +195,7 @@ func (x *DeedsRequest) String() string {
 func (*DeedsRequest) ProtoMessage() {}
 
 func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +208,7 @@ func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedsRequest.ProtoReflect.Descriptor instead.
 func (*DeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeedsRequest) GetSatellite() int32 {
@@ -198,7 +234,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +246,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +259,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fetched) GetDeeds() []*msg.Signed {
@@ -242,7 +278,7 @@ type CertificatesRequest struct {
 
 func (x *CertificatesRequest) Reset() {
 	*x = CertificatesRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +290,7 @@ func (x *CertificatesRequest) String() string {
 func (*CertificatesRequest) ProtoMessage() {}
 
 func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +303,7 @@ func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificatesRequest.ProtoReflect.Descriptor instead.
 func (*CertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CertificatesRequest) GetKnown() []byte {
@@ -289,7 +325,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +337,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +350,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Carried) GetCertificates() []*msg.Certificate {
@@ -355,7 +391,7 @@ type KeyQuestion struct {
 
 func (x *KeyQuestion) Reset() {
 	*x = KeyQuestion{}
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +403,7 @@ func (x *KeyQuestion) String() string {
 func (*KeyQuestion) ProtoMessage() {}
 
 func (x *KeyQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +416,7 @@ func (x *KeyQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuestion.ProtoReflect.Descriptor instead.
 func (*KeyQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyQuestion) GetHeld() *msg.KeyHeld {
@@ -408,7 +444,7 @@ type KeySignatures struct {
 
 func (x *KeySignatures) Reset() {
 	*x = KeySignatures{}
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +456,7 @@ func (x *KeySignatures) String() string {
 func (*KeySignatures) ProtoMessage() {}
 
 func (x *KeySignatures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +469,7 @@ func (x *KeySignatures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySignatures.ProtoReflect.Descriptor instead.
 func (*KeySignatures) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeySignatures) GetByKey() []byte {
@@ -467,7 +503,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +515,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +528,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cursor) GetNation() int32 {
@@ -539,7 +575,7 @@ type Taken struct {
 
 func (x *Taken) Reset() {
 	*x = Taken{}
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +587,7 @@ func (x *Taken) String() string {
 func (*Taken) ProtoMessage() {}
 
 func (x *Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +600,7 @@ func (x *Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taken.ProtoReflect.Descriptor instead.
 func (*Taken) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Taken) GetAnswer() *msg.Answer {
@@ -589,7 +625,7 @@ type ToStation struct {
 
 func (x *ToStation) Reset() {
 	*x = ToStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +637,7 @@ func (x *ToStation) String() string {
 func (*ToStation) ProtoMessage() {}
 
 func (x *ToStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +650,7 @@ func (x *ToStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToStation.ProtoReflect.Descriptor instead.
 func (*ToStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ToStation) GetAbout() isToStation_About {
@@ -705,7 +741,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +753,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +766,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Booking) GetSatellite() int32 {
@@ -782,7 +818,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +830,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +843,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reply) GetSatellite() int32 {
@@ -854,7 +890,7 @@ type FromStation struct {
 
 func (x *FromStation) Reset() {
 	*x = FromStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +902,7 @@ func (x *FromStation) String() string {
 func (*FromStation) ProtoMessage() {}
 
 func (x *FromStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +915,7 @@ func (x *FromStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromStation.ProtoReflect.Descriptor instead.
 func (*FromStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FromStation) GetAbout() isFromStation_About {
@@ -999,7 +1035,7 @@ type Downlinked struct {
 
 func (x *Downlinked) Reset() {
 	*x = Downlinked{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1047,7 @@ func (x *Downlinked) String() string {
 func (*Downlinked) ProtoMessage() {}
 
 func (x *Downlinked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1060,7 @@ func (x *Downlinked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlinked.ProtoReflect.Descriptor instead.
 func (*Downlinked) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Downlinked) GetContactStart() int64 {
@@ -1053,7 +1089,7 @@ type Passed struct {
 
 func (x *Passed) Reset() {
 	*x = Passed{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1101,7 @@ func (x *Passed) String() string {
 func (*Passed) ProtoMessage() {}
 
 func (x *Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1114,7 @@ func (x *Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Passed.ProtoReflect.Descriptor instead.
 func (*Passed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Passed) GetSatellite() int32 {
@@ -1114,7 +1150,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1162,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1175,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -1177,7 +1213,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1225,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1238,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -1264,7 +1300,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1312,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1325,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -1314,7 +1350,7 @@ type FitRequest struct {
 
 func (x *FitRequest) Reset() {
 	*x = FitRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1362,7 @@ func (x *FitRequest) String() string {
 func (*FitRequest) ProtoMessage() {}
 
 func (x *FitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1375,7 @@ func (x *FitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
 func (*FitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 // Fitness says what a replica would lack as a leader.
@@ -1353,7 +1389,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1401,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1414,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fitness) GetKeyless() int32 {
@@ -1403,7 +1439,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1451,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1464,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 type Health struct {
@@ -1442,7 +1478,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1490,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1503,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1501,7 +1537,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1549,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1562,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1553,7 +1589,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1601,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1614,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1605,7 +1641,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1653,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1666,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1655,7 +1691,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1703,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1716,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1698,7 +1734,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1746,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1759,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1780,7 +1816,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1828,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1841,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Count) GetBoot() uint64 {
@@ -1842,7 +1878,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x01 \x03(\fR\n" +
 	"signatures\x12\x19\n" +
-	"\aholders\x18\x88\x04 \x03(\x11R\aholdersJ\x04\b\x02\x10\x03\"S\n" +
+	"\aholders\x18\x88\x04 \x03(\x11R\aholdersJ\x04\b\x02\x10\x03\"\v\n" +
+	"\tDelivered\"S\n" +
 	"\fDeedsRequest\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12%\n" +
 	"\x04held\x18\x02 \x01(\v2\x11.boreal.DeedsHeldR\x04held\"/\n" +
@@ -1956,7 +1993,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Count\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tsteady_ms\x18\x02 \x01(\x03R\bsteadyMs\x12\x14\n" +
-	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xed\x04\n" +
+	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xa2\x05\n" +
 	"\aPartner\x125\n" +
 	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
 	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12.\n" +
@@ -1964,7 +2001,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
 	"\vCountersign\x12\x0e.boreal.Signed\x1a\x1e.boreal.wire.Countersignatures\x12)\n" +
-	"\aEarmark\x12\x0e.boreal.Signed\x1a\x0e.boreal.Signed\x128\n" +
+	"\aEarmark\x12\x0e.boreal.Signed\x1a\x0e.boreal.Signed\x123\n" +
+	"\aDeliver\x12\x10.boreal.Delivery\x1a\x16.boreal.wire.Delivered\x128\n" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
 	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
@@ -1996,122 +2034,126 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*Challenge)(nil),           // 0: boreal.wire.Challenge
 	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
-	(*DeedsRequest)(nil),        // 2: boreal.wire.DeedsRequest
-	(*Fetched)(nil),             // 3: boreal.wire.Fetched
-	(*CertificatesRequest)(nil), // 4: boreal.wire.CertificatesRequest
-	(*Carried)(nil),             // 5: boreal.wire.Carried
-	(*KeyQuestion)(nil),         // 6: boreal.wire.KeyQuestion
-	(*KeySignatures)(nil),       // 7: boreal.wire.KeySignatures
-	(*Cursor)(nil),              // 8: boreal.wire.Cursor
-	(*Taken)(nil),               // 9: boreal.wire.Taken
-	(*ToStation)(nil),           // 10: boreal.wire.ToStation
-	(*Booking)(nil),             // 11: boreal.wire.Booking
-	(*Reply)(nil),               // 12: boreal.wire.Reply
-	(*FromStation)(nil),         // 13: boreal.wire.FromStation
-	(*Downlinked)(nil),          // 14: boreal.wire.Downlinked
-	(*Passed)(nil),              // 15: boreal.wire.Passed
-	(*Plan)(nil),                // 16: boreal.wire.Plan
-	(*Uplink)(nil),              // 17: boreal.wire.Uplink
-	(*Downlink)(nil),            // 18: boreal.wire.Downlink
-	(*FitRequest)(nil),          // 19: boreal.wire.FitRequest
-	(*Fitness)(nil),             // 20: boreal.wire.Fitness
-	(*ServingRequest)(nil),      // 21: boreal.wire.ServingRequest
-	(*Health)(nil),              // 22: boreal.wire.Health
-	(*Shelf)(nil),               // 23: boreal.wire.Shelf
-	(*Reach)(nil),               // 24: boreal.wire.Reach
-	(*Records)(nil),             // 25: boreal.wire.Records
-	(*TimeRequest)(nil),         // 26: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 27: boreal.wire.Reading
-	(*Count)(nil),               // 28: boreal.wire.Count
-	(*msg.DeedsHeld)(nil),       // 29: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 30: boreal.Signed
-	(*msg.Certificate)(nil),     // 31: boreal.Certificate
-	(*msg.Assents)(nil),         // 32: boreal.Assents
-	(*msg.KeyHeld)(nil),         // 33: boreal.KeyHeld
-	(msg.Log)(0),                // 34: boreal.Log
-	(*msg.Answer)(nil),          // 35: boreal.Answer
-	(*msg.Timetable)(nil),       // 36: boreal.Timetable
-	(*msg.Contact)(nil),         // 37: boreal.Contact
-	(*KeepRequest)(nil),         // 38: boreal.wire.KeepRequest
-	(*KeptRequest)(nil),         // 39: boreal.wire.KeptRequest
-	(*msg.Ask)(nil),             // 40: boreal.Ask
-	(*Newest)(nil),              // 41: boreal.wire.Newest
-	(*KeptPieces)(nil),          // 42: boreal.wire.KeptPieces
-	(*msg.Chunk)(nil),           // 43: boreal.Chunk
+	(*Delivered)(nil),           // 2: boreal.wire.Delivered
+	(*DeedsRequest)(nil),        // 3: boreal.wire.DeedsRequest
+	(*Fetched)(nil),             // 4: boreal.wire.Fetched
+	(*CertificatesRequest)(nil), // 5: boreal.wire.CertificatesRequest
+	(*Carried)(nil),             // 6: boreal.wire.Carried
+	(*KeyQuestion)(nil),         // 7: boreal.wire.KeyQuestion
+	(*KeySignatures)(nil),       // 8: boreal.wire.KeySignatures
+	(*Cursor)(nil),              // 9: boreal.wire.Cursor
+	(*Taken)(nil),               // 10: boreal.wire.Taken
+	(*ToStation)(nil),           // 11: boreal.wire.ToStation
+	(*Booking)(nil),             // 12: boreal.wire.Booking
+	(*Reply)(nil),               // 13: boreal.wire.Reply
+	(*FromStation)(nil),         // 14: boreal.wire.FromStation
+	(*Downlinked)(nil),          // 15: boreal.wire.Downlinked
+	(*Passed)(nil),              // 16: boreal.wire.Passed
+	(*Plan)(nil),                // 17: boreal.wire.Plan
+	(*Uplink)(nil),              // 18: boreal.wire.Uplink
+	(*Downlink)(nil),            // 19: boreal.wire.Downlink
+	(*FitRequest)(nil),          // 20: boreal.wire.FitRequest
+	(*Fitness)(nil),             // 21: boreal.wire.Fitness
+	(*ServingRequest)(nil),      // 22: boreal.wire.ServingRequest
+	(*Health)(nil),              // 23: boreal.wire.Health
+	(*Shelf)(nil),               // 24: boreal.wire.Shelf
+	(*Reach)(nil),               // 25: boreal.wire.Reach
+	(*Records)(nil),             // 26: boreal.wire.Records
+	(*TimeRequest)(nil),         // 27: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 28: boreal.wire.Reading
+	(*Count)(nil),               // 29: boreal.wire.Count
+	(*msg.DeedsHeld)(nil),       // 30: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 31: boreal.Signed
+	(*msg.Certificate)(nil),     // 32: boreal.Certificate
+	(*msg.Assents)(nil),         // 33: boreal.Assents
+	(*msg.KeyHeld)(nil),         // 34: boreal.KeyHeld
+	(msg.Log)(0),                // 35: boreal.Log
+	(*msg.Answer)(nil),          // 36: boreal.Answer
+	(*msg.Timetable)(nil),       // 37: boreal.Timetable
+	(*msg.Contact)(nil),         // 38: boreal.Contact
+	(*KeepRequest)(nil),         // 39: boreal.wire.KeepRequest
+	(*KeptRequest)(nil),         // 40: boreal.wire.KeptRequest
+	(*msg.Ask)(nil),             // 41: boreal.Ask
+	(*msg.Delivery)(nil),        // 42: boreal.Delivery
+	(*Newest)(nil),              // 43: boreal.wire.Newest
+	(*KeptPieces)(nil),          // 44: boreal.wire.KeptPieces
+	(*msg.Chunk)(nil),           // 45: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	29, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	30, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	31, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	30, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	32, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
-	33, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
-	34, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
-	30, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	30, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	35, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
-	36, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	11, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	12, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	30, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	30, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	30, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	30, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
-	14, // 17: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	16, // 18: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	15, // 19: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
-	30, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	37, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	30, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	30, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	38, // 24: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
-	39, // 25: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
-	8,  // 26: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	30, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	31, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	32, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	31, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	33, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
+	34, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
+	35, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
+	31, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	31, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	36, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
+	37, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	12, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	13, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	31, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	31, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	31, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	31, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	15, // 17: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	17, // 18: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	16, // 19: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
+	31, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	38, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	31, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	31, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	39, // 24: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
+	40, // 25: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
+	9,  // 26: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
 	0,  // 27: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	40, // 28: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	30, // 29: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	30, // 30: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
-	2,  // 31: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	4,  // 32: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	6,  // 33: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	26, // 34: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	38, // 35: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
-	39, // 36: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
-	10, // 37: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	26, // 38: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
-	17, // 39: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	26, // 40: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	21, // 41: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	19, // 42: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	23, // 43: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	23, // 44: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	41, // 45: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
-	42, // 46: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
-	43, // 47: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	30, // 48: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	9,  // 49: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 50: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	30, // 51: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
-	3,  // 52: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 53: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	7,  // 54: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	27, // 55: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	41, // 56: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
-	42, // 57: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
-	13, // 58: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	28, // 59: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	18, // 60: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	27, // 61: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	22, // 62: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	20, // 63: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	24, // 64: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	25, // 65: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	45, // [45:66] is the sub-list for method output_type
-	24, // [24:45] is the sub-list for method input_type
+	41, // 28: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	31, // 29: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	31, // 30: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
+	42, // 31: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
+	3,  // 32: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	5,  // 33: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	7,  // 34: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	27, // 35: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	39, // 36: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	40, // 37: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	11, // 38: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	27, // 39: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	18, // 40: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	27, // 41: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	22, // 42: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	20, // 43: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	24, // 44: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	24, // 45: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	43, // 46: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	44, // 47: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	45, // 48: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	31, // 49: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	10, // 50: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 51: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	31, // 52: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
+	2,  // 53: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
+	4,  // 54: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	6,  // 55: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	8,  // 56: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	28, // 57: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	43, // 58: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	44, // 59: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	14, // 60: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	29, // 61: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	19, // 62: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	28, // 63: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	23, // 64: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	21, // 65: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	25, // 66: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	26, // 67: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	46, // [46:68] is the sub-list for method output_type
+	24, // [24:46] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2123,19 +2165,19 @@ func file_internal_wire_wire_proto_init() {
 		return
 	}
 	file_internal_wire_keeper_proto_init()
-	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[11].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),
 		(*ToStation_Reply)(nil),
 		(*ToStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[14].OneofWrappers = []any{
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
 		(*FromStation_Passed)(nil),
 		(*FromStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[17].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[18].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 	}
@@ -2145,7 +2187,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

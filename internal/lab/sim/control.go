@@ -89,7 +89,7 @@ func (r *replica) step(event control.Event) {
 		case control.Ask:
 			r.ask(a)
 		case control.Answer:
-			r.calls[a.Call](a.Answer)
+			r.calls[a.Call](a.Sign(r.accord, r.privateKey))
 		case control.Plead:
 			r.plead(a)
 		case control.Publish:

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -32,11 +33,23 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 			}
 		}
 		answer(signatures)
+		n.deliverCountersignatures(plea, signatures)
 	}
 	if recorded, more := n.ledger.Witnessed(n.disk, witness); more {
 		n.propose(&ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}, func(r ledger.Result) { sign(r.Witnessed) })
 	} else {
 		sign(recorded)
+	}
+}
+
+func (n *nation) deliverCountersignatures(plea *msg.Signed, signatures [][]byte) {
+	for to, delivery := range control.Deliveries(len(n.nations), plea, signatures) {
+		if receiver := n.nations[to]; delivery != nil {
+			n.send(n.index, to, receiver.whileUp(func() {
+				n.Tally["deliveries by witnesses"]++
+				receiver.replicas[0].step(control.OpenDelivery(receiver.ledger.Mandates().Panel(int(delivery.Giver)), n.index, delivery))
+			}), nil)
+		}
 	}
 }
 
@@ -96,7 +109,7 @@ func (n *nation) fetchDeeds() {
 		}
 		giver, held := n.nations[lack.Giver], n.ledger.Holds(lack.Slot)
 		n.send(n.index, giver.index, giver.whileUp(func() {
-			fetched := &ledger.Fetched{Deeds: giver.ledger.DeedsFor(lack.Satellite, held)}
+			fetched := &ledger.Fetched{Deeds: giver.ledger.DeedsFor(n.index, lack.Satellite, held)}
 			if len(fetched.Deeds) == 0 {
 				return
 			}

@@ -41,7 +41,7 @@ func TestNewSeeds(t *testing.T) {
 	tally := play(t, first, newSeeds)
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
-		"deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
+		"deliveries by witnesses", "deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
 		"changes of leader while orders waited",
 		"stale commands refused", "segments cut short", "chunks relayed", "assents to rulings", "orders run under a new key",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",

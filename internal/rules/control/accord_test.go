@@ -23,11 +23,12 @@ const (
 // An accord drives a controller for each nation, in virtual time.
 type accord struct {
 	*lendingtest.Accord
-	wall    time.Duration
-	agenda  btree.Map[time.Duration, []func()]
-	leaders []*leader
-	asks    int // that orders waited for
-	calls   []func(*msg.Answer)
+	wall       time.Duration
+	agenda     btree.Map[time.Duration, []func()]
+	leaders    []*leader
+	asks       int // that orders waited for
+	deliveries int
+	calls      []func(*msg.Answer)
 
 	sightings []*ledger.Sighting // of any place
 }
@@ -47,6 +48,7 @@ type leader struct {
 	silent  bool                       // it answers nobody, whatever the detector says
 	answers func(*msg.Ask) *msg.Answer // in its controller's place, if set
 	keeps   bool                       // its log to itself
+	behind  bool                       // by a release, and so knows of no early ask or delivery
 }
 
 // A desk is one sending of an order.
@@ -201,7 +203,7 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 				then(roundTrip/2+n.leaders[a.Lender].lag, a.Open(n.Charter, n.ledger.Mandates(), answer))
 			})
 		case control.Answer:
-			n.calls[a.Call](a.Answer)
+			n.calls[a.Call](a.Sign(n.Charter.Fingerprint(), n.privateKey))
 		case control.Plead:
 			var signatures [][]byte
 			for _, body := range a.Plea.Deeds {
@@ -209,10 +211,24 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 			}
 			if then(a.Timeout, control.Failed{ID: a.ID}); !n.leaders[a.Witness].silent {
 				then(roundTrip, a.Open(signatures))
+				n.deliver(a, signatures)
 			}
 		case control.Publish:
-			command, _ := a.Sign(n.Charter.Fingerprint(), func(ed25519.PublicKey) (ed25519.PrivateKey, error) { return n.Keys.Nations[n.index], nil })
+			command, _ := a.Sign(n.Charter.Fingerprint(), n.privateKey)
 			propose(a.ID, command)
+		}
+	}
+}
+
+func (n *leader) privateKey(ed25519.PublicKey) (ed25519.PrivateKey, error) {
+	return n.Keys.Nations[n.index], nil
+}
+
+func (n *leader) deliver(a control.Plead, signatures [][]byte) {
+	for to, delivery := range control.Deliveries(len(n.leaders), &msg.Signed{Body: msg.Encode(a.Plea)}, signatures) {
+		if receiver := n.leaders[to]; delivery != nil && !n.leaders[a.Witness].behind {
+			n.deliveries++
+			n.after(roundTrip, func() { receiver.step(receiver.controller, control.OpenDelivery(a.Panel, a.Witness, delivery)) })
 		}
 	}
 }
@@ -234,6 +250,7 @@ func (n *leader) ask(a control.Ask, answer func(*msg.Answer)) {
 		n.asks++
 	}
 	lender := n.leaders[a.Lender]
+	a.Ask.Early = a.Ask.Early && !n.behind && !lender.behind
 	n.after(roundTrip/2, func() {
 		switch {
 		case lender.silent:

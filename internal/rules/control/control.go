@@ -11,7 +11,8 @@
 //   - plan.go books it against all that the nation and its partners have free, and shortage.go judges it if that fails.
 //   - patience.go says how long it waits for a lender.
 //   - asks.go merges what the bookings lack into one ask for each lender.
-//   - lender.go answers at the other end, once pleader.go has had the deeds countersigned.
+//   - lender.go answers at the other end, and pleader.go has the deeds countersigned.
+//   - promises.go waits for those deeds, and collector.go gathers their countersignatures from the witnesses.
 //   - settle.go proposes the deeds and the outcome, in one commit.
 //
 // background.go has the work that no desk waits for.
@@ -101,8 +102,10 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 		if slices.ContainsFunc(view.Partners, func(p health.Partner) bool { return p.State == health.Unknown }) {
 			s.due(now + restInDoubt)
 		}
+		if c.pleader != nil {
+			c.pleader.tick(s, &c.lender) // first, while the lender still has the asks that new deeds are for
+		}
 		if c.lender.tick(s, c.broker); c.broker != nil {
-			c.pleader.tick(s)
 			c.broker.tick(s)
 		}
 		return append(s.actions, Wake{s.wake})

@@ -36,9 +36,16 @@ type (
 	}
 	// Answered ends an Ask. See Ask.Open.
 	Answered struct {
-		ID     ID
-		Answer *msg.Answer
-		Deeds  []*escrow.Deed // those of the answer that are new and well signed
+		ID       ID
+		Answer   *msg.Answer
+		Deeds    []*escrow.Deed // those of the answer that are new and well signed
+		Promised []*escrow.Deed // those that the lender has signed, and that don't count yet
+	}
+	// Delivered brings one witness's good countersignatures of a partner's deeds. See OpenDelivery.
+	Delivered struct {
+		Witness int
+		Panel   *escrow.Panel
+		Deeds   []*msg.Signed // as in msg.Delivery
 	}
 	// Pleaded ends a Plead. See Plead.Open.
 	Pleaded struct {
@@ -72,12 +79,13 @@ type (
 		Ask     *msg.Ask
 		Timeout time.Duration
 	}
-	// Answer replies to an Asked.
+	// Answer replies to an Asked. See Answer.Sign.
 	Answer struct {
-		Call   uint64
-		Answer *msg.Answer
+		Call     uint64
+		Answer   *msg.Answer
+		Promised []ledger.Unsigned
 	}
-	// Plead signs a plea with a key, and brings it to a witness.
+	// Plead signs a plea with a key, and brings it to a witness. Pleads that follow each other may share a Plea.
 	Plead struct {
 		ID      ID
 		Witness int
@@ -118,6 +126,7 @@ func (Applied) event()   {}
 func (Asked) event()     {}
 func (Committed) event() {}
 func (Answered) event()  {}
+func (Delivered) event() {}
 func (Pleaded) event()   {}
 func (Sighted) event()   {}
 func (Failed) event()    {}

@@ -84,7 +84,7 @@ func (c *call) awaitDeeds(s *step) {
 	}
 }
 
-// tick debits all that has been asked for in one commit, and answers the asks whose deeds are published.
+// tick debits all that has been asked for in one commit, and answers. An ask that is not early, as the last release's, waits until its deeds are published.
 // It debits only while a quorum of witnesses is Up, since a deed that they never sign is lost to everyone.
 func (ld *lender) tick(s *step, b *broker) {
 	if len(ld.calls) == 0 {
@@ -102,18 +102,18 @@ func (ld *lender) tick(s *step, b *broker) {
 			}
 			c.awaitDeeds(s)
 		}
-		pending := c.wants == nil || s.pending(c.lastDeed)
+		pending, early := c.wants == nil || s.pending(c.lastDeed), c.wants != nil && c.Ask.GetEarly()
 		// A call from a partner that counts as Down shows that a cut is ending, so witnesses may be back in a moment.
 		hopeless := witnesses == health.Down && (s.Partners[c.Borrower].State != health.Down || s.due(c.deadline))
 		switch {
-		case c.proposal != 0 || pending && !hopeless && !s.due(c.deadline):
+		case c.proposal != 0 || pending && !early && !hopeless && !s.due(c.deadline):
 			return false
 		case pending && hopeless:
-			s.do(Answer{c.Call, &msg.Answer{Unwitnessed: true}})
+			s.do(Answer{Call: c.Call, Answer: &msg.Answer{Unwitnessed: true}})
 		case c.wants == nil:
-			s.do(Answer{c.Call, &msg.Answer{Spare: slices.Repeat([]*msg.Spare{{Later: true}}, min(len(c.Ask.GetWants()), lending.MaxWants))}})
+			s.do(Answer{Call: c.Call, Answer: &msg.Answer{Spare: slices.Repeat([]*msg.Spare{{Later: true}}, min(len(c.Ask.GetWants()), lending.MaxWants))}})
 		default:
-			if s.do(Answer{c.Call, c.answer(s, b)}); pending {
+			if s.do(c.answer(s, b)); pending && !early {
 				ld.overdue = max(ld.overdue, c.lastDeed)
 			}
 		}
@@ -160,21 +160,38 @@ func (ld *lender) serve(s *step, b *broker, c *call, gifts []*ledger.Give) []*le
 	return gifts
 }
 
-// answer reads only committed state, so no deed leaves before its debit and its publication are safe.
-func (c *call) answer(s *step, b *broker) *msg.Answer {
-	answer, sent, bytes := new(msg.Answer), map[escrow.Slot]bool{}, 0
+// awaited reports whether a deed is for an early ask that is still open, and an order waits for it.
+func (ld *lender) awaited(d ledger.Unsigned) bool {
+	return slices.ContainsFunc(ld.calls, func(c *call) bool {
+		return c.Borrower == d.Receiver && c.Ask.GetEarly() &&
+			slices.ContainsFunc(c.wants, func(want served) bool { return want.slot == d.Slot && !want.GetAhead() })
+	})
+}
+
+// answer reads only committed state, so no deed leaves before its debit is safe.
+func (c *call) answer(s *step, b *broker) Answer {
+	reply, bytes, promisedBytes := Answer{Call: c.Call, Answer: new(msg.Answer)}, 0, 0
+	answer, promisedTo := reply.Answer, map[escrow.Slot]uint64{}
 	for _, want := range c.wants {
-		if answer.Spare = append(answer.Spare, want.spare(s, b, c.Borrower)); !want.lendable || sent[want.slot] {
-			continue
-		}
-		sent[want.slot] = true
-		for _, deed := range s.Ledger.DeedsFor(want.slot.Satellite, &msg.DeedsHeld{Hour: want.Hour, Newest: want.Held}) {
-			if bytes += deed.WireBytes(); len(answer.Deeds) < ledger.MaxFetchedDeeds && bytes <= ledger.MaxFetchedBytes {
-				answer.Deeds = append(answer.Deeds, deed)
+		spare := want.spare(s, b, c.Borrower)
+		if _, sent := promisedTo[want.slot]; want.lendable && !sent {
+			promisedTo[want.slot] = 0
+			for _, deed := range s.Ledger.DeedsFor(c.Borrower, want.slot.Satellite, &msg.DeedsHeld{Hour: want.Hour, Newest: want.Held}) {
+				if bytes += deed.WireBytes(); len(answer.Deeds) < ledger.MaxFetchedDeeds && bytes <= ledger.MaxFetchedBytes {
+					answer.Deeds = append(answer.Deeds, deed)
+				}
+			}
+			for _, d := range s.Ledger.UnsignedIn(want.slot, spare.LastDeed) {
+				if promisedBytes += len(d.Body); c.Ask.GetEarly() && len(reply.Promised) < ledger.MaxFetchedDeeds && promisedBytes <= ledger.MaxPleaBytes {
+					reply.Promised, promisedTo[want.slot] = append(reply.Promised, d), d.Number
+				}
 			}
 		}
+		// A deed that is still pending may never come. Unless it is promised, only another ask would tell the borrower why.
+		spare.Later = spare.Later || spare.LastDeed > promisedTo[want.slot] && s.pending(spare.LastDeed)
+		answer.Spare = append(answer.Spare, spare)
 	}
-	return answer
+	return reply
 }
 
 func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
@@ -194,7 +211,6 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 		spare.Spent, spare.Refused = !spare.Later, !spare.Later && !spare.Unwitnessed
 	}
 	// While a new key is being looked for, pending deeds only seem to be lost.
-	// A deed that is still pending may never come, and only another ask would tell the borrower why.
-	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite) || s.pending(spare.LastDeed)
+	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite)
 	return spare
 }

@@ -46,7 +46,7 @@ func (p *pass) deadline(w *waiter) time.Duration {
 // givenUp reports whether an order has waited long enough for a lender that is not Down.
 //
 // A link that has lately faltered in a cut may be failing still, and a desk must get its answers through a cut. So such a lender
-// is given up at the order's deadline, unless its deed is on its way.
+// is given up at the order's deadline, unless it has published its deed.
 func (p *pass) givenUp(w *waiter, lender int) bool {
 	now := p.now - 4*p.Partners[lender].RoundTrip
 	if now > w.came+p.broker.asks.lenders[lender].patience.at(p.now) {
@@ -56,7 +56,7 @@ func (p *pass) givenUp(w *waiter, lender int) bool {
 		return false
 	}
 	for from, quote := range p.broker.asks.quotedSince(w.came) {
-		if from.Lender == lender && p.rules.Standing(from, quote) == lending.Early {
+		if from.Lender == lender && p.rules.Standing(from, quote) == lending.Early && !p.broker.asks.awaitsDeed(from) {
 			return false
 		}
 	}

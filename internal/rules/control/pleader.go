@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
@@ -15,10 +17,10 @@ const (
 	// A witness that has refused a deed is asked again after pleadAgainAfter, and then ever later, up to pleadAgainWithin.
 	pleadAgainAfter  = 250 * time.Millisecond
 	pleadAgainWithin = 2 * time.Second
-	// StalledAfter, and two round trips, is how long a deed may hold up the nation's later ones. It outlasts an election at a witness.
+	// StalledAfter, and two round trips, is how long a deed may be pending before the nation stops lending beside it. It outlasts an election at a witness.
 	StalledAfter = 5 * time.Second
 	// pleasAtOnce may be under way to one witness, so that a new deed doesn't wait for the last one's round trip.
-	pleasAtOnce    = 6
+	pleasAtOnce    = 12
 	leastPleaDeeds = 8
 )
 
@@ -30,6 +32,7 @@ type pleader struct {
 	panel     *escrow.Panel  // likewise; their signatures are all good on it
 	witnesses []witnessCalls // by nation
 	sent      map[ID]*sentPlea
+	lastPlea  *msg.Plea // if the next is the same, it need not be signed again
 
 	publishing ID
 	retryAt    time.Duration // after that has failed
@@ -38,6 +41,7 @@ type pleader struct {
 type pendingDeed struct {
 	ledger.Unsigned
 	since      time.Duration
+	awaited    bool                  // by an order at its receiver, to which witnesses should deliver it
 	signatures map[int][]byte        // by witness, and checked
 	askAt      map[int]time.Duration // by witness: when to ask again
 }
@@ -113,8 +117,8 @@ func (p *pleader) pleaded(s *step, e Pleaded) {
 	}
 }
 
-func (p *pleader) tick(s *step) {
-	if p.follow(s); len(p.deeds) == 0 {
+func (p *pleader) tick(s *step, ld *lender) {
+	if p.follow(s, ld); len(p.deeds) == 0 {
 		return
 	}
 	for _, witness := range s.Ledger.Charter().Witnesses(s.Ledger.Nation()) {
@@ -124,7 +128,7 @@ func (p *pleader) tick(s *step) {
 }
 
 // follow brings the list of deeds up to date with the ledger's.
-func (p *pleader) follow(s *step) {
+func (p *pleader) follow(s *step, ld *lender) {
 	l := s.Ledger
 	if p.version == l.Version() || len(p.deeds)+len(l.Pending()) == 0 {
 		return
@@ -139,7 +143,7 @@ func (p *pleader) follow(s *step) {
 	for _, u := range l.Unsigned() {
 		d := known[u.Number]
 		if d == nil {
-			d = &pendingDeed{since: s.now, signatures: map[int][]byte{}, askAt: map[int]time.Duration{}}
+			d = &pendingDeed{since: s.now, awaited: ld.awaited(u), signatures: map[int][]byte{}, askAt: map[int]time.Duration{}}
 		}
 		d.Unsigned, p.deeds = u, append(p.deeds, d)
 	}
@@ -157,8 +161,20 @@ func (p *pleader) plead(s *step, witness int) {
 	plea := &sentPlea{at: s.now, Plead: Plead{
 		Witness: witness, Panel: p.panel, Timeout: health.CallTimeout(s.Partners[witness].RoundTrip) << min(calls.timeouts, 3),
 	}}
+	due := func(d *pendingDeed) bool {
+		return len(d.signatures) < quorum && d.signatures[witness] == nil && s.due(d.askAt[witness])
+	}
+	// A receiver can use its deed only with the earlier ones of its slot, so they are all brought together.
+	upTo := map[escrow.Slot]uint64{} // where any deed is due: the last that is awaited
 	for _, d := range p.deeds {
-		if len(d.signatures) >= quorum || d.signatures[witness] != nil || !s.due(d.askAt[witness]) {
+		if last, begun := upTo[d.Slot]; begun || due(d) {
+			if upTo[d.Slot] = last; d.awaited {
+				upTo[d.Slot] = d.Number
+			}
+		}
+	}
+	for _, d := range p.deeds {
+		if !due(d) && d.Number > upTo[d.Slot] {
 			continue
 		}
 		if plea.Plea == nil {
@@ -166,9 +182,16 @@ func (p *pleader) plead(s *step, witness int) {
 		}
 		if d.Mandate == plea.Plea.Mandate && bytes.Equal(d.PleaKey, plea.Key) && len(plea.deeds) < max(ledger.MaxPleaDeeds>>calls.timeouts, leastPleaDeeds) {
 			plea.deeds, plea.Plea.Deeds, d.askAt[witness] = append(plea.deeds, d), append(plea.Plea.Deeds, d.Body), s.now+10*time.Minute
+			if d.awaited && !slices.Contains(plea.Plea.DeliverTo, int32(d.Receiver)) {
+				plea.Plea.DeliverTo = append(plea.Plea.DeliverTo, int32(d.Receiver))
+			}
 		}
 	}
 	if plea.Plea != nil {
+		if !proto.Equal(plea.Plea, p.lastPlea) {
+			p.lastPlea = plea.Plea
+		}
+		plea.Plea = p.lastPlea
 		plea.ID, calls.underWay = s.newID(), calls.underWay+1
 		p.sent[plea.ID] = plea
 		s.do(plea.Plead)

@@ -48,7 +48,7 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 			continue
 		case partner.State == health.Unknown:
 			least = expected
-		case calls.failures > 0 || calls.unwitnessed || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
+		case calls.failures > 0 || calls.unwitnessed || calls.late || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
 			least = askable
 		default:
 			least = likely

@@ -5,6 +5,7 @@ package control
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
@@ -15,18 +16,39 @@ import (
 
 // Open checks the signatures of an answer's deeds, and keeps those before the first that is bad.
 func (a Ask) Open(c *charter.Charter, mandates *escrow.Mandates, answer *msg.Answer) Answered {
-	answered, book, bytes := Answered{ID: a.ID, Answer: answer}, escrow.NewBook(c, mandates), 0
-	for i, signed := range answer.GetDeeds() {
+	book := escrow.NewBook(c, mandates)
+	promised := slices.DeleteFunc(openDeeds(answer.GetPromised(), book.OpenPromised), func(d *escrow.Deed) bool { return d.ID.Giver != a.Lender })
+	return Answered{ID: a.ID, Answer: answer, Deeds: openDeeds(answer.GetDeeds(), book.Open), Promised: promised}
+}
+
+func openDeeds(all []*msg.Signed, open func(*msg.Signed) (*escrow.Deed, error)) (deeds []*escrow.Deed) {
+	bytes := 0
+	for i, signed := range all {
 		if bytes += signed.WireBytes(); i == ledger.MaxFetchedDeeds || bytes > ledger.MaxFetchedBytes {
 			break
 		}
-		d, err := book.Open(signed)
+		d, err := open(signed)
 		if err != nil {
 			break
 		}
-		answered.Deeds = append(answered.Deeds, d)
+		deeds = append(deeds, d)
 	}
-	return answered
+	return deeds
+}
+
+// Sign returns the answer to send. private finds the other half of a key. Without that, the borrower is told to ask again.
+func (a Answer) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed25519.PrivateKey, error)) *msg.Answer {
+	for _, d := range a.Promised {
+		key, err := private(d.Key)
+		if err != nil {
+			for _, spare := range a.Answer.Spare {
+				spare.Later = true
+			}
+			break
+		}
+		a.Answer.Promised = append(a.Answer.Promised, accord.SignBody(key, new(msg.Deed), d.Body))
+	}
+	return a.Answer
 }
 
 // Open checks a witness's countersignatures.

@@ -57,6 +57,7 @@ const (
 	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
+	awaitedPrefix        = '0' // hour, satellite: nothing; a deed was set aside there while one of the nation's own was pending
 	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet
 	votePrefix           = 'v' // motion, voter: Signed vote
 	lapsedPrefix         = 'w' // motion: the nation's own lapsed Signed vote, until it is known not to have carried

@@ -21,9 +21,11 @@ type Unsigned struct {
 	Body   []byte
 	Key    []byte // of the deed's own mandate
 	// The plea for it is made under the live mandate on its satellite, with that mandate's key.
-	Mandate uint32
-	PleaKey []byte
-	Stalled bool // it holds up no deed of another slot
+	Mandate  uint32
+	PleaKey  []byte
+	Stalled  bool // it, or an earlier one of its slot, has waited too long
+	Slot     escrow.Slot
+	Receiver int
 }
 
 // pleas yields the pending deeds, oldest first. An Unsigned has no body if the deed can't be pleaded for now.
@@ -38,7 +40,7 @@ func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
 			if l.stalled[d.ID.Number] {
 				stalled[d.Slot()] = true
 			}
-			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()]}
+			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()], d.Slot(), d.Receiver}
 			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour > l.horizon()/escrow.HourS+witnessSlackHours {
 				barred[d.Slot()], u = true, Unsigned{}
 			}
@@ -76,6 +78,23 @@ func (l *Ledger) Unsigned() []Unsigned {
 // Pending returns the nation's deeds that are debited and not yet published, oldest first. The caller must not change them.
 func (l *Ledger) Pending() []*escrow.Deed { return l.unsigned }
 
+func (l *Ledger) pendingIn(slot escrow.Slot) []*escrow.Deed {
+	if len(l.unsigned) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(l.book.Deeds(slot.Satellite, slot.Hour), func(d *escrow.Deed) bool { return d.ID.Giver != l.self || !d.Pending() })
+}
+
+// UnsignedIn returns the pending deeds of a slot up to a number, oldest first, each with only its body and key.
+func (l *Ledger) UnsignedIn(slot escrow.Slot, last uint64) (unsigned []Unsigned) {
+	for _, d := range l.pendingIn(slot) {
+		if key, _ := l.signingKey(d.Satellite, d.ID.Mandate); d.ID.Number <= last {
+			unsigned = append(unsigned, Unsigned{Number: d.ID.Number, Body: d.Signed.Body, Key: key})
+		}
+	}
+	return unsigned
+}
+
 // Stalled reports whether a satellite has a stalled deed for an hour that may be lent, or any new one would stall. The nation
 // then makes no loans there. One that lies beyond the horizon, since the time was set back, could otherwise stop them for years.
 func (l *Ledger) Stalled(satellite int) bool {
@@ -87,10 +106,7 @@ func (l *Ledger) Stalled(satellite int) bool {
 // awaitsKey reports whether one of the nation's deeds in a slot can't be signed. Its later ones
 // there would come after that, and credit nobody.
 func (l *Ledger) awaitsKey(slot escrow.Slot) bool {
-	return slices.ContainsFunc(l.book.Deeds(slot.Satellite, slot.Hour), func(d *escrow.Deed) bool {
-		if d.ID.Giver != l.self || !d.Pending() {
-			return false
-		}
+	return slices.ContainsFunc(l.pendingIn(slot), func(d *escrow.Deed) bool {
 		_, held := l.signingKey(d.Satellite, d.ID.Mandate)
 		return !held
 	})
@@ -100,10 +116,7 @@ func (l *Ledger) awaitsKey(slot escrow.Slot) bool {
 // highest number. The slot's later deeds wait behind it, and none of them ever stalls.
 func (l *Ledger) FirstUnsignable(slot escrow.Slot) uint64 {
 	first := uint64(math.MaxUint64)
-	for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
-		if d.ID.Giver != l.self || !d.Pending() {
-			continue
-		}
+	for _, d := range l.pendingIn(slot) {
 		if _, held := l.signingKey(d.Satellite, d.ID.Mandate); !held || l.LacksKey(d.Satellite) {
 			first = min(first, d.ID.Number)
 		}
@@ -111,18 +124,15 @@ func (l *Ledger) FirstUnsignable(slot escrow.Slot) uint64 {
 	return first
 }
 
-// InTurn returns those of the countersigned deeds that may be published now. A borrower takes a higher number to mean
-// that its loan has come, so each mandate's deeds go in order. Only one that is stalled, or can't be pleaded for,
-// is passed over, and never by a deed of its own slot.
+// InTurn returns those of the countersigned deeds that may be published now. Each slot's go in order.
 func (l *Ledger) InTurn(countersigned func(number uint64) bool) (deeds []*escrow.Deed) {
-	heldSlots, heldMandates := map[escrow.Slot]bool{}, map[uint32]bool{}
-	for d, u := range l.pleas() {
-		if countersigned(d.ID.Number) && !heldSlots[d.Slot()] && !heldMandates[d.ID.Mandate] {
+	held := map[escrow.Slot]bool{}
+	for _, d := range l.unsigned {
+		if countersigned(d.ID.Number) && !held[d.Slot()] {
 			deeds = append(deeds, d)
-			continue
+		} else {
+			held[d.Slot()] = true
 		}
-		heldSlots[d.Slot()] = true
-		heldMandates[d.ID.Mandate] = heldMandates[d.ID.Mandate] || u.Body != nil && !u.Stalled
 	}
 	return deeds
 }
@@ -145,7 +155,8 @@ func (l *Ledger) publishDeeds(p *Publish) {
 			l.store.Set(key(stalledPrefix, number), nil)
 		}
 	}
-	for _, d := range l.InTurn(func(number uint64) bool { return signatures[number] != nil }) {
+	published := l.InTurn(func(number uint64) bool { return signatures[number] != nil })
+	for _, d := range published {
 		s := signatures[d.ID.Number]
 		d.Signed = &msg.Signed{Body: d.Signed.Body, Signature: s.Signature, Countersignatures: s.Countersignatures}
 		deedKey, _ := l.store.Get(key(unsignedPrefix, d.ID.Number))
@@ -154,6 +165,7 @@ func (l *Ledger) publishDeeds(p *Publish) {
 		l.acquit(d.Slot())
 	}
 	l.dropPending(func(d *escrow.Deed) bool { return !d.Pending() })
+	l.takeFromAside(published)
 }
 
 func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
@@ -173,7 +185,7 @@ func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
 // forgetDeeds deletes all that is kept of the deeds of hours before the given one. One that is still pending is never
 // published: its hour is long past, and partners allow for a gap in the numbers.
 func (l *Ledger) forgetDeeds(beforeHour uint64) {
-	for _, prefix := range []byte{deedPrefix, keptPrefix, pastPrefix, witnessedPrefix, witnessedCountPrefix} {
+	for _, prefix := range []byte{deedPrefix, keptPrefix, pastPrefix, awaitedPrefix, witnessedPrefix, witnessedCountPrefix} {
 		l.store.DeleteRange(key(prefix), key(prefix, beforeHour))
 	}
 	l.dropPending(func(d *escrow.Deed) bool { return uint64(d.Hour) < beforeHour })

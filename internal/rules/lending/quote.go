@@ -31,6 +31,7 @@ type Quote struct {
 	later    bool
 	lastDeed uint64
 	credits  int
+	asGiven  *Quote // if this one has promised quota added
 }
 
 // Quotes has the quotes that a Market believes.
@@ -51,6 +52,21 @@ func NewQuote(s *msg.Spare, hour int64) *Quote {
 		}}
 	}
 	return q
+}
+
+// Promising returns the quote as its lender gave it, plus what that has debited for the nation and has yet to come.
+func (q *Quote) Promising(promised escrow.Bundle) *Quote {
+	if q = cmp.Or(q.asGiven, q); promised.Empty() {
+		return q
+	}
+	more := *q
+	more.asGiven, more.spare = q, escrow.Bundle{Time: union(q.spare.Time, promised.Time), Budget: escrow.Plus(q.spare.Budget, promised.Budget)}
+	if q.floor != nil {
+		headroom := *q.floor.Headroom
+		headroom.Kept = headroom.Kept.Minus(promised.Time)
+		more.floor = &floor{Headroom: &headroom}
+	}
+	return &more
 }
 
 // A Standing says whether a refusal may rest on a quote.

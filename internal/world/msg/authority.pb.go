@@ -405,7 +405,8 @@ type Plea struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
 	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	Deeds         [][]byte               `protobuf:"bytes,3,rep,name=deeds,proto3" json:"deeds,omitempty"` // their bodies
+	Deeds         [][]byte               `protobuf:"bytes,3,rep,name=deeds,proto3" json:"deeds,omitempty"`                                    // their bodies
+	DeliverTo     []int32                `protobuf:"varint,500,rep,packed,name=deliver_to,json=deliverTo,proto3" json:"deliver_to,omitempty"` // receivers whose orders wait, and who should be sent a Delivery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +458,13 @@ func (x *Plea) GetMandate() uint32 {
 func (x *Plea) GetDeeds() [][]byte {
 	if x != nil {
 		return x.Deeds
+	}
+	return nil
+}
+
+func (x *Plea) GetDeliverTo() []int32 {
+	if x != nil {
+		return x.DeliverTo
 	}
 	return nil
 }
@@ -2492,6 +2500,7 @@ func (x *Chunk) GetCheckpoint() *Signed {
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wants         []*Want                `protobuf:"bytes,1,rep,name=wants,proto3" json:"wants,omitempty"`
+	Early         bool                   `protobuf:"varint,500,opt,name=early,proto3" json:"early,omitempty"` // the answer should promise pending deeds, and not wait for them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2531,6 +2540,13 @@ func (x *Ask) GetWants() []*Want {
 		return x.Wants
 	}
 	return nil
+}
+
+func (x *Ask) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
 }
 
 // A Want is quota that is lacking in one hour of one satellite.
@@ -2715,11 +2731,13 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\rCountersigned\"6\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04deed\x18\x01 \x01(\fR\x04deed\x12\x1a\n" +
-	"\bmandates\x18\x02 \x01(\fR\bmandates\"L\n" +
+	"\bmandates\x18\x02 \x01(\fR\bmandates\"l\n" +
 	"\x04Plea\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x14\n" +
-	"\x05deeds\x18\x03 \x03(\fR\x05deeds\"\xfc\x02\n" +
+	"\x05deeds\x18\x03 \x03(\fR\x05deeds\x12\x1e\n" +
+	"\n" +
+	"deliver_to\x18\xf4\x03 \x03(\x05R\tdeliverTo\"\xfc\x02\n" +
 	"\x04Deed\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.boreal.DeedIDR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -2884,9 +2902,10 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x06 \x01(\v2\x0e.boreal.SignedR\n" +
 	"checkpointB\v\n" +
-	"\t_confirms\"5\n" +
+	"\t_confirms\"L\n" +
 	"\x03Ask\x12\"\n" +
-	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wantsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xb8\x02\n" +
+	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x15\n" +
+	"\x05early\x18\xf4\x03 \x01(\bR\x05earlyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xb8\x02\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +

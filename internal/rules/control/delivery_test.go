@@ -1,0 +1,110 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/rules/control"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// delivered is the ask's way, the plea's, the delivery's, and a few commits.
+const delivered = 3*roundTrip/2 + 10*commitTime
+
+func TestALoanTakesThreeCrossingsAndNoLog(t *testing.T) {
+	for _, nations := range []int{2, 7, many} {
+		a := newAccordOf(t, nations)
+		for _, n := range a.leaders {
+			n.keeps = true
+		}
+		if d := a.order(0, a.beyondShare(1)); !d.granted() || d.waited > delivered || a.asks != 1 {
+			t.Errorf("among %d, after %v and %d asks, the order is %v", nations, d.waited, a.asks, d.Order)
+		}
+	}
+}
+
+func TestALoanDoesNotWaitForTheLogToBringTheDeedBeforeIt(t *testing.T) {
+	a := newAccordOf(t, 7)
+	a.leaders[1].keeps = true
+	free := a.freeTime(1)
+	first := a.send(2, false, a.requestFor(free[1].Start, 5))[0]
+	a.run(roundTrip / 4)
+	if d := a.order(0, a.requestFor(free[len(free)-1].Start, 5)); !first.granted() || !d.granted() || d.waited > delivered {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
+func TestTheLoserOfARaceAsksAgainAfterOneRoundTrip(t *testing.T) {
+	a := newAccordOf(t, 7)
+	run := a.freeTime(1)[3]
+	a.send(2, false, a.requestFor(run.Start, run.Len()))
+	a.run(roundTrip / 4)
+	r := a.requestFor(run.Start, 5)
+	if r.NotAfter = run.End + 5; a.freeTime(0).Covers(escrow.Run{Start: run.End, End: run.End + 5}) {
+		t.Fatal("the next block is the borrower's own")
+	}
+	if d := a.order(0, r); !d.granted() || d.waited < roundTrip+roundTrip || d.waited > roundTrip+delivered {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
+func TestALoanIsMadeOnceWhoeverIsAReleaseBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		behind []int
+		keeps  bool
+		within time.Duration
+	}{
+		"the borrower":                     {[]int{0}, true, oneLoan},
+		"the lender":                       {[]int{1}, true, oneLoan},
+		"two witnesses":                    {[]int{2, 3}, true, delivered},
+		"most witnesses":                   {[]int{2, 3, 4, 5}, false, oneLoan},
+		"most witnesses, and no log comes": {[]int{2, 3, 4, 5}, true, 500 * time.Millisecond},
+	} {
+		a := newAccordOf(t, 7)
+		for i := 2; i < 7; i++ {
+			a.bar(i)
+		}
+		for _, i := range c.behind {
+			a.leaders[i].behind = true
+		}
+		a.leaders[1].keeps = c.keeps
+		d := a.order(0, a.beyondShare(1))
+		if deeds := a.Nations[1].Ledger.LastDeed(1); !d.granted() || d.waited > c.within || deeds != 1 || c.behind[0] < 2 && a.deliveries > 0 {
+			t.Errorf("%s: after %v, %d deeds and %d deliveries, the order is %v", name, d.waited, deeds, a.deliveries, d.Order)
+		}
+	}
+}
+
+func TestAnOrderTurnsFromALenderThatSignsButNeverPleads(t *testing.T) {
+	a := newAccordOf(t, 7)
+	for i := 3; i < 7; i++ {
+		a.bar(i)
+	}
+	a.Submit(2, a.Request(5, 1)) // so the liar has most
+	lied := false
+	a.leaders[1].answers = func(*msg.Ask) *msg.Answer {
+		lied = true
+		deed := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: a.Slot.Hour, EnergyJ: 100, Loan: true}
+		return &msg.Answer{Promised: []*msg.Signed{msg.Accord(a.Charter.Fingerprint()).Sign(a.Keys.Nations[1], deed)}, Spare: []*msg.Spare{{LastDeed: 1}}}
+	}
+	if d := a.order(0, a.beyondShare(1)); !lied || !d.granted() || d.waited > 1200*time.Millisecond {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
+func TestADeliveryCountsOnlyWithItsOwnWitnesssSignatureForThatGiver(t *testing.T) {
+	a := newAccordOf(t, 9)
+	panel, body := a.Nations[0].Ledger.Mandates().Panel(1), msg.Encode(&msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}})
+	others := msg.Encode(&msg.Deed{Id: &msg.DeedID{Giver: 5, Mandate: 1, Number: 1}})
+	for name, c := range map[string]struct {
+		caller, signer int
+		body           []byte
+		good           int
+	}{"good": {2, 2, body, 1}, "another's signature": {2, 3, body, 0}, "no witness": {8, 8, body, 0}, "another giver's deed": {2, 2, others, 0}} {
+		delivery := &msg.Delivery{Giver: 1, Deeds: []*msg.Signed{{Body: c.body, Signature: panel.Countersign(a.Keys.Nations[c.signer], c.body)}, nil}}
+		if got := control.OpenDelivery(panel, c.caller, delivery); len(got.Deeds) != c.good {
+			t.Errorf("%s: %d deeds were taken", name, len(got.Deeds))
+		}
+	}
+}
