@@ -176,7 +176,12 @@ func (n *leader) commit(commands ...*ledger.Command) []ledger.Result {
 		n.step(n.controller, control.Applied{Outcome: outcome})
 	}
 	if (outcome.Published || len(outcome.Changed) > 0) && !n.keeps {
-		n.after(roundTrip/2+commitTime+n.lag, func() { n.Spread(n.index) })
+		n.after(roundTrip/2+commitTime+n.lag, func() {
+			n.Spread(n.index)
+			for _, partner := range n.leaders { // as a credit would
+				partner.wake(n.wall + 10*time.Microsecond)
+			}
+		})
 	}
 	return outcome.Results
 }

@@ -39,8 +39,8 @@ func TestQuotaThatComesBackBeforeItsGiverHasPublishedCountsOnceThatHas(t *testin
 
 			publish(w)
 			for _, l := range []*ledger.Ledger{w.nations[0].Ledger, w.load(0, w.nations[0].store)} {
-				if freeJ := l.FreeBudget(0, hour).EnergyJ; freeJ != shareJ-400 || len(l.Pending())+len(l.Lacking()) > 0 {
-					t.Errorf("nation 0 lacks %d J, not 400; pending: %v; lacking: %v", shareJ-freeJ, l.Pending(), l.Lacking())
+				if freeJ := l.FreeBudget(0, hour).EnergyJ; freeJ != shareJ-1000+back.Deed.Budget.EnergyJ || len(l.Pending())+len(l.Lacking()) > 0 {
+					t.Errorf("nation 0 has %d J; pending: %v; lacking: %v", freeJ, l.Pending(), l.Lacking())
 				}
 			}
 			w.must(w.hear(1, 0, false))
