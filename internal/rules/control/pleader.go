@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
@@ -188,7 +186,7 @@ func (p *pleader) plead(s *step, witness int) {
 		}
 	}
 	if plea.Plea != nil {
-		if !proto.Equal(plea.Plea, p.lastPlea) {
+		if p.lastPlea == nil || !bytes.Equal(msg.Encode(plea.Plea), msg.Encode(p.lastPlea)) {
 			p.lastPlea = plea.Plea
 		}
 		plea.Plea = p.lastPlea
