@@ -156,3 +156,8 @@ Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new
 ## The recorder
 - The story `late` now ends one contact with a sign-off, since a satellite keeps an outcome until its data has left. It still ends in `no_record` after two days.
 - `expectOutcome` and `TestHardwareLimits` pass over the log's new lines about data. The latter empties the recorder by `SignOff`, which replaces `Downlink`.
+## Direct delivery
+| was | is | why |
+|---|---|---|
+| `TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled` | `TestARefusedDeedHoldsUpOnlyItsOwnSlot` | It wanted other slots' deeds to wait, for borrowers that went by the lender's highest number. Since ledger 41 they go by the slot. It now wants those deeds to pass at once. |
+| `TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | `TestAnotherSlotsDeedPassesOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | Likewise. The deed with the bad countersignature must still be pending after 5 s. |
