@@ -49,6 +49,7 @@ const (
 	lastTurnPrefix       = 'O' // the last turn that an order has had
 	nearMissPrefix       = 'A' // motion: a Certificate with too few votes, until a renewal has voided them
 	rosterPrefix         = 'Y' // nation: its whole RosterChain
+	recorderPrefix       = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix           = 'C' // nothing: CopyProgress
 	lifePrefix           = 'X' // nothing: LifeState
 	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
@@ -57,6 +58,7 @@ const (
 	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
+	awaitedPrefix        = '0' // hour, satellite: nothing; a deed was set aside there while one of the nation's own was pending
 	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet
 	votePrefix           = 'v' // motion, voter: Signed vote
 	lapsedPrefix         = 'w' // motion: the nation's own lapsed Signed vote, until it is known not to have carried
