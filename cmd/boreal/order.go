@@ -180,7 +180,10 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	if o.Window != nil {
 		s.row("window", showStart(o)+", "+showOffset(o.Window.Start, status.MissionTime))
 	}
-	s.row("needs", fmt.Sprintf("%d s, %d J, %d MB%s", o.DurationS, o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
+	if o.View != nil {
+		s.row("view", showView(*o.View))
+	}
+	s.row("needs", fmt.Sprintf("%d s%s, %d J, %d MB%s", o.DurationS, wordIf(o.SlewS > 0, fmt.Sprintf(" after %d s to slew", o.SlewS)), o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
 	if o.LaneNumber > 0 {
 		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate))
 	}

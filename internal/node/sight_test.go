@@ -35,7 +35,7 @@ func TestSightingsThatAreFoundInStepsAreThoseOfOneSearch(t *testing.T) {
 			same := func(a, b *ledger.Sighting) bool {
 				return a.Satellite == b.Satellite && a.Start == b.Start && a.End == b.End
 			}
-			if found := sight.Find(sky).Sightings; !slices.EqualFunc(found, all[:min(len(all), sight.Limit)], same) {
+			if found := sight.Find(c, sky).Sightings; !slices.EqualFunc(found, all[:min(len(all), sight.Limit)], same) {
 				t.Errorf("at %v° it found %d, which are not the first of all %d", latDeg, len(found), len(all))
 			}
 		}

@@ -38,6 +38,7 @@ func (s *server) listSatellites(ctx context.Context, _ *struct{}) (page client.P
 			Satellite: i, Name: satellite.Name, Kind: satellite.Kind.String(),
 			EnergyJ: satellite.Budget.EnergyJ, StorageMB: satellite.Budget.StorageMB,
 			Position: client.Point{at.LonDeg, at.LatDeg}, AltitudeKm: at.AltitudeKm,
+			Sensor: client.Sensor(satellite.Sensor.Word()), SlewS: satellite.SlewS, LeastJS: satellite.LeastRate.EnergyJ, LeastMBS: satellite.LeastRate.StorageMB,
 		})
 	}
 	return page, s.peek(func(l *ledger.Ledger) {

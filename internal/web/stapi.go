@@ -156,8 +156,17 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 		return nil, err
 	}
 	r := search.Request
-	during := SpanQuery{From: cmp.Or(r.NotBefore, s.charter.Start), To: cmp.Or(r.NotAfter, moment(endOfTime-1))}
-	r.NotBefore, r.NotAfter = time.Time{}, time.Time{}
+	r.ID, r.NotBefore, r.NotAfter = "trial", time.Time{}, time.Time{}
+	trial, wrong := checkRequest(s.charter, &r)
+	if wrong != nil && r.Satellite != nil { // a filter may name one that can't take the order, and then finds nothing
+		r.Satellite = nil
+		trial, wrong = checkRequest(s.charter, &r)
+	}
+	if wrong != nil {
+		return nil, wrong
+	}
+	search.Request.EnergyJ, search.Request.StorageMB = trial.EnergyJ, trial.StorageMb // links show what they would book
+	during := SpanQuery{From: cmp.Or(search.Request.NotBefore, s.charter.Start), To: cmp.Or(search.Request.NotAfter, moment(endOfTime-1))}
 	found := client.Page[client.Opportunity]{Next: search.Next}
 	for rounds := 1; rounds <= maxSearchRounds || len(found.Items) == 0; rounds++ {
 		round, cursors, err := s.findOpportunities(c.Context(), r, during, PageQuery{Limit: rounds * searchRound, Cursor: found.Next})

@@ -170,8 +170,8 @@ func (e *evidence) plainlyOpenFrom(lane *laneUse, sent time.Duration, answer *re
 func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.Exchange) (start int64, ok bool) {
 	r, from := answer.Request, e.plainlyOpenFrom(lane, sent, answer)
 	for block := range e.Charter.Dealt(lane.satellite, lane.nation, from, min(r.NotAfter, e.Run.Mission(sent)+e.Charter.HorizonS)) {
-		g := record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: r.DurationS}
-		if !g.Granted() || g.End() > block.End || g.Start/3600 != (g.End()-1)/3600 {
+		g := record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: e.slewS(lane.satellite) + r.DurationS} // with its slew
+		if r.DurationS <= 0 || !e.suits(r, lane.satellite) || g.End() > block.End || g.Start/3600 != (g.End()-1)/3600 {
 			continue
 		}
 		need := lane.spent[g.Start/3600]

@@ -30,7 +30,10 @@ type check struct {
 var checks = []check{
 	{"saved_orders_survive", "An answer is never taken back, and a saved order is never lost.", false, savedOrdersSurvive},
 	{"grants_match_requests", "An order gets what a client asked for, and nothing else.", false, grantsMatchRequests},
-	{"targets_in_view", "An order for a point gets a window in which its satellite sees it.", false, targetsInView},
+	{"targets_in_view", "An order for a point gets a window in which its satellite sees it, within its angle.", false, targetsInView},
+	{"targets_are_lit", "An optical image gets a window in which the sun is as high as its order asks.", false, targetsAreLit},
+	{"darkness_is_true", "Darkness is blamed only where there is no light.", false, darknessIsTrue},
+	{"time_to_slew", "A satellite has time to turn before each order.", false, timeToSlew},
 	{"orders_end", "A saved order is executed or reported ended, never silently dropped.", true, ordersEnd},
 	{"endings_are_true", "An order reported executed ran; one reported otherwise did not.", true, endingsAreTrue},
 	{"no_overlap", "No two grants overlap in time, energy or storage.", false, noOverlap},

@@ -158,7 +158,7 @@ func (e *evidence) borrowed() map[*story]bool {
 	borrowed := map[*story]bool{}
 	for _, grants := range e.grants {
 		for _, s := range grants {
-			for block := range e.Charter.Deal(s.last.Satellite, s.last.Start, s.last.End()) {
+			for block := range e.Charter.Deal(s.last.Satellite, e.claimed(s.last.Grant).start, s.last.End()) {
 				if block.Nation != s.nation {
 					borrowed[s] = true
 				}

@@ -62,7 +62,7 @@ func windows(runs []run, from, durationS int64) (n int64) {
 // fitting counts how many of each typical order fit an account on a satellite from a time on.
 func (a account) fitting(model *charter.Satellite, from int64) (n counts) {
 	for i, o := range typical[model.Kind] {
-		n[i] = int32(max(0, min(windows(a.runs, from, o.durationS), a.held.EnergyJ/o.budget.EnergyJ, a.held.StorageMB/o.budget.StorageMB)))
+		n[i] = int32(max(0, min(windows(a.runs, from, model.SlewS+o.durationS), a.held.EnergyJ/o.budget.EnergyJ, a.held.StorageMB/o.budget.StorageMB)))
 	}
 	return n
 }
@@ -135,6 +135,7 @@ type reserve struct {
 	kind    charter.Kind
 	account account
 	from    int64
+	slewS   int64
 }
 
 // reserve takes the lender's account as it was at the end of a span, and the least room that the
@@ -143,7 +144,7 @@ func (h *holdings) reserve(lender int, key satelliteHour, during span) reserve {
 	accounts := h.slot(key).accounts[lender]
 	r := reserve{
 		kind: h.Charter.Satellites[key.satellite].Kind, account: accounts.at(during.to).within(accounts[0].value),
-		from: h.usableAlone(lender, key.satellite, during.to),
+		from: h.usableAlone(lender, key.satellite, during.to), slewS: h.slewS(key.satellite),
 	}
 	oneIn := int32(4)
 	if key.hour*3600-h.Run.Mission(during.from) > farAheadS {
@@ -176,7 +177,7 @@ func (r *reserve) spares(window run) bool {
 			if left >= r.orders[i] {
 				break
 			}
-			left += int32(windows([]run{{held.start, min(held.end, window.start)}, {max(held.start, window.end), held.end}}, r.from, o.durationS))
+			left += int32(windows([]run{{held.start, min(held.end, window.start)}, {max(held.start, window.end), held.end}}, r.from, r.slewS+o.durationS))
 		}
 		if left < r.orders[i] {
 			return false

@@ -238,8 +238,8 @@ type second struct {
 
 func (e *evidence) seconds(g record.Grant) iter.Seq[second] {
 	return func(yield func(second) bool) {
-		h := e.hours[satelliteHour{g.Satellite, g.Start / 3600}]
-		for block := range e.Charter.Deal(g.Satellite, g.Start, g.End()) {
+		h := e.hours[satelliteHour{g.Satellite, e.claimed(g).start / 3600}]
+		for block := range e.Charter.Deal(g.Satellite, e.claimed(g).start, g.End()) {
 			for t := block.Start; t < block.End; t++ {
 				if t%3600 == 0 {
 					h = e.hours[satelliteHour{g.Satellite, t / 3600}]
@@ -259,7 +259,7 @@ func (e *evidence) seconds(g record.Grant) iter.Seq[second] {
 // hoursOf yields the hours that a grant touches, if they have deeds.
 func (e *evidence) hoursOf(g record.Grant) iter.Seq[*hour] {
 	return func(yield func(*hour) bool) {
-		for at := g.Start / 3600; at <= (g.End()-1)/3600; at++ {
+		for at := e.claimed(g).start / 3600; at <= (g.End()-1)/3600; at++ {
 			if h := e.hours[satelliteHour{g.Satellite, at}]; h != nil && !yield(h) {
 				return
 			}

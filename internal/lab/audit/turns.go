@@ -56,7 +56,9 @@ func (e *evidence) secondsInTurn(s *story, f *Finding) {
 	if !known {
 		return
 	}
-	overlaps := func(run record.Seconds) bool { return run.Start < s.last.End() && s.last.Start < run.Start+run.LengthS }
+	overlaps := func(run record.Seconds) bool {
+		return run.Start < s.last.End() && e.claimed(s.last.Grant).start < run.Start+run.LengthS
+	}
 	for h := range e.hoursOf(s.last.Grant) {
 		for _, d := range h.deeds {
 			if d.Giver == s.nation && granted.Deeds < d.Number && d.Number <= freed.Deeds && slices.ContainsFunc(d.Time, overlaps) {

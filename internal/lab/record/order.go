@@ -56,6 +56,15 @@ type Request struct {
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge string      `json:"acknowledge,omitempty"`
 	IfShort     string      `json:"if_short,omitempty"`
+	Image
+}
+
+// An Image is what a request with a target may add.
+type Image struct {
+	Sensor         string   `json:"sensor,omitempty"`
+	MinSunDeg      *float64 `json:"min_sun_deg,omitempty"`
+	MaxOffNadirDeg *float64 `json:"max_off_nadir_deg,omitempty"`
+	Prefer         string   `json:"prefer,omitempty"`
 }
 
 // An Order is an order as its owner showed it.

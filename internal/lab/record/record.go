@@ -75,6 +75,8 @@ type Run struct {
 	// ClockSlack is how far the clocks that date the logs may be from the drill's. It is zero on one machine.
 	ClockSlack time.Duration `json:"clock_slack_ns,omitempty"`
 
+	// Simulated means that the run had delays and lending terms which the record does not show.
+	Simulated bool `json:"-"`
 	// InventedSky means that the ledgers were told at random which satellite sees a
 	// target. Only the simulator does that.
 	InventedSky bool `json:"-"`

@@ -95,9 +95,7 @@ func (r *replica) step(event control.Event) {
 		case control.Publish:
 			r.publish(a)
 		case control.Sight:
-			// The ledger takes the proposer's word for sightings, and these are made up. See drawRequest.
-			all := r.sightings[a.Request.Id]
-			r.after(r.between(0, 30*time.Millisecond), func() { r.step(control.Sighted{ID: a.ID, Sightings: all[:min(len(all), a.Limit)]}) })
+			r.after(r.between(0, 30*time.Millisecond), func() { r.step(r.sight(a)) })
 		}
 	}
 }

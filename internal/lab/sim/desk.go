@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
@@ -60,7 +61,8 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	n.sightings[id] = sightings
 	serve := func(answer func(ledger.Result)) {
-		n.submit(&ledger.Admit{Request: r, Sightings: sightings[:min(len(sightings), ledger.FewSightings)]}, answer)
+		first := control.Sight{Request: r, Within: r.Range(n.mission()+n.charter.CutoffS, n.charter.HorizonS), Limit: ledger.FewSightings}
+		n.submit(&ledger.Admit{Request: r, Sightings: n.sight(first).Sightings}, answer)
 	}
 	n.call(submit, serve)
 
@@ -99,6 +101,10 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 		}
 	}
 	r.NotAfter = min(r.NotBefore+n.number(0, pick(n.world, escrow.HourS/2, reachS, reachS, reachS)), n.mission()+reachS) + r.DurationS
+	if n.physical() {
+		n.makePhysical(r, n.chance(0.2+h.aimed))
+		return r, nil
+	}
 	if !n.chance(h.aimed) {
 		return r, nil
 	}
@@ -207,8 +213,12 @@ func requestOf(r *ledger.Request) *record.Request {
 	}
 	if r.Target != nil {
 		request.Target = &[2]float64{r.Target.LonDeg, r.Target.LatDeg}
-	} else {
+	}
+	if r.Target == nil || r.OnSatellite {
 		request.Satellite = new(int(r.Satellite))
+	}
+	if i := r.Image; i != nil {
+		request.Image = record.Image{Sensor: charter.Sensor(i.Sensor).Word(), MinSunDeg: i.MinSunDeg, MaxOffNadirDeg: i.MaxOffNadirDeg}
 	}
 	if r.Acknowledge != ledger.Request_UNSTATED {
 		request.Acknowledge = strings.ToLower(r.Acknowledge.String())

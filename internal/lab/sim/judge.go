@@ -26,7 +26,8 @@ func (w *world) atRest() bool {
 // look inside it, and asks the auditor for the rest.
 func (w *world) judge() {
 	w.record.Run.Ended, w.record.Run.Read = w.now, w.now
-	w.record.Run.InventedSky = true
+	w.record.Run.InventedSky = !w.physical()
+	w.record.Run.Simulated = true
 	for _, n := range w.nations {
 		for _, c := range n.contacts {
 			w.record.Contacts = append(w.record.Contacts, record.Contact{Station: c.Station, Satellite: c.Satellite, Start: c.Start, End: c.End})

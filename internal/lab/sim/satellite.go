@@ -139,9 +139,12 @@ func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 	if n.keys[string(key)] == nil {
 		return
 	}
+	model := &s.charter.Satellites[s.index]
+	cost := model.LeastCost(seconds.LengthS - model.SlewS)
 	segment := s.accord.Sign(n.keys[string(key)], &msg.Segment{
 		Nation: int32(n.index), Mandate: mandate, Satellite: int32(s.index), Written: s.clock(), Commands: []*msg.Command{{
-			Order: math.MaxUint32, Mandate: mandate, Start: seconds.Start, DurationS: seconds.LengthS,
+			Order: math.MaxUint32, Mandate: mandate, Start: seconds.Start + model.SlewS, DurationS: seconds.LengthS - model.SlewS,
+			EnergyJ: cost.EnergyJ, StorageMb: cost.StorageMB,
 			Epochs: []*msg.Stretch{{LengthS: seconds.LengthS, Epoch: seconds.Epoch - 1}},
 		}},
 	})

@@ -28,6 +28,7 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // Every time.Duration here is wall time, as the auditor counts it, and every
@@ -79,6 +80,7 @@ type world struct {
 
 	charter    *charter.Charter
 	accord     msg.Accord
+	sky        *orbit.Sky
 	links      [][]link // from one nation to another
 	nations    []*nation
 	stations   []*groundStation

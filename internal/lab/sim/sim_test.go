@@ -31,6 +31,12 @@ func play(t *testing.T, first uint64, count int) (tally map[string]int) {
 
 func TestAFewSeeds(t *testing.T) { play(t, 1, 12) }
 
+func TestAFewSeedsOfThePhysicalFleet(t *testing.T) {
+	for i := range uint64(3) {
+		play(t, 1_000_002+4*i, 1)
+	}
+}
+
 // TestNewSeeds also makes sure that the runs still reach what they are meant to try.
 func TestNewSeeds(t *testing.T) {
 	if !long() {
@@ -45,7 +51,7 @@ func TestNewSeeds(t *testing.T) {
 		"changes of leader while orders waited",
 		"stale commands refused", "segments cut short", "chunks relayed", "assents to rulings", "orders run under a new key",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
-		"orders executed time_unsure", "satellites hoodwinked", "satellites with their disks swapped",
+		"orders refused no_light", "orders executed time_unsure", "satellites hoodwinked", "satellites with their disks swapped",
 	} {
 		// The rarest comes only about ten times in 500 seeds, and several at once, so the first ones may well lack it.
 		for ; tally[what] == 0 && played < mostSeeds; played += moreSeeds {

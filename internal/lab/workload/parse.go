@@ -75,6 +75,7 @@ func (h Header) check() error {
 		within("replicas", h.Replicas, 0, maxReplicas),
 		within("antennas", h.Antennas, 0, maxSatellites),
 		h.checkLinks(),
+		oneOf("fleet", cmp.Or(h.Fleet, Reference), Reference, Physical),
 		within("ends", h.Ends, 0, maxSeconds),
 	)
 }
@@ -102,6 +103,7 @@ type orderLine struct {
 	StorageMB   *float64  `json:"storage_mb"`
 	Acknowledge string    `json:"acknowledge"`
 	IfShort     string    `json:"if_short"`
+	Image
 }
 
 type faultLine struct {
@@ -144,6 +146,7 @@ func (o *orderLine) order(h Header) (*Order, error) {
 	if err := cmp.Or(
 		checkKey(o.ID, o.Nation, h),
 		o.checkPlace(h),
+		o.checkImage(h),
 		required("not_before", o.NotBefore, -maxSeconds, maxSeconds),
 		required("not_after", o.NotAfter, -maxSeconds, maxSeconds),
 		whole("duration_s", o.DurationS, 1, maxSeconds),
@@ -159,7 +162,7 @@ func (o *orderLine) order(h Header) (*Order, error) {
 		// Only the whole seconds inside the range are of use.
 		NotBefore: int64(math.Ceil(*o.NotBefore)), NotAfter: int64(math.Floor(*o.NotAfter)),
 		DurationS: int64(*o.DurationS), EnergyJ: int64(*o.EnergyJ), StorageMB: int64(*o.StorageMB),
-		Acknowledge: acknowledge, IfShort: ifShort,
+		Acknowledge: acknowledge, IfShort: ifShort, Image: o.Image,
 	}
 	if order.NotAfter < order.NotBefore {
 		return nil, errors.New("not_after is before not_before")

@@ -49,6 +49,7 @@ type (
 	Sighted struct {
 		ID        ID
 		Sightings []*ledger.Sighting
+		Darkness  *ledger.Darkness // if there is none for want of light
 	}
 	// Failed ends any action. It may have taken effect all the same.
 	Failed struct{ ID ID }
@@ -98,6 +99,7 @@ type (
 		Request *ledger.Request
 		Within  escrow.Run
 		Limit   int
+		Horizon int64 // how far to look for the next light; 0 if darkness is of no interest
 	}
 )
 

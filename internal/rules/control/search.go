@@ -91,6 +91,7 @@ func (ss *searches) sighted(e Sighted) {
 	for _, s := range ss.active {
 		if s.sight == e.ID {
 			s.sight, s.found, s.limit = 0, e.Sightings, s.nextLimit()
+			s.darkness = e.Darkness
 		}
 	}
 }
@@ -131,6 +132,7 @@ func (ss *searches) tick(p *pass) *waiter {
 	}
 	w := s.waiter
 	w.sightings, w.prospect, w.surveyed = s.picked, max(s.best, hopeless), false
+	w.ranked = nil
 	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {
 		w.sightings = append(w.sightings, s.doubtful...)
 	}
@@ -153,15 +155,15 @@ func (s *search) advance(p *pass) bool {
 	}
 	s.judged += len(some)
 	switch {
-	case s.best == free && len(s.picked) == pickedSightings:
+	case s.best == s.ideal() && len(s.picked) == pickedSightings:
 		return true
 	case s.judged < len(s.found):
 		return false
-	case s.best == free || len(s.found) < s.limit:
+	case s.best == s.ideal() || len(s.found) < s.limit:
 		return true
 	}
 	s.sight = p.newID()
-	p.do(Sight{s.sight, s.request, s.within, s.nextLimit()})
+	p.do(Sight{s.sight, s.request, s.within, s.nextLimit(), p.Ledger.Now() + p.Ledger.Charter().HorizonS})
 	return false
 }
 
@@ -171,7 +173,7 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	if placed.Satellite < 0 { // it is too brief
 		return
 	}
-	prospect := room(placed)
+	prospect := min(room(placed), s.ideal())
 	// It takes a while to tell whether anyone could lend, so that is done only where it matters.
 	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
 		prospect = p.loanProspect(s.waiter, hoped, placed, s.best < silentLender)

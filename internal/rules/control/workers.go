@@ -10,7 +10,6 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
-	"accord.example/boreal/internal/world/orbit"
 )
 
 // Open checks the signatures of an answer's deeds, and keeps those before the first that is bad.
@@ -53,18 +52,4 @@ func (p Publish) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed2551
 		})
 	}
 	return &ledger.Command{Does: &ledger.Command_Publish{Publish: publish}}, nil
-}
-
-// Find searches the sky, earliest first.
-func (s Sight) Find(sky *orbit.Sky) Sighted {
-	sighted, target := Sighted{ID: s.ID}, s.Request.Target
-	for _, o := range sky.OpportunitiesOf(s.Request.Imager(), target.LonDeg, target.LatDeg, s.Within.Start, s.Within.End, s.Limit) {
-		sighted.Sightings = append(sighted.Sightings, SightingOf(o))
-	}
-	return sighted
-}
-
-// SightingOf returns an opportunity in the ledger's form.
-func SightingOf(o orbit.Opportunity) *ledger.Sighting {
-	return &ledger.Sighting{Satellite: int32(o.Satellite), Start: o.Start, End: o.End}
 }

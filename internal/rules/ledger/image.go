@@ -7,6 +7,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/imaging"
+	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/orbit"
 )
 
@@ -111,4 +112,12 @@ func (r *Request) checkFleet(c *charter.Charter) error {
 	default:
 		return invalid("sensor", "the fleet has no %v imager", sensor)
 	}
+}
+
+// withDarkness blames darkness, if there is any, for a placement that has no sighting.
+func (p Placement) withDarkness(dark *Darkness) Placement {
+	if dark != nil && p.Reason == msg.Reason_NOT_VISIBLE {
+		p.Reason, p.nextLight = msg.Reason_NO_LIGHT, dark.NextLight
+	}
+	return p
 }

@@ -89,14 +89,6 @@ func (r *Request) Range(now, horizonS int64) escrow.Run {
 	return allowed
 }
 
-// Imager is the one satellite that may image a request's target, or -1 if any may.
-func (r *Request) Imager() int {
-	if r.OnSatellite {
-		return int(r.Satellite)
-	}
-	return -1
-}
-
 // Budget is the energy and storage that a request needs.
 func (r *Request) Budget() charter.Budget {
 	return charter.Budget{EnergyJ: r.EnergyJ, StorageMB: r.StorageMb}

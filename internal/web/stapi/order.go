@@ -64,6 +64,7 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 	opportunity := Document{}
 	if o.Window != nil {
 		opportunity = Document{"product_id": Product, "datetime": interval(o.Window.Start, o.Window.End), "satellite": o.Satellite, "borrowed": o.Borrowed}
+		withView(opportunity, o.View)
 	}
 	search := Document{"datetime": interval(cmp.Or(o.NotBefore, created), cmp.Or(o.NotAfter, created.Add(horizon))), "geometry": pointAt(*o.Target)}
 	if o.OnSatellite {
@@ -71,10 +72,10 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 	}
 	properties := Document{
 		"product_id": Product, "created": created, "status": statuses[len(statuses)-1], "opportunity_properties": opportunity, "search_parameters": search,
-		"order_parameters": Document{
+		"order_parameters": withLimits(o.Image, Document{
 			"duration_s": o.DurationS, "energy_j": o.EnergyJ, "storage_mb": o.StorageMB,
 			"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note, "attempt": o.Attempt,
-		},
+		}),
 		"retryable": o.Retryable,
 	}
 	if o.Ran != "" {

@@ -89,3 +89,47 @@ func TestAWindowAtASightingsEdgeSurvivesDriftWithinTheMargin(t *testing.T) {
 		t.Errorf("only %d sightings were tried", windows)
 	}
 }
+
+// Whatever seconds are free, the first part that has room must hold nearly the best window that has.
+func TestTheFirstSteepPartWithRoomHasAboutTheBestAngle(t *testing.T) {
+	c, random := draft(t, charter.Size{Satellites: 24, Physical: true}), rand.New(rand.NewPCG(3, 4))
+	sky, from, worstDeg := c.NewSky(), c.Start.Unix(), 0.0
+	for range 200 {
+		s := Search{Aim{360*random.Float64() - 180, 140*random.Float64() - 70, 10, 45}, c, sky, anyImager}
+		durationS, everyS := 1+random.Int64N(8), 1+random.Int64N(300)
+		angles := func(o orbit.Opportunity) (free []float64) {
+			for start := o.Start; start+durationS <= o.End; start++ {
+				if start%everyS == 0 {
+					free = append(free, sky.OffNadirDeg(o.Satellite, s.LonDeg, s.LatDeg, start+durationS/2))
+				}
+			}
+			return free
+		}
+		bestDeg, gotDeg := 180.0, 180.0
+		for o := range s.Sightings(from, from+86400) {
+			bestDeg = slices.Min(append(angles(o), bestDeg))
+		}
+		for o := range s.Steepest(from, from+86400, durationS) {
+			if free := angles(o); len(free) > 0 {
+				gotDeg = slices.Max(free)
+				break
+			}
+		}
+		if worstDeg = max(worstDeg, gotDeg-bestDeg); gotDeg < bestDeg || gotDeg > bestDeg+max(closeDeg, bestDeg/4)+0.01 {
+			t.Errorf("%+v: it got %.2f degrees, and the best is %.2f", s.Aim, gotDeg, bestDeg)
+		}
+	}
+	t.Logf("at worst %.2f degrees from the best", worstDeg)
+}
+
+func TestTromsoHasItsFirstLightInFebruary(t *testing.T) {
+	c := draft(t, charter.Size{Physical: true})
+	s, from := Search{Aim{18.9, 69.6, 10, 45}, c, c.NewSky(), anyImager}, c.Start.Unix()
+	next := func() string { return time.Unix(s.NextLight(from, from+c.HorizonS, 4), 0).UTC().Format("2006 Jan 2") }
+	if !s.Dark(from, from+86400, 4) || s.Dark(from, from+86400, 600) || next() != "2027 Feb 22" {
+		t.Errorf("its first light is on %s", next())
+	}
+	if s.MinSunDeg = 50; s.NextLight(from, from+c.HorizonS, 4) != 0 {
+		t.Errorf("the sun reaches 50 degrees on %s", next())
+	}
+}

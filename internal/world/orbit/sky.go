@@ -123,11 +123,6 @@ func First(limit int, sightings iter.Seq[Opportunity]) (found []Opportunity) {
 	return found
 }
 
-// OpportunitiesOf is Opportunities for one imager alone, or for all if that is -1.
-func (s *Sky) OpportunitiesOf(imager int, lonDeg, latDeg float64, from, to int64, limit int) []Opportunity {
-	return First(limit, s.SightingsBy(func(satellite int, _ int64) bool { return imager < 0 || satellite == imager }, lonDeg, latDeg, from, to))
-}
-
 // Sightings yields the chances to image a point between from and to, clipped to that range,
 // earliest first. Its cost grows with the time that it searches, so the caller bounds the range.
 func (s *Sky) Sightings(lonDeg, latDeg float64, from, to int64) iter.Seq[Opportunity] {

@@ -3,7 +3,7 @@
 import { get, poll, post } from './api.js';
 import { h, show } from './dom.js';
 import { address, mayTask } from './live.js';
-import { badge, energy, failure, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
+import { badge, degrees, energy, failure, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -57,9 +57,10 @@ export function followOrder(root, signal, onChange) {
 
   async function tryAgain() {
     const { target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt = 0 } = order;
+    const { sensor, min_sun_deg, max_off_nadir_deg, prefer } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    complaint = await post('orders', request).then(() => null, failure);
+    complaint = await post('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer }).then(() => null, failure);
     hurry();
   }
 
@@ -82,6 +83,11 @@ export function followOrder(root, signal, onChange) {
   return watch;
 }
 
+const limits = order => [
+  order.sensor, 'min_sun_deg' in order && `sun at least ${order.min_sun_deg}°`, order.max_off_nadir_deg && `at most ${order.max_off_nadir_deg}° off nadir`,
+  order.prefer && spaced(order.prefer),
+].filter(Boolean).join(', ');
+
 function describe(order) {
   const history = order.history ?? [];
   const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
@@ -97,7 +103,9 @@ function describe(order) {
       order.attempt && fact('Tried again', plural(order.attempt, 'time')),
       fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
       order.target && fact('Target', place(order.target)),
-      fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`),
+      order.view && fact('View', `${degrees(order.view.off_nadir_deg)} off nadir, with the sun at ${degrees(order.view.sun_elevation_deg)}`),
+      limits(order) && fact('Limits', limits(order)),
+      fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`, order.slew_s && `, ${order.slew_s} s to slew`),
       order.window && fact('Fencing', `mandate ${order.mandate}, epoch ${order.epochs?.map(stretch => stretch.epoch).join(', ') ?? 0}`),
       order.note && fact('Note', h('bdi.note', order.note))),
     h('ol.history', history.map(event => h('li', h('time', time(event.at)), h('b', spaced(event.state)),
