@@ -144,7 +144,7 @@ func (a *accord) order(o *workload.Order) {
 		r.Satellite = int32(*o.Satellite)
 	} else {
 		r.Target = &msg.Point{LonDeg: o.Target[0], LatDeg: o.Target[1]}
-		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.sky).Sightings
+		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.charter, a.sky).Sightings
 	}
 	sentMs := a.nowMs
 	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {

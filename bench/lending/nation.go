@@ -86,7 +86,7 @@ func (n *nation) step(event control.Event) {
 		case control.Propose:
 			n.after(commitMs, func() { n.step(control.Committed{ID: a.ID, Results: n.apply(a.Commands...)}) })
 		case control.Sight:
-			n.after(0, func() { n.step(a.Find(n.sky)) })
+			n.after(0, func() { n.step(a.Find(n.charter, n.sky)) })
 		case control.Ask:
 			n.asks = append(n.asks, ask{n, a.ID})
 			n.races.noteAsk(n.nowMs, n.index, a.Lender, a.Ask)

@@ -10,6 +10,7 @@ import (
 type Scenario struct {
 	Name, About string
 	Accord      Size
+	Fleet       string  // left out: the reference one
 	Cores       int     // how many it should have to itself; with 8 it runs alone
 	Drain       float64 // seconds from the script's end to the final reading
 	Relays      bool    // siblings talk through the checker, so that one can be isolated
@@ -33,6 +34,8 @@ var scenarios = []Scenario{
 		Accord: seven, Cores: 4, Drain: 28, Script: disaster},
 	{Name: "crisis", About: "no fault: a hungry nation, hot satellites, and every kind of request",
 		Accord: seven, Cores: 3, Drain: 28, Script: crisis},
+	{Name: "images", About: "optical and radar images by day and night, with limits, while a nation is cut off and a leader dies",
+		Accord: Size{5, 15, 24, 240}, Fleet: "physical", Cores: 3, Drain: 28, Script: images},
 	{Name: "stale-epoch", About: "a cut-off nation and its stations forget a gift, and send up commands for those seconds",
 		Accord: three, Cores: 2, Drain: 14, Script: staleEpoch},
 	{Name: "silences", About: "seven nations want exact windows, while nations, single links and stations fall silent",

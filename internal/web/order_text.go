@@ -24,7 +24,7 @@ func writeOrder(w http.ResponseWriter, status int, o client.Order) {
 
 func isPlainGrant(o *client.Order) bool {
 	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Note == "" &&
-		!o.Retryable && o.Missing == nil && o.Attempt == 0 && !o.OnSatellite &&
+		!o.Retryable && o.Missing == nil && o.Attempt == 0 && !o.OnSatellite && o.NextLight.IsZero() && o.View == nil && o.Image == (client.Image{}) &&
 		len(o.Epochs) == 0 && len(o.History) == 0 && !o.Borrowed && !o.Cancelling && !o.Overdue && !o.SatelliteSilent && o.Ran == "" && o.Started == nil
 }
 
@@ -52,6 +52,9 @@ func appendPlainGrant(b []byte, o *client.Order) []byte {
 	}
 	b = appendTime(b, `,"window":{"start":`, o.Window.Start)
 	b = append(appendTime(b, `,"end":`, o.Window.End), '}')
+	if o.SlewS != 0 {
+		b = appendNumber(b, `,"slew_s":`, o.SlewS)
+	}
 	if o.LaneNumber != 0 {
 		b = strconv.AppendUint(append(b, `,"lane_number":`...), o.LaneNumber, 10)
 	}

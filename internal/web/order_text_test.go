@@ -49,6 +49,8 @@ func fill(t *testing.T, v reflect.Value) {
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 	case v.Type() == reflect.TypeOf(moment(1)):
 		v.Set(reflect.ValueOf(moment(1 << 31)))
+	case v.Kind() == reflect.Struct:
+		fill(t, v.Field(0))
 	default:
 		t.Fatalf("no way to fill a %v", v.Type())
 	}
