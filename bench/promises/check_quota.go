@@ -87,7 +87,7 @@ func checkStaleEpoch(f *Facts, v *Finding) {
 			refused[e.Reason]++
 		case "executed":
 			c, stale := e.Command, false
-			for s := c.Start - f.Fleet[sat].Slew; s < c.Start+c.Duration; s++ {
+			for s := c.Start - int64(f.Fleet[sat].Slew); s < c.Start+c.Duration; s++ {
 				claimed := 0
 				if i := slices.IndexFunc(c.Epochs, func(r BoardRun) bool { return r.Start <= s && s < r.Start+r.Length }); i >= 0 {
 					claimed = c.Epochs[i].Epoch
