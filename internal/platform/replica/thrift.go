@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	// callersWaitFor is how long a follower's callers may wait for later entries than their own.
 	callersWaitFor = 5 * time.Second
 )
-
-var thriftMode = os.Getenv("THRIFT")
 
 // thrift is the loop's part of that.
 type thrift struct {
@@ -58,7 +55,7 @@ func (l *loop) noteNeeds(from *peer, forwards bool, m *raftpb.Message) {
 
 // sendOrHold sends one of Raft's messages, now or soon.
 func (l *loop) sendOrHold(to *peer, m stamped) {
-	if m.GetType() != raftpb.MsgApp || thriftMode == "0" {
+	if m.GetType() != raftpb.MsgApp {
 		l.release(to)
 		l.send(to, parcel{stamped: m})
 		return
@@ -76,7 +73,7 @@ func (l *loop) sendOrHold(to *peer, m stamped) {
 	case to.heldBytes > mostHeldBytes || time.Since(to.forwardedAt) < callersWaitFor || l.leaving || l.view.LeadTransferee != 0:
 		l.release(to)
 	case len(m.Entries) == 0:
-	case thriftMode == "1" || !l.ready || l.now < l.plainUntil || m.GetIndex() < m.GetCommit() || l.amongFirst(to): // the third is a follower that is catching up
+	case !l.ready || l.now < l.plainUntil || m.GetIndex() < m.GetCommit() || l.amongFirst(to): // the third is a follower that is catching up
 		l.release(to)
 	default:
 		l.startHedge(lastIndex(m))
