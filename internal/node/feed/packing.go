@@ -38,7 +38,9 @@ func (p packing) Compress(w io.Writer) (io.WriteCloser, error) {
 // get the same chunk, and hashing takes a tenth as long.
 func (p packing) pack(plain []byte) []byte {
 	const leastRememberedBytes = 64 << 10
-	if len(plain) < leastRememberedBytes {
+	if len(plain) < leastPackedBytes {
+		return stored(plain)
+	} else if len(plain) < leastRememberedBytes {
 		return p.encoder.EncodeAll(plain, nil)
 	}
 	hash := sha256.Sum256(plain)
@@ -48,6 +50,16 @@ func (p packing) pack(plain []byte) []byte {
 		p.packed.note(time.Now(), hash, packed)
 	}
 	return packed
+}
+
+// leastPackedBytes is more than a heartbeat, whose hashes and signature don't shrink.
+const leastPackedBytes = 512
+
+// stored returns a zstd frame with one raw block (RFC 8878, section 3.1.1).
+func stored(plain []byte) []byte {
+	const noOptions, leastWindow, lastRawBlock = 0, 0, 1
+	block := len(plain)<<3 | lastRawBlock
+	return append([]byte{0x28, 0xb5, 0x2f, 0xfd, noOptions, leastWindow, byte(block), byte(block >> 8), 0}, plain...)
 }
 
 func (p packing) Decompress(r io.Reader) (io.Reader, error) {
