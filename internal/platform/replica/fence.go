@@ -85,7 +85,6 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 			l.node.ReadIndex(nil) // its heartbeats restart the probes that were fenced, sooner than the next tick
 		}
 	}
-	l.noteNeeds(from, envelope.Forward != nil, m)
 	switch {
 	case envelope.Forward != nil && (envelope.History != l.history || !l.worksWith(from.member)):
 		l.send(from, parcel{refusal: refusalOf(envelope.Forward)})

@@ -64,7 +64,6 @@ type loop struct {
 	fence
 	proposals
 	reads
-	thrift
 }
 
 func newLoop(r *Replica, peers map[int]*peer) *loop {
@@ -117,7 +116,6 @@ func (l *loop) run(work context.Context, leave <-chan struct{}) {
 			return
 		}
 		l.observe()
-		l.followCommit()
 		l.submitParked()
 		l.advanceReads()
 		l.flush()
@@ -283,7 +281,7 @@ func (l *loop) dispatch(m stamped) {
 	case m.GetType() == raftpb.MsgPreVote && (!l.settled || l.leaving):
 		// With no pre-votes asked for, no campaign begins.
 	default:
-		l.sendOrHold(l.peers[memberOf(m.GetTo())], m)
+		l.send(l.peers[memberOf(m.GetTo())], parcel{stamped: m})
 	}
 }
 
