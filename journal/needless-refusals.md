@@ -60,5 +60,5 @@ The auditor had come from `ff3034a` with that line's floor. We audited the one r
 | and what a lender has borrowed is no part of it ([bug 51](bugs/bug-51-a-lender-was-emptied.md)) | 1 |
 
 We had been sure of the first cause, and it was the small one. All three nations borrow in that seed, so each held much that wasn't its own.
-The last refusal is not explained. The ledger's count may be 120 s old, and it nets budgets partner by partner, so the auditor is still a little stricter.
-The other 12 are `no_pass`. The three that we read had a cutoff under 0.6 wall seconds away.
+For the last refusal the auditor had the lender one window above its floor. The ledger nets budgets partner by partner, which takes just that one away, so the auditor is still a little stricter.
+The other 12 are `no_pass`, with cutoffs 0.09 to 0.60 wall seconds away, where a grant needs a second.

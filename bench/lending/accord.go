@@ -146,7 +146,7 @@ func (a *accord) order(o *workload.Order) {
 		r.Target = &msg.Point{LonDeg: o.Target[0], LatDeg: o.Target[1]}
 		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.sky).Sightings
 	}
-	sentMs := a.nowMs
+	sentMs, held := a.nowMs, a.nations[o.Nation].ledger.Place(r, submit.Sightings)
 	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {
 		class := "own"
 		switch {
@@ -155,7 +155,7 @@ func (a *accord) order(o *workload.Order) {
 		case answer.Borrowed:
 			class = "borrowed"
 		}
-		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs})
+		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
 		if a.nowMs-sentMs > a.oneWayMs() && class == "borrowed" {
 			a.races.grants = append(a.races.grants, waitedGrant{o.Nation, int(answer.Satellite), answer.Window(), sentMs, a.nowMs})
 		}

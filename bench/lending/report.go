@@ -17,12 +17,13 @@ type reply struct {
 	class  string // own, borrowed or refused
 	reason msg.Reason
 	waitMs int64
+	local  bool // it was granted no earlier than what its nation held would have allowed
 }
 
 // waitsMs returns a class's waits, shortest first.
 func (a *accord) waitsMs(class string) (waits []int64) {
 	for _, r := range a.replies {
-		if r.class == class {
+		if r.class == class || r.local && class == "local" {
 			waits = append(waits, r.waitMs)
 		}
 	}
@@ -38,7 +39,7 @@ func (a *accord) summary(plan *reference.Plan) string {
 	fill, longestMs := plan.Score(a.outcomes).Fill, int64(0)
 	line := fmt.Sprintf("fill %.1f hot %.1f worst %.1f, %d asks, %d deeds; waited, slow, p99:",
 		100*fill.Overall, 100*fill.Hot, 100*fill.WorstNation, len(a.asks), a.deeds)
-	for _, class := range []string{"own", "borrowed", "refused"} {
+	for _, class := range []string{"own", "borrowed", "refused", "local"} {
 		waits := a.waitsMs(class)
 		if len(waits) == 0 {
 			waits = []int64{0}

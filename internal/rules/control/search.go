@@ -76,6 +76,7 @@ type search struct {
 	best     prospect
 	nearest  ledger.Placement // to a grant, while the best is hopeless
 	picked   []*ledger.Sighting
+	passed   []*ledger.Sighting // they come before those, and need a loan
 	doubtful []*ledger.Sighting // they hang on a station, a timetable or a key
 }
 
@@ -130,7 +131,7 @@ func (ss *searches) tick(p *pass) *waiter {
 		return nil
 	}
 	w := s.waiter
-	w.sightings, w.prospect, w.surveyed = s.picked, max(s.best, hopeless), false
+	w.sightings, w.prospect, w.surveyed = append(s.passed, s.picked...), max(s.best, hopeless), false
 	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {
 		w.sightings = append(w.sightings, s.doubtful...)
 	}
@@ -171,6 +172,9 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	if placed.Satellite < 0 { // it is too brief
 		return
 	}
+	if sighting.Start < s.delayedFrom {
+		s.delayedFrom = min(s.delayedFrom, p.Ledger.DelayedFrom(s.request, one))
+	}
 	prospect := room(placed)
 	// It takes a while to tell whether anyone could lend, so that is done only where it matters.
 	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
@@ -181,6 +185,9 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	}
 	switch same := prospect == s.best; {
 	case prospect > s.best || same && prospect == hopeless && placed.Beats(s.nearest):
+		if s.best >= lendable && s.movesLane() {
+			s.passed = append(s.passed, s.picked[:min(len(s.picked), ledger.FewSightings)]...)
+		}
 		s.best, s.nearest, s.picked = prospect, placed, one
 	case same && prospect >= lendable && len(s.picked) < pickedSightings, same && len(s.picked) < ledger.FewSightings && !s.nearest.Beats(placed):
 		s.picked = append(s.picked, sighting)
