@@ -74,6 +74,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
 
 ## Speed and size
+- [Remembering good signatures](remembering-signatures.md): a third of the simulator's time, by checking each once.
 - [baseline](baseline.md): the first commit that kept every promise, which later ones are measured against.
 - [earlier-figures](earlier-figures.md): what was measured up to `164d889`, with every target and miss.
 - [flat-out](flat-out.md): one thread decides, and everything else is moved off it.
@@ -257,7 +258,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 172](bugs/bug-172-a-lapsed-vote-holds-safe-mode.md): a lapsed vote kept a nation in safe mode for 33 days.
 - [Bug 188](bugs/bug-188-a-change-of-key-lifts-a-revocation.md): a routine change of key lifted a revocation on some satellites.
 - [Bug 192](bugs/bug-192-a-revocation-that-ends-nothing.md): a revocation could carry and end nothing.
-- [Bug 201](bugs/bug-201-a-change-of-key-undoes-a-reinstatement.md): a change of key undid a reinstatement that was open beside it (partly open).
+- [Bug 201](bugs/bug-201-a-change-of-key-undoes-a-reinstatement.md): a change of key undid a reinstatement that was open beside it.
 - [Bug 209](bugs/bug-209-the-last-mandate.md): one motion could use up a nation's mandates.
 - [Bug 211](bugs/bug-211-a-key-replaced-on-some-satellites.md): a key that was replaced on only some satellites could get them back.
 - [Bug 174](bugs/bug-174-a-clean-restart-among-five.md): with two replicas of five dead, a clean restart of a third stops the nation.
@@ -339,7 +340,8 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 271](bugs/bug-271-a-burst-on-a-deep-queue.md): on a thin link with one deep queue, a burst of orders looked like a cut, and redials kept it so.
 - [Bug 281](bugs/bug-281-superseded-during-a-halt.md): an order that was superseded just before a new life began ended as `no_record`.
 - [Bugs 272, 275 and 276](a-new-life.md): orders that the keepers held were not read back.
-- [Bugs 280 and 284](a-copy-elsewhere.md): a nation that was rolled back while its stations were down granted a second twice.
+- [Bug 280](a-copy-elsewhere.md): a nation that was rolled back while its stations were down granted a second twice.
+- [Bug 284](bugs/bug-284-two-branches.md): after a rollback that a start did not notice, lost orders were denied and dropped.
 - [Bug 283](bugs/bug-283-a-lost-attempt.md): an old ledger said that a retryable refusal never ran, though its next attempt had.
 - [Bug 273](bugs/bug-273-two-lost-nations.md): two nations of four that lost their disks together could never come back.
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.

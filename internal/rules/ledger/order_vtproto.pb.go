@@ -408,6 +408,13 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc5
 	}
+	if m.DisplacedTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisplacedTo))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Awaits) > 0 {
 		for iNdEx := len(m.Awaits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Awaits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1250,6 +1257,9 @@ func (m *Order) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DisplacedTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisplacedTo))
 	}
 	if m.OffNadirDeg != nil {
 		n += 6
@@ -2834,6 +2844,25 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedTo", wireType)
+			}
+			m.DisplacedTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisplacedTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 600:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OffNadirDeg", wireType)
