@@ -2,6 +2,7 @@ package control
 
 import (
 	"iter"
+	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -11,6 +12,9 @@ import (
 
 // After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
 const fewAsks = 2
+
+// A lender that is further away than farRoundTrip is asked only for an order that nearer ones can't cover.
+const farRoundTrip = 500 * time.Millisecond
 
 // borrowing is what has come of an order's asks.
 type borrowing struct {
@@ -49,6 +53,8 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 		case partner.State == health.Unknown:
 			least = expected
 		case calls.failures > 0 || calls.unwitnessed || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
+			least = askable
+		case partner.RoundTrip > farRoundTrip:
 			least = askable
 		default:
 			least = likely

@@ -71,11 +71,16 @@ func (v View) rehearse(satellite int, withinS int64, lenders Nations) (r rehears
 		}
 		slot := b.Slots()[0]
 		budget := escrow.Excess(b.Budget, m.pool(slot).holders[m.self].budget)
-		seconds := b.Window.Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Window).Len()
+		var seconds int64
+		if order.scattered {
+			m.takeBudget(slot, b.Budget, lenders, r.wants)
+		} else {
+			seconds = b.Window.Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Window).Len()
+			m.Take(b, lenders, r.wants)
+		}
 		if budget != (charter.Budget{}) || seconds > 0 {
 			r.helped, r.budget, r.seconds = r.helped+1, escrow.Plus(r.budget, budget), r.seconds+seconds
 		}
-		m.Take(b, lenders, r.wants)
 	}
 	for _, want := range r.wants {
 		r.lastCall = r.lastCall || want.LastCall

@@ -1,6 +1,7 @@
 package lending
 
 import (
+	"accord.example/boreal/internal/zz"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -49,12 +50,12 @@ func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expecte
 	from := max(l.Earliest(satellite), l.LaneEnd(satellite))
 	for i := range count {
 		s := recent[len(recent)-1-i%len(recent)]
-		if !s.Short() && s.Range.End > s.at+plannedS {
+		if zz.K("EXACT", 0) == 1 && s.Range.Len() == s.DurationS || !s.Short() && s.Range.End > s.at+plannedS {
 			continue
 		}
 		at := l.Now() + int64(float64(i)/perS)
 		if sharing[s.Range.End] == 1 {
-			if s.Range.Len() < narrowS {
+			if s.scattered = s.Range.Len() < narrowS; s.scattered {
 				s.Range.Start += at - s.at
 			}
 			s.Range.End += at - s.at

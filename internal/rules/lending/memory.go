@@ -32,6 +32,8 @@ type Memory struct {
 type seen struct {
 	at int64
 	ledger.Demand
+	// scattered says of an expected order that its range is narrow, and may lie anywhere near there. Only its budget can be foreseen.
+	scattered bool
 }
 
 // A remark is what a lender has said that it has run out of.
@@ -68,7 +70,7 @@ func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 		for len(recent) > 0 && recent[0].at+staleS < now {
 			recent = recent[1:]
 		}
-		m.recent[d.Satellite], m.stirred[d.Satellite] = append(recent, seen{now, d}), struct{}{}
+		m.recent[d.Satellite], m.stirred[d.Satellite] = append(recent, seen{at: now, Demand: d}), struct{}{}
 	}
 }
 

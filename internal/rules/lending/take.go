@@ -12,12 +12,10 @@ import (
 const (
 	// MaxWants bounds an ask.
 	MaxWants = 256
-	// marginS is asked for on either side of a window. The exact shortfall would
-	// bring the borrower back for its next order.
-	marginS = 60
-	// A window that spans this many nations' seconds can't be pieced together from
-	// margins, so the nation asks for the whole hour.
-	manyHolders = 3
+	// On a busy satellite, a window's lenders are also asked for what they have within marginS of it. The exact
+	// shortfall would bring the borrower back for its next order. On a quiet one, a margin would only have to go back.
+	marginS    = 60
+	busyOrders = 16 // within aheadS
 	// When seconds are asked for along with a budget, one block in so many is left for the lender's cushion.
 	keptEvery = 4
 )
@@ -62,28 +60,29 @@ func (m *Market) Asked(from Source, want Want) {
 func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
 	slots := b.Slots()
 	for _, slot := range slots {
-		m.takeTime(slot, b.Window.Clip(escrow.Hour(slot.Hour)), lenders, wants)
+		m.takeTime(slot, b.Window.Clip(escrow.Hour(slot.Hour)), m.withMargin(b), lenders, wants)
 	}
 	m.takeBudget(slots[0], b.Budget, lenders, wants)
 }
 
-func (m *Market) takeTime(slot escrow.Slot, window escrow.Run, lenders Nations, wants Wants) {
+// withMargin returns a booking's window, and the seconds around it that more such orders could soon use.
+func (m *Market) withMargin(b Booking) escrow.Run {
+	v := m.supply.view
+	if !m.supply.ahead && aheadS*v.Memory.rate(b.Satellite, v.Ledger.Now()) < busyOrders {
+		return b.Window
+	}
+	return b.Range.Clip(escrow.Run{Start: max(b.Window.Start-marginS, v.Ledger.LaneEnd(b.Satellite)), End: b.Window.End + marginS})
+}
+
+func (m *Market) takeTime(slot escrow.Slot, window, around escrow.Run, lenders Nations, wants Wants) {
 	if m.seconds(slot, Nations{}).Covers(window) {
 		lenders = Nations{}
 	}
-	p, holders := m.timedPool(slot, lenders), 0
-	for nation := range p.holders {
-		holders += min(len(p.holders[nation].time.Within(window)), 1)
-	}
-	around := escrow.Run{Start: window.Start - marginS, End: window.End + marginS}
-	if holders >= manyHolders {
-		around = escrow.Hour(slot.Hour)
-	}
-	around.Start = min(window.Start, max(around.Start, m.supply.view.Ledger.LaneEnd(slot.Satellite)))
+	p := m.timedPool(slot, lenders)
 	for nation := range p.holders {
 		h := &p.holders[nation]
 		taken := h.time.Within(window)
-		if nation != m.self && lenders.Has(nation) && (len(taken.Minus(h.asked.Time)) > 0 || holders >= manyHolders) {
+		if nation != m.self && lenders.Has(nation) && len(taken.Minus(h.asked.Time)) > 0 {
 			want := Want{Bundle: escrow.Bundle{Time: taken.Minus(h.asked.Time)}}
 			if h.floor == nil { // or the margin might use up what the floor allows
 				want.Margin = h.time.Within(around).Minus(h.asked.Time)
