@@ -163,6 +163,7 @@ func (l *Ledger) unfile(o *Order) {
 	l.store.Delete(key(livePrefix, o.Filed()))
 	l.store.Delete(key(stragglerPrefix, o.Filed()))
 	l.queue.Delete(o.Filed())
+	l.promises.awaiting.Delete(o.Filed())
 }
 
 // findPlace displaces an order if its serial or its window is taken. former is the version that it replaces, or nil.
@@ -201,8 +202,8 @@ func (o *Order) endUnsaved(why msg.Reason, now int64) {
 
 // clashes reports whether another order has some of an order's window.
 func (ln *lane) clashes(o *Order) bool {
-	for b := range ln.before(o.Window().End) {
-		return b.serial != o.Serial && b.End > o.Start
+	for b := range ln.before(o.Window().End + ln.slewS) {
+		return b.serial != o.Serial && b.End > o.Start-ln.slewS
 	}
 	return false
 }

@@ -75,7 +75,7 @@ func (v View) rehearse(satellite int, withinS int64, lenders Nations) (r rehears
 		if order.scattered {
 			m.takeBudget(slot, b.Budget, lenders, r.wants)
 		} else {
-			seconds = b.Window.Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Window).Len()
+			seconds = b.Claim().Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Claim()).Len()
 			m.Take(b, lenders, r.wants)
 		}
 		if budget != (charter.Budget{}) || seconds > 0 {
@@ -95,7 +95,7 @@ func (v View) betterNextHour(slot escrow.Slot, d ledger.Demand) bool {
 	fitsDeal := func(hour int64) bool {
 		within := d.Range.Clip(escrow.Hour(hour))
 		for block := range v.Ledger.Charter().Dealt(d.Satellite, self, within.Start, within.End) {
-			if block.End-block.Start >= d.DurationS {
+			if block.End-block.Start >= d.SlewS+d.DurationS {
 				return true
 			}
 		}

@@ -1,7 +1,6 @@
 package lending
 
 import (
-	"accord.example/boreal/internal/zz"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -50,7 +49,8 @@ func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expecte
 	from := max(l.Earliest(satellite), l.LaneEnd(satellite))
 	for i := range count {
 		s := recent[len(recent)-1-i%len(recent)]
-		if zz.K("EXACT", 0) == 1 && s.Range.Len() == s.DurationS || !s.Short() && s.Range.End > s.at+plannedS {
+		// An order for exact seconds nearly always waits for those, and its budget comes with them.
+		if s.Range.Len() == s.DurationS || !s.Short() && s.Range.End > s.at+plannedS {
 			continue
 		}
 		at := l.Now() + int64(float64(i)/perS)
