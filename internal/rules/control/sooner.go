@@ -30,5 +30,6 @@ func (p *pass) sooner(w *waiter, held lending.Booking, chances []ledger.Demand) 
 	if !ok || p.Ledger.RestsOnGift(w.request, b.Satellite, b.Window) && !p.Ledger.RestsOnGift(w.request, held.Satellite, held.Window) {
 		return held
 	}
+	w.optional = true
 	return b
 }
