@@ -156,5 +156,5 @@ Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new
 ## Direct delivery
 | was | is | why |
 |---|---|---|
-| `TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled` | `TestARefusedDeedHoldsUpOnlyItsOwnSlot` | It wanted other slots' deeds to wait, for borrowers that went by the lender's highest number. Since ledger 41 they go by the slot. It now wants those deeds to pass at once. |
+| `TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled` | `TestARefusedDeedHoldsUpOnlyItsOwnSlot` | It wanted other slots' deeds to wait, for borrowers that went by the lender's highest number. Since ledger 41 they go by the slot. It now wants those deeds to pass at once, and loans to stop in the stalled slot alone. |
 | `TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | `TestAnotherSlotsDeedPassesOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | Likewise. The deed with the bad countersignature must still be pending after 5 s. |

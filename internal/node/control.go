@@ -146,7 +146,7 @@ func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) c
 	if err != nil && status.Code(err) != codes.InvalidArgument { // which means that it has yet to hear of the plea's mandate
 		return control.Failed{ID: a.ID}
 	}
-	return a.Open(answer.GetSignatures())
+	return a.Open(answer.GetSignatures(), answer.GetHolders()...)
 }
 
 // answer has the controller answer a partner's ask.

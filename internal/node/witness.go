@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -71,6 +72,9 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 		if recorded[i] {
 			answer.Signatures[i] = panel.Countersign(key, body)
 		}
+	}
+	if slices.Contains(recorded, false) {
+		n.look(func(l *ledger.Ledger) { answer.Holders = l.Holders(witness, recorded) })
 	}
 	n.deliver(panel, plea, answer.Signatures)
 	return answer, nil

@@ -41,7 +41,7 @@ func misnamed(o *record.Order) string {
 	switch {
 	case mustName && len(named) == 0:
 		return "names nobody for its reason, " + o.Reason
-	case !waits && len(slices.Concat(m.Stations, m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses)) > 0:
+	case !waits && len(slices.Concat(m.Stations, m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses, m.Holders)) > 0:
 		return "names someone for a final reason, " + o.Reason
 	case o.Retryable != (waits && o.State == record.Refused):
 		return fmt.Sprintf("has retryable %v for its reason, %s", o.Retryable, o.Reason)

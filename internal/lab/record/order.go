@@ -111,6 +111,7 @@ type Missing struct {
 	Timetables  []int `json:"timetables,omitempty"`
 	Witnesses   []int `json:"witnesses,omitempty"`
 	Satellites  []int `json:"satellites,omitempty"`
+	Holders     []int `json:"holders,omitempty"`
 }
 
 // A Turn is how many grants and deeds a nation had made at some event in its ledger, that event included.

@@ -22,7 +22,7 @@ func (r *Record) Validate() error {
 		if e.Order != nil {
 			v.grant("an answer", e.Order.Grant)
 			m := e.Order.Missing
-			v.nations("an answer", slices.Concat(m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses)...)
+			v.nations("an answer", slices.Concat(m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses, m.Holders)...)
 			v.within("an answer", "station", len(r.Charter.Stations), m.Stations...)
 		}
 	}

@@ -156,9 +156,9 @@ func (r *replica) plead(a control.Plead) {
 	}
 	witness, plea := r.nations[a.Witness], r.accord.Sign(key, a.Plea)
 	r.send(r.index, a.Witness, witness.whileUp(func() {
-		witness.countersign(plea, func(signatures [][]byte) {
+		witness.countersign(plea, func(signatures [][]byte, holders []int32) {
 			r.send(a.Witness, r.index, func() {
-				pleaded := a.Open(signatures)
+				pleaded := a.Open(signatures, holders...)
 				r.countSigners(a, pleaded)
 				r.step(pleaded)
 			}, nil)

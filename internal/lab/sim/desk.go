@@ -244,6 +244,6 @@ func missingOf(m *ledger.Missing) record.Missing {
 	}
 	return record.Missing{
 		Stations: ints(m.GetStations()), Partners: ints(m.GetPartners()), Unwitnessed: ints(m.GetUnwitnessed()),
-		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()),
+		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()), Holders: ints(m.GetHolders()),
 	}
 }

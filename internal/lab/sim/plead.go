@@ -14,7 +14,7 @@ import (
 )
 
 // countersign answers a plea, once its record is committed.
-func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte)) {
+func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte, holders []int32)) {
 	witness, bodies, err := ledger.OpenPlea(n.charter, n.ledger.Mandates(), plea)
 	if err != nil {
 		return // it may not have heard of that mandate yet
@@ -32,7 +32,7 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 				signatures[i] = panel.Countersign(key, bodies[i])
 			}
 		}
-		answer(signatures)
+		answer(signatures, n.ledger.Holders(witness, recorded))
 		n.deliverCountersignatures(plea, signatures)
 	}
 	if recorded, more := n.ledger.Witnessed(n.disk, witness); more {

@@ -51,6 +51,7 @@ type (
 	Pleaded struct {
 		ID         ID
 		Signatures [][]byte // by deed of the plea; nil if there is no good one
+		Holders    []int32  // likewise, if there are any: the nation whose earmark bars the deed, or escrow.Nobody. It may be hostile
 	}
 	// Sighted ends a Sight.
 	Sighted struct {

@@ -146,7 +146,7 @@ func (ld *lender) serve(s *step, b *broker, c *call, gifts []*ledger.Give) []*le
 		case !want.lendable:
 		case s.Ledger.Halted() != "": // its next heartbeat says so
 			want.err = errLate
-		case s.Ledger.Stalled(want.slot.Satellite), s.Ledger.AwaitsClearing(want.slot):
+		case s.Ledger.Stalled(want.slot), s.Ledger.AwaitsClearing(want.slot):
 			want.err = ledger.ErrStalled
 		case overdue[want.slot]:
 			want.err = errLate
@@ -209,6 +209,7 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 		spare.Later = errors.Is(want.err, errLate) || errors.Is(want.err, ledger.ErrNotReady) || errors.Is(want.err, ledger.ErrHalted)
 		spare.Unwitnessed = errors.Is(want.err, ledger.ErrStalled) || errors.Is(want.err, ledger.ErrNoKey)
 		spare.Spent, spare.Refused = !spare.Later, !spare.Later && !spare.Unwitnessed
+		spare.Holder = s.pleader.holder(want.slot)
 	}
 	// While a new key is being looked for, pending deeds only seem to be lost.
 	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite)

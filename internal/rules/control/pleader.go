@@ -17,6 +17,9 @@ const (
 	pleadAgainWithin = 2 * time.Second
 	// StalledAfter, and two round trips, is how long a deed may be pending before the nation stops lending beside it. It outlasts an election at a witness.
 	StalledAfter = 5 * time.Second
+	// barredAfter takes its place for a deed that an earmark bars. That ends within two round trips unless its holder is in trouble, so
+	// until then the witness is asked again at once.
+	barredAfter = time.Second
 	// pleasAtOnce may be under way to one witness, so that a new deed doesn't wait for the last one's round trip.
 	pleasAtOnce    = 12
 	leastPleaDeeds = 8
@@ -42,6 +45,7 @@ type pendingDeed struct {
 	awaited    bool                  // by an order at its receiver, to which witnesses should deliver it
 	signatures map[int][]byte        // by witness, and checked
 	askAt      map[int]time.Duration // by witness: when to ask again
+	holders    map[int]int           // by witness: whose earmark bars it, by the last answer
 }
 
 // witnessCalls is the state of the pleas to one witness.
@@ -107,9 +111,13 @@ func (p *pleader) pleaded(s *step, e Pleaded) {
 		calls.timeouts = max(calls.timeouts-1, 0)
 	}
 	for i, d := range plea.deeds {
-		if e.Signatures[i] != nil && plea.Panel.Agrees(p.panel) {
+		delete(d.holders, plea.Witness)
+		if e.Signatures[i] == nil && i < len(e.Holders) && e.Holders[i] >= 0 && int(e.Holders[i]) < len(s.Partners) {
+			d.holders[plea.Witness] = int(e.Holders[i])
+		}
+		if _, barred := d.holders[plea.Witness]; e.Signatures[i] != nil && plea.Panel.Agrees(p.panel) {
 			d.signatures[plea.Witness] = e.Signatures[i]
-		} else {
+		} else if !barred || s.now > d.since+barredAfter {
 			d.askAt[plea.Witness] = s.now + min(max(s.now-d.since, pleadAgainAfter), pleadAgainWithin)
 		}
 	}
@@ -141,7 +149,7 @@ func (p *pleader) follow(s *step, ld *lender) {
 	for _, u := range l.Unsigned() {
 		d := known[u.Number]
 		if d == nil {
-			d = &pendingDeed{since: s.now, awaited: ld.awaited(u), signatures: map[int][]byte{}, askAt: map[int]time.Duration{}}
+			d = &pendingDeed{since: s.now, awaited: ld.awaited(u), signatures: map[int][]byte{}, askAt: map[int]time.Duration{}, holders: map[int]int{}}
 		}
 		d.Unsigned, p.deeds = u, append(p.deeds, d)
 	}
@@ -196,6 +204,22 @@ func (p *pleader) plead(s *step, witness int) {
 	}
 }
 
+// holder returns the nation whose earmark bars a slot's first pending deed at most witnesses, or nil. Only a leader knows.
+func (p *pleader) holder(slot escrow.Slot) *int32 {
+	if p == nil {
+		return nil
+	}
+	first := slices.IndexFunc(p.deeds, func(d *pendingDeed) bool { return d.Slot == slot })
+	if first < 0 || len(p.deeds[first].holders) == 0 {
+		return nil
+	}
+	named := make([]int, len(p.witnesses))
+	for _, holder := range p.deeds[first].holders {
+		named[holder]++
+	}
+	return new(int32(slices.Index(named, slices.Max(named))))
+}
+
 // publish commits the deeds whose turn has come, and says which have waited too long.
 func (p *pleader) publish(s *step) {
 	if p.publishing != 0 || !s.due(p.retryAt) {
@@ -208,9 +232,13 @@ func (p *pleader) publish(s *step) {
 	}
 	slices.Sort(roundTrips)
 	for _, d := range p.deeds {
+		stalledAfter := StalledAfter
+		if len(d.holders) > 0 {
+			stalledAfter = barredAfter
+		}
 		if len(d.signatures) >= c.Quorum() {
 			ready[d.Number] = d
-		} else if !d.Stalled && s.due(d.since+StalledAfter+2*roundTrips[c.Quorum()-1]) {
+		} else if !d.Stalled && s.due(d.since+stalledAfter+2*roundTrips[c.Quorum()-1]) {
 			publish.Stalled = append(publish.Stalled, d.Number)
 		}
 	}

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -19,11 +21,9 @@ type borrowing struct {
 	surveys int         // how many of its surveys are under way
 	// surveyed says that every lender has been asked about all of its chances.
 	surveyed bool
-	// unwitnessed has, by satellite or for all, the lenders that said that they lack witnesses.
-	unwitnessed map[int]lending.Nations
+	// unwitnessed has the lenders that said that they hear too few witnesses to lend anything.
+	unwitnessed lending.Nations
 }
-
-const allSatellites = -1
 
 // A tier is a set of lenders, as one order sees them. Each includes those before it.
 type tier int
@@ -57,7 +57,7 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 			lenders.Add(nation)
 		}
 	}
-	return lenders.Minus(w.unwitnessed[satellite]).Minus(w.unwitnessed[allSatellites])
+	return lenders.Minus(w.unwitnessed)
 }
 
 // judgeShortage decides what becomes of an order that can't be booked now. It is refused for good only if it
@@ -106,10 +106,11 @@ func (p *pass) awaitsNews(w *waiter) bool {
 }
 
 // hoped returns the market by the mirror, less only what lenders have firmly denied since an order came.
+// What they can't have countersigned is left out too, but for the tier anybody.
 func (p *pass) hoped(w *waiter) *lending.Market {
 	firm := lending.Quotes{}
 	for from, quote := range p.broker.asks.quotedSince(w.came) {
-		if p.rules.Standing(from, quote) == lending.Firm {
+		if quote.Unwitnessed || p.rules.Standing(from, quote) == lending.Firm {
 			firm[from] = quote
 		}
 	}
@@ -119,11 +120,24 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 // silent names the lenders that a hoped-for booking needs, and that the order can't count on. One that answers is
 // not named: its quote may hang on a third nation's deed, or on its own orders. The search is then just incomplete.
 func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledger.Missing {
-	missing, others := new(ledger.Missing), hoped.Others(b, p.lenders(w, b.Satellite, askable))
+	unwitnessed, holders := w.unwitnessed, map[int]int{} // by lender
+	for from, quote := range p.broker.asks.quotedSince(w.came) {
+		if quote.Unwitnessed && slices.Contains(b.Slots(), from.Slot) {
+			if unwitnessed.Add(from.Lender); quote.Holder >= 0 && quote.Holder < len(p.Partners) {
+				holders[from.Lender] = quote.Holder
+			}
+		}
+	}
+	missing, others := new(ledger.Missing), hoped.Witnessed().Others(b, p.lenders(w, b.Satellite, askable).Minus(unwitnessed))
 	for nation, partner := range p.Partners {
+		holder, barred := holders[nation]
 		switch calls := &p.broker.asks.lenders[nation]; {
 		case !others.Has(nation):
-		case w.unwitnessed[b.Satellite].Plus(w.unwitnessed[allSatellites]).Has(nation):
+		case barred && p.Partners[holder].State != health.Up:
+			missing.Holders, missing.Partners = append(missing.Holders, int32(holder)), append(missing.Partners, int32(holder))
+		case barred:
+			missing.Holders, missing.Search = append(missing.Holders, int32(holder)), true
+		case unwitnessed.Has(nation):
 			missing.Unwitnessed = append(missing.Unwitnessed, int32(nation))
 		case partner.State != health.Up:
 			missing.Partners = append(missing.Partners, int32(nation))
@@ -135,7 +149,7 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 			calls.patience.usedUp(p.now)
 		}
 	}
-	return missing
+	return cmp.Or(missing.Join(nil), missing) // in order, and each once
 }
 
 // surveyFirst reports whether an order should wait for a survey before it asks again. The mirror shows no

@@ -52,8 +52,8 @@ func (a Answer) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed25519
 }
 
 // Open checks a witness's countersignatures.
-func (p Plead) Open(signatures [][]byte) Pleaded {
-	pleaded := Pleaded{p.ID, make([][]byte, len(p.Plea.Deeds))}
+func (p Plead) Open(signatures [][]byte, holders ...int32) Pleaded {
+	pleaded := Pleaded{p.ID, make([][]byte, len(p.Plea.Deeds)), holders}
 	for i, signature := range signatures[:min(len(signatures), len(p.Plea.Deeds))] {
 		if len(signature) > 0 && p.Panel.Verifies(p.Witness, p.Plea.Deeds[i], signature) {
 			pleaded.Signatures[i] = signature

@@ -778,6 +778,7 @@ type Missing struct {
 	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                    // the leader lacks the key of its mandate
 	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`               // that have yet to report the nation's new life
 	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"` // the log is so slow that the order's last cutoff is too close
+	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                     // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +874,13 @@ func (x *Missing) GetSlowCommits() bool {
 		return x.SlowCommits
 	}
 	return false
+}
+
+func (x *Missing) GetHolders() []int32 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
 }
 
 // Bounds are the earliest and the latest that something can have happened.
@@ -1223,7 +1231,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\x10\n" +
 	"\x0e_off_nadir_degB\f\n" +
 	"\n" +
-	"_queued_on\"\x92\x02\n" +
+	"_queued_on\"\xad\x02\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1237,7 +1245,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"satellites\x18\xfc\x02 \x03(\x05R\n" +
 	"satellites\x12\"\n" +
-	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\"<\n" +
+	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\x12\x19\n" +
+	"\aholders\x18\xf4\x03 \x03(\x05R\aholders\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\x8b\x01\n" +

@@ -12,7 +12,7 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// ErrStalled means that the nation makes no loans on a satellite, since its witnesses have not countersigned an earlier deed there, or won't.
+// ErrStalled means that the nation makes no loans in a slot, since its witnesses have not countersigned an earlier deed there, or won't.
 var ErrStalled = errors.New("too few witnesses countersign the nation's deeds on that satellite")
 
 // An Unsigned is a pending deed, and the keys that it needs.
@@ -95,12 +95,9 @@ func (l *Ledger) UnsignedIn(slot escrow.Slot, last uint64) (unsigned []Unsigned)
 	return unsigned
 }
 
-// Stalled reports whether a satellite has a stalled deed for an hour that may be lent, or any new one would stall. The nation
-// then makes no loans there. One that lies beyond the horizon, since the time was set back, could otherwise stop them for years.
-func (l *Ledger) Stalled(satellite int) bool {
-	return l.votedOut(satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.unsigned, func(d *escrow.Deed) bool {
-		return d.Satellite == satellite && d.Hour >= l.hour() && d.Hour <= l.horizon()/escrow.HourS && l.stalled[d.ID.Number]
-	})
+// Stalled reports whether a slot has a stalled deed, or any new one would stall. The nation then makes no loans there.
+func (l *Ledger) Stalled(slot escrow.Slot) bool {
+	return l.votedOut(slot.Satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.pendingIn(slot), func(d *escrow.Deed) bool { return l.stalled[d.ID.Number] })
 }
 
 // awaitsKey reports whether one of the nation's deeds in a slot can't be signed. Its later ones

@@ -218,8 +218,11 @@ func TestARefusedDeedHoldsUpOnlyItsOwnSlot(t *testing.T) {
 	if gainedJ(1, thiefs.Hour) != 1 || gainedJ(0, thiefs.Hour) != 0 || len(w.nations[2].Pending()) != 2 {
 		t.Error("once it is stalled, it should hold up the later deed of its slot, and no other")
 	}
-	if err := give("", 0, thiefs.Hour+1); !errors.Is(err, ledger.ErrStalled) {
-		t.Errorf("a loan on that satellite: %v", err)
+	if err := give("", 0, thiefs.Hour); !errors.Is(err, ledger.ErrStalled) {
+		t.Errorf("a loan in that slot: %v", err)
+	}
+	if w.must(give("", 0, thiefs.Hour+2)); gainedJ(0, thiefs.Hour+2) != 1 {
+		t.Error("a loan of another hour did not arrive")
 	}
 	if w.must(give("by hand", 0, thiefs.Hour+1)); gainedJ(0, thiefs.Hour+1) != 1 {
 		t.Error("an administrator's gift of another hour did not arrive")

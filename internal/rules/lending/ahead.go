@@ -57,8 +57,8 @@ func (v View) Ahead(satellite int, lenders Nations) Wants {
 // that need several lenders, with no separate model for any of them.
 func (v View) rehearse(satellite int, withinS int64, lenders Nations) (r rehearsal) {
 	expected := v.Memory.expect(v.Ledger, satellite, withinS)
-	// On a stalled satellite, what a wrong guess left over could be neither lent nor given back.
-	if len(expected) < leastExpected || v.Ledger.Stalled(satellite) {
+	// Where deeds stall, what a wrong guess left over could be neither lent nor given back.
+	if len(expected) < leastExpected || v.Ledger.Stalled(escrow.Slot{Satellite: satellite, Hour: expected[0].Range.Start / escrow.HourS}) {
 		return r
 	}
 	supply := v.Supply(nil)

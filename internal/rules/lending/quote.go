@@ -31,7 +31,10 @@ type Quote struct {
 	later    bool
 	lastDeed uint64
 	credits  int
-	asGiven  *Quote // if this one has promised quota added
+	// Unwitnessed says that the lender's deeds there get no quorum, and Holder whose earmark is the cause, or escrow.Nobody.
+	Unwitnessed bool
+	Holder      int
+	asGiven     *Quote // if this one has promised quota added
 }
 
 // Quotes has the quotes that a Market believes.
@@ -41,6 +44,9 @@ type Quotes map[Source]*Quote
 func NewQuote(s *msg.Spare, hour int64) *Quote {
 	const mostLengths = 64
 	q := &Quote{later: s.GetLater() || s.GetUnwitnessed(), lastDeed: s.GetLastDeed(), credits: int(s.GetCredits())}
+	if q.Unwitnessed, q.Holder = s.GetUnwitnessed(), escrow.Nobody; q.Unwitnessed && s.Holder != nil {
+		q.Holder = int(*s.Holder)
+	}
 	if s == nil || s.Refused {
 		q.credits = math.MaxInt
 	}
