@@ -19,6 +19,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
 - [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
+- [Direct delivery](direct-delivery.md): witnesses answer the borrower too, so a loan takes three crossings.
 - [earmarks](earmarks.md): borrowing in one round trip. The designs before it were [holds on quota](holds-on-quota.md) and [holds on a place](holds.md), with [its review](holds-review.md).
 
 ## A nation's ledger and its disks
