@@ -150,16 +150,16 @@ func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) c
 }
 
 // answer has the controller answer a partner's ask.
-func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (*msg.Answer, error) {
+func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (control.Answer, error) {
 	call, answered := d.calls.Add(1), make(chan control.Answer, 1)
 	d.answers.Store(call, answered)
 	defer d.answers.Delete(call)
 	d.events.put(control.Asked{Call: call, Borrower: borrower, Ask: ask})
 	select {
 	case answer := <-answered:
-		return answer.Sign(d.node.accord, d.node.keys.find), nil
+		return answer, nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return control.Answer{}, ctx.Err()
 	}
 }
 

@@ -22,8 +22,7 @@ type (
 	Tick struct{}
 	// Applied tells of a batch that the ledger has applied. It is needed only if it Concerns the controller.
 	Applied struct{ Outcome *ledger.Outcome }
-	// Asked brings a partner's ask, which may be hostile. The view must already have all that the nation had committed
-	// when the ask came. Call is the driver's own name for it, which the Answer repeats.
+	// Asked brings a partner's ask, which may be hostile. Call is the driver's own name for it, which the Answer repeats.
 	Asked struct {
 		Call     uint64
 		Borrower int
@@ -86,6 +85,9 @@ type (
 		Call     uint64
 		Answer   *msg.Answer
 		Promised []ledger.Unsigned
+		// OnlyRead says that the ask led to no proposal, so the answer is only as new as the view. The borrower refuses orders
+		// on a no. So unless the view had all that the nation had committed when the ask came, the driver must catch up and ask again.
+		OnlyRead bool
 	}
 	// Plead signs a plea with a key, and brings it to a witness. Pleads that follow each other may share a Plea.
 	Plead struct {

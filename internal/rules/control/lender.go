@@ -30,7 +30,8 @@ type call struct {
 	deadline time.Duration
 	wants    []served // nil until it is served
 	proposal ID       // of its gifts, while that is under way
-	lastDeed uint64   // that the answer waits for
+	proposed bool
+	lastDeed uint64 // that the answer waits for
 }
 
 // served is what became of a want.
@@ -63,7 +64,8 @@ func (ld *lender) committed(s *step, id ID, results []ledger.Result) {
 			continue
 		}
 		for i := range c.wants {
-			if want := &c.wants[i]; want.command >= len(results) {
+			want := &c.wants[i]
+			if _, lendable := s.rules.Lendable(c.Borrower, want.Want); results == nil || lendable && !want.lendable { // it may have been judged on an old view
 				want.err = errLate
 			} else if want.command >= 0 {
 				want.err = results[want.command].Err
@@ -122,7 +124,7 @@ func (ld *lender) tick(s *step, b *broker) {
 	if len(gifts) > 0 {
 		id := s.propose(giving(gifts...)...)
 		for _, c := range waiting {
-			c.proposal = id
+			c.proposal, c.proposed = id, true
 		}
 	}
 }
@@ -170,7 +172,7 @@ func (ld *lender) awaited(d ledger.Unsigned) bool {
 
 // answer reads only committed state, so no deed leaves before its debit is safe.
 func (c *call) answer(s *step, b *broker) Answer {
-	reply, bytes, promisedBytes := Answer{Call: c.Call, Answer: new(msg.Answer)}, 0, 0
+	reply, bytes, promisedBytes := Answer{Call: c.Call, Answer: new(msg.Answer), OnlyRead: !c.proposed}, 0, 0
 	answer, promisedTo := reply.Answer, map[escrow.Slot]uint64{}
 	for _, want := range c.wants {
 		spare := want.spare(s, b, c.Borrower)
@@ -197,7 +199,7 @@ func (c *call) answer(s *step, b *broker) Answer {
 func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 	headroom, atFloor := errors.AsType[*ledger.Headroom](want.err)
 	switch {
-	case !s.rules.Timely(want.slot):
+	case !s.rules.Timely(want.slot), !want.lendable && want.err != nil:
 		return &msg.Spare{Later: true}
 	case !want.lendable:
 		return &msg.Spare{Spent: true, Refused: true}
