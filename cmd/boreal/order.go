@@ -187,10 +187,13 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	if o.Window != nil {
 		s.row("window", showStart(o)+", "+showOffset(o.Window.Start, status.MissionTime))
 	}
+	if o.View != nil {
+		s.row("view", showView(*o.View))
+	}
 	if o.Data != nil {
 		s.row("data", describeData(o.Data))
 	}
-	s.row("needs", fmt.Sprintf("%d s, %d J, %d MB%s", o.DurationS, o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
+	s.row("needs", fmt.Sprintf("%d s%s, %d J, %d MB%s", o.DurationS, wordIf(o.SlewS > 0, fmt.Sprintf(" after %d s to slew", o.SlewS)), o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
 	if o.LaneNumber > 0 {
 		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate))
 	}
