@@ -127,6 +127,7 @@ type Order struct {
 	Epochs     []Stretch `json:"epochs,omitempty" doc:"The epochs of the slew's and the window's seconds. Left out: 0 throughout"`
 	Borrowed   bool      `json:"borrowed,omitzero" doc:"The nation's charter share alone would not have covered it"`
 	Cancelling bool      `json:"cancelling,omitzero" doc:"A cancellation waits for the satellite's word"`
+	Spoiled    string    `json:"spoiled,omitempty" doc:"It is sealed but can no longer run, for a reason such as blackout, station_outage or new_orbit. It is being withdrawn, and expires with that reason unless it runs first"`
 	Overdue    bool      `json:"overdue,omitzero" doc:"Its window passed over two hours ago, and the satellite has not reported yet"`
 	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
 

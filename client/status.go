@@ -28,6 +28,10 @@ type Status struct {
 	StationsDown     []int `json:"stations_down,omitempty" doc:"The nation's own stations that its leader can't reach"`
 	SilentSatellites []int `json:"silent_satellites,omitempty" doc:"Those that have stopped answering the stations"`
 
+	ClosedSatellites []int `json:"closed_satellites,omitempty" doc:"Those that are in a blackout now"`
+	ClosedStations   []int `json:"closed_stations,omitempty" doc:"Those of any nation that are in an announced outage now. They don't count as down"`
+	StaleOrbits      int   `json:"stale_orbits,omitzero" doc:"How many satellites' elements are over three days old"`
+
 	Raft      Raft       `json:"raft"`
 	Copy      Copy       `json:"copy"`
 	Life      Life       `json:"life,omitzero"`

@@ -131,6 +131,13 @@ groups:
           summary: "Orders are refused for want of quota, and the next hour is nearly spent on {{ $value }} satellites."
           runbook: docs/runbook.md#being-cut-off
 
+      - alert: BorealStaleOrbits
+        expr: max by (job) (boreal_stale_orbits) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The elements of {{ $value }} satellites are over three days old."
+          runbook: docs/runbook.md#orbits-and-closures
+
       - alert: BorealSlowAnswers
         expr: histogram_quantile(0.99, sum by (job, le) (rate(boreal_order_wait_seconds_bucket[5m]))) > 0.5
         for: 5m

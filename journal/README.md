@@ -51,6 +51,9 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.
 - [antenna-scheduling](antenna-scheduling.md): antennas are planned by the hour, the longest unseen satellite first.
+- [flight-notices](flight-notices.md): blackouts, outages and elements go by the authority log, and a revocation changes the pilot.
+- [replanning-contacts](replanning-contacts.md): a fresh orbit moves only the contacts that it must, in a layer over the timetable.
+- [true-orbits](true-orbits.md): simulated satellites drift and burn, and the ground doesn't know.
 - [how-far-segments-reach](how-far-segments-reach.md): a held order goes on board before it is acknowledged.
 - [sealing-in-a-flood](sealing-in-a-flood.md): orders that can't wait are sealed in every tick, however many are granted.
 - [sealing-a-plan](sealing-a-plan.md): each owner is sure of its share of a contact, and may have leftovers.

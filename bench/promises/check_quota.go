@@ -158,7 +158,7 @@ func (f *Facts) couldArrive(d *Deed, then float64) bool {
 }
 
 // turnedDown calls do for up to 4,000 orders, evenly chosen, whose first answer was refused or queued.
-// It leaves out those decided while two of a nation's replicas had faults, when it must take the safe side.
+// It leaves out those decided while two of a nation's replicas had faults, when it must take the safe side, and those whose range met a blackout.
 func (f *Facts) turnedDown(do func(l *Life, t *Try, cutOff bool)) {
 	all := slices.DeleteFunc(f.whole(), func(l *Life) bool {
 		t := l.answer()
@@ -166,7 +166,7 @@ func (f *Facts) turnedDown(do func(l *Life, t *Try, cutOff bool)) {
 	})
 	for i := 0; i < len(all); i += 1 + len(all)/4000 {
 		l, t := all[i], all[i].answer()
-		if f.shaken(l.Nation, l.sent(), t.Call.Got) < 2 {
+		if f.shaken(l.Nation, l.sent(), t.Call.Got) < 2 && !f.metBlackout(l, t) {
 			do(l, t, f.fault(l.sent(), t.Call.Got, func(x *Fault) bool { return x.Do == "cut" && slices.Contains(x.Nations, l.Nation) }) != nil)
 		}
 	}

@@ -40,6 +40,8 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 2, Drain: 14, Script: staleEpoch},
 	{Name: "silences", About: "seven nations want exact windows, while nations, single links and stations fall silent",
 		Accord: seven, Cores: 3, Drain: 14, Script: silences},
+	{Name: "flight", About: "satellites and stations are closed, and elements published, through a cut and the deaths of leaders",
+		Accord: three, Cores: 2, Drain: 28, Script: flight},
 	{Name: "slow-clocks", About: "two replicas' clocks fall behind one after the other, and satellites lose their disks",
 		Accord: three, Cores: 2, Drain: 32, Script: func(r *Play) { slowClocks(r, false) }},
 	{Name: "slow-stations", About: "the same, and the stations restart with slow clocks too",

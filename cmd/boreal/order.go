@@ -205,7 +205,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 
 // describeState is the state with whatever qualifies it, as in "expired (revoked)".
 func describeState(o client.Order) string {
-	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent"))
+	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Spoiled != "", " spoiled:"+o.Spoiled) + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent"))
 	return string(o.State) + wordIf(len(remarks) > 0, " ("+strings.Join(remarks, ", ")+")")
 }
 

@@ -70,6 +70,7 @@ to it, or five of seven.`,
 	flags.StringVar(&shared.DataDir, "data", "", "the `folder` for their state")
 	flags.StringVar(&shared.LogDir, "log-dir", "", "a `folder` outside --data for their logs of what ran")
 	flags.StringVar(&clockPath, "clock", "", "a trial's clock `file` (default UTC)")
+	flags.StringVar(&shared.TruthPath, "truth", "", "a trial's `file` of drift and burns (default: the charter's orbits, exactly)")
 	needFlags(cmd, "charter", "satellite", "data")
 	cmd.MarkFlagsOneRequired("key", "keys")
 	cmd.MarkFlagsMutuallyExclusive("key", "keys")

@@ -44,6 +44,7 @@ type line struct {
 	room     *semaphore.Weighted // in bytes, for reports
 	stream   atomic.Uint64       // counts the streams, and is 0 between two
 	streams  uint64
+	replans  uint64 // the ledger's OwnReplans at the last heartbeat
 
 	news stationNews // guarded by the mu of stations
 
@@ -266,6 +267,10 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 
 	outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Heartbeat{Heartbeat: now}})
 	first, last := now/escrow.HourS-1, now/escrow.HourS+ledger.ScheduleHours
+	if replans := n.machine.ownReplans.Load(); replans != ln.replans {
+		ln.replans = replans
+		clear(sent)
+	}
 	maps.DeleteFunc(sent, func(hour int64, _ bool) bool { return hour < first || hour > last })
 	if n.charter.Station(ln.station).Nation != n.Nation() || int64(len(sent)) > last-first {
 		return outgoing
@@ -275,7 +280,7 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 			if sent[hour] {
 				continue
 			}
-			if timetable := (ledger.Archive{Reader: r}).Timetable(n.Nation(), hour); timetable != nil {
+			if timetable := (ledger.Archive{Reader: r}).Flown(n.Nation(), hour); timetable != nil {
 				timetable.Contacts = slices.DeleteFunc(timetable.Contacts, func(c *msg.Contact) bool { return int(c.Station) != ln.station })
 				outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Timetable{Timetable: timetable}})
 				sent[hour] = true

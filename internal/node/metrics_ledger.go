@@ -64,6 +64,7 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	emit(queuedOrders, int64(queued))
 	emit(unreachableStations, unreachable[true], "own")
 	emit(unreachableStations, unreachable[false], "partners")
+	n.collectFlight(emit)
 
 	var free, claimed amounts
 	var short int64

@@ -183,7 +183,7 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 		for hour := max(from-escrow.HourS, int64(first[0]), s.charter.Start.Unix()) / escrow.HourS; hour*escrow.HourS < to; hour++ {
 			var contacts []*msg.Contact
 			for nation := range s.charter.Nations {
-				contacts = append(contacts, archive.Timetable(nation, hour).GetContacts()...)
+				contacts = append(contacts, archive.Flown(nation, hour).GetContacts()...)
 			}
 			if looks > maxLooks {
 				page.Next = cursorAt(uint64(hour*escrow.HourS), 0, 0)

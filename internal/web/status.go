@@ -108,6 +108,9 @@ func (s *server) viewStatus() client.Status {
 				status.KeyMissingOn++
 			}
 		}
+		flight := l.FlightSummary()
+		status.ClosedSatellites, status.ClosedStations, status.StaleOrbits = flight.ClosedSatellites, flight.ClosedStations, flight.StaleOrbits
+		status.StationsDown = slices.DeleteFunc(status.StationsDown, func(station int) bool { return slices.Contains(flight.ClosedStations, station) })
 		status.PendingDeeds = len(l.Pending())
 	})
 	return status

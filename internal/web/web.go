@@ -111,6 +111,8 @@ func (s *server) newHandler() (http.Handler, error) {
 	s.mountOrders(r)
 	s.mountWatch(r)
 	s.mountFleet(r)
+	s.mountOrbits(r)
+	s.mountClosures(r)
 	s.mountPartners(r)
 	s.mountLending(r)
 	s.mountMandates(r)

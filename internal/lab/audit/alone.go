@@ -187,7 +187,7 @@ func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.E
 				}
 			}
 		}
-		if !lent && !exceeds(need, e.Charter.Share(lane.satellite, lane.nation)) && e.uplinkHasRoom(lane, g.Start, sent, answer.Answered) {
+		if !lent && !e.closed(g, answer.Answered) && !exceeds(need, e.Charter.Share(lane.satellite, lane.nation)) && e.uplinkHasRoom(lane, g.Start, sent, answer.Answered) {
 			return g.Start, true
 		}
 	}
@@ -207,5 +207,5 @@ func (e *evidence) ownContactEnds(lane *laneUse, sent, answered time.Duration) i
 
 func (e *evidence) countsOn(nation int, c record.Contact, sent, answered time.Duration) bool {
 	return e.Charter.Stations[c.Station].Nation == nation && e.cutoff(c) >= answered+notice &&
-		!e.stationUpset[c.Station].touch(sent-promised, answered)
+		!e.stationUpset[c.Station].touch(sent-promised, answered) && e.agreeOn(nation, c, span{sent, e.Run.Wall(c.End)})
 }

@@ -34,6 +34,8 @@ var checks = []check{
 	{"targets_are_lit", "An optical image gets a window in which the sun is as high as its order asks.", false, targetsAreLit},
 	{"darkness_is_true", "Darkness is blamed only where there is no light.", false, darknessIsTrue},
 	{"time_to_slew", "A satellite has time to turn before each order.", false, timeToSlew},
+	{"blackouts_hold", "Nothing is granted or run in a blackout that has been heard of.", false, blackoutsHold},
+	{"outages_hold", "A closed station flies nothing, and no grant counts on it.", false, outagesHold},
 	{"orders_end", "A saved order is executed or reported ended, never silently dropped.", true, ordersEnd},
 	{"endings_are_true", "An order reported executed ran; one reported otherwise did not.", true, endingsAreTrue},
 	{"data_is_true", "An order says when and where its data came down, and no more than is known.", true, dataIsTrue},

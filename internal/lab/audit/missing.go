@@ -71,7 +71,7 @@ func (e *evidence) blamesTheBlameless(s *story, x *record.Exchange, from time.Du
 	const publishedS = 47 * 3600
 	if end := x.Request.NotAfter; end != 0 && end < e.Run.Mission(from)+publishedS && from > promised && !e.Run.Simulated {
 		for _, nation := range m.Timetables {
-			if e.inTouch(s.nation, nation, from-promised, to) {
+			if e.inTouch(s.nation, nation, from-promised, to) && !e.anyAstray(s.nation, nation, span{from, to}) {
 				return fmt.Sprintf("names the timetable of nation %d, which nothing kept from coming", nation)
 			}
 		}
@@ -99,6 +99,7 @@ func (e *evidence) heldByTheSilent(s *story, x *record.Exchange, lanes laneUses)
 			_, used := lanes.of(e, partner, lane.satellite).spent[hour]
 			_, usedBefore := lanes.of(e, partner, lane.satellite).spent[hour-1]
 			if block.Start+e.slewS(lane.satellite)+r.DurationS <= min(block.End, (hour+1)*3600) && !used && !usedBefore && e.hours[satelliteHour{lane.satellite, hour}] == nil &&
+				!e.closed(record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: block.End - block.Start}, x.Answered) &&
 				!exceeds(need, e.Charter.Share(lane.satellite, s.nation)) && e.uplinkHasRoom(lane, block.Start, s.sent, x.Answered) {
 				return partner, true
 			}

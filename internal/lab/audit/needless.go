@@ -127,7 +127,7 @@ func (q *windowSearch) searchOn(satellite int, within run) *chance {
 	for _, end := range q.laneEnds(satellite)[q.nation].during(q.span) {
 		within.start = max(within.start, end.value)
 	}
-	if within.end-within.start < q.DurationS || !q.suits(q.Request, satellite) || q.revoked(q.nation, satellite) {
+	if within.end-within.start < q.DurationS || !q.suits(q.Request, satellite) || q.revoked(q.nation, satellite) || q.astray(q.nation, satellite, span{-never, q.to}) {
 		return nil
 	}
 	linked := span{q.sent - noticed, q.to}
@@ -328,6 +328,11 @@ func (q *windowSearch) holders(satellite int, side []bool, within run) []int16 {
 			if c.from <= q.to && c.to > q.from {
 				fill(part(max(q.claimed(c.Grant).start, hour*3600), c.End()), nobody)
 			}
+		}
+	}
+	for _, blackout := range q.flights[satellite].blackouts {
+		if blackout.Sent <= q.to {
+			fill(part(blackout.Closed[0], blackout.Closed[1]), nobody)
 		}
 	}
 	return holders

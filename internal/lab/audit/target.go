@@ -21,8 +21,7 @@ const (
 // the start of the window to its end, and to be run on that point. Only the
 // satellite's position is taken from the system.
 func targetsInView(e *evidence, f *Finding) {
-	for satellite, grants := range e.grants {
-		flight := orbit.NewPropagator(e.Charter.Satellites[satellite].Orbit)
+	for _, grants := range e.grants {
 		for _, s := range grants {
 			r := s.aimedRequest()
 			if r == nil {
@@ -30,6 +29,7 @@ func targetsInView(e *evidence, f *Finding) {
 			}
 			target := r.Target
 			f.Judged++
+			flight := e.grantedBy(s, *target)
 			for t := s.last.Start; t <= s.last.End() && !e.Run.InventedSky; t++ {
 				if angle := offNadirDeg(flight, t, *target); angle > maxOffNadirDeg(r)+roundingDeg {
 					f.violate("%v is for %v, which at t=%d is out of view: %.2f degrees off nadir", e.tell(s), *target, t-e.Run.Began, angle)

@@ -81,7 +81,7 @@ func (d *drill) observe(ctx context.Context, k *desk, replica int, a client.Atte
 
 func recordedOrder(o *client.Order) record.Order {
 	order := record.Order{
-		Nation: o.Nation, ID: o.ID, Serial: o.Serial, State: record.State(o.State), Reason: o.Reason,
+		Nation: o.Nation, ID: o.ID, Serial: o.Serial, State: record.State(o.State), Reason: o.Reason, Spoiled: o.Spoiled,
 		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
 	}
 	if order.Ran = string(o.Ran); o.Started != nil {

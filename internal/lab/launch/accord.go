@@ -27,6 +27,7 @@ import (
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // Config says what to run and where. Only Dir is required.
@@ -38,7 +39,8 @@ type Config struct {
 
 	// These are fixed when the Accord is founded. To resume, leave them zero or
 	// give them again.
-	Size charter.Size
+	Size  charter.Size
+	Burns []truth.Burn // that are known beforehand, in seconds since the charter's start; Burn makes others
 	// SatellitesPerProcess above 1 saves processes and their memory; how much was not measured. It is
 	// off because satellites that share a process fail together. Raise it if a fleet of thousands
 	// must fit on one machine. See journal/a-whole-accord-on-one-machine.md.

@@ -54,7 +54,7 @@ func (a *Accord) layOut() {
 			numbers = append(numbers, strconv.Itoa(i))
 		}
 		add(a.newProcess("satellite-"+numbers[0], min(len(satellites), 2), hosted, addresses,
-			"satellite", "--satellite", strings.Join(numbers, ","), "--keys", f.satelliteKeys(), "--log-dir", a.LogDir()))
+			f.withTruth("satellite", "--satellite", strings.Join(numbers, ","), "--keys", f.satelliteKeys(), "--log-dir", a.LogDir())...))
 	}
 }
 

@@ -74,7 +74,9 @@ type Order struct {
 	Serial uint64 `json:"serial"`
 	State  State  `json:"state"`
 	Reason string `json:"reason,omitempty"`
-	Ran    string `json:"ran,omitempty"`
+	// Spoiled is why a sealed order is being withdrawn, if it is.
+	Spoiled string `json:"spoiled,omitempty"`
+	Ran     string `json:"ran,omitempty"`
 
 	Retryable bool    `json:"retryable,omitempty"`
 	Missing   Missing `json:"missing,omitzero"`

@@ -13,6 +13,7 @@ import (
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // A Record is one run. Its lists may be in any order, except that each
@@ -32,6 +33,7 @@ type Record struct {
 	Sightings    []Sighting
 	Pulses       []Pulse
 	Mishaps      []Mishap
+	Notices      []Notice
 	LateKeys     []LateKey
 	KeysAway     []LateKey // from when any new key was proposed until its nation had it, if that was later
 
@@ -74,6 +76,9 @@ type Run struct {
 
 	// ClockSlack is how far the clocks that date the logs may be from the drill's. It is zero on one machine.
 	ClockSlack time.Duration `json:"clock_slack_ns,omitempty"`
+
+	// Truth says how the satellites left the charter's orbits.
+	Truth truth.Truth `json:"truth,omitzero"`
 
 	// Simulated means that the run had delays and lending terms which the record does not show.
 	Simulated bool `json:"-"`

@@ -33,6 +33,7 @@ func (r *Record) Validate() error {
 	for _, f := range r.Faults {
 		v.fault(f)
 	}
+	v.notices()
 	for _, vote := range r.Votes {
 		v.nations("a vote", vote.Nation, vote.Voter)
 	}

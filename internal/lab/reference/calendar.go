@@ -18,6 +18,7 @@ type calendar struct {
 	bookings  []booking                  // in order of time
 	laneEnds  []int64                    // by nation
 	spent     map[int64][]charter.Budget // by hour, then by nation
+	blackouts [][2]int64
 }
 
 type booking struct {
@@ -51,7 +52,7 @@ func (c *calendar) earliest(order *workload.Order, quota side, from, to int64) i
 			continue
 		}
 		for start < nextHour && start <= to-order.DurationS {
-			next := c.pastForeignSeconds(quota, c.firstGap(start, order.DurationS), order.DurationS)
+			next := c.pastForeignSeconds(quota, c.firstGap(c.pastBlackouts(start, order.DurationS), order.DurationS), order.DurationS)
 			if next == start {
 				return start
 			}

@@ -231,7 +231,7 @@ func requestOf(r *ledger.Request) *record.Request {
 
 func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	order := &record.Order{
-		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(),
+		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(), Spoiled: o.Spoiled.Word(),
 		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}

@@ -29,7 +29,7 @@ func (w *world) judge() {
 	w.record.Run.InventedSky = !w.physical()
 	w.record.Run.Simulated = true
 	for _, n := range w.nations {
-		for _, c := range n.contacts {
+		for _, c := range n.plannedContacts() {
 			w.record.Contacts = append(w.record.Contacts, record.Contact{Station: c.Station, Satellite: c.Satellite, Start: c.Start, End: c.End})
 		}
 	}

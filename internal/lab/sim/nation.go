@@ -10,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/control"
+	"accord.example/boreal/internal/rules/control/tracking"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
@@ -47,6 +48,8 @@ type nation struct {
 	released   map[uint64][]func(ledger.Result) // by turn: the desks that wait
 	lacked     map[ledger.Lack]bool             // at the last look
 	lines      *lines
+	tracker    tracking.Tracker
+	tracking   int // its commands that have yet to be committed
 	fetched    map[feed]fetch
 	atNextWork func() // a crash that waits for a batch with more than a tick in it
 
@@ -87,6 +90,7 @@ func (n *nation) start() {
 	n.down, n.proposals, n.atNextWork = false, nil, nil
 	n.lacked = map[ledger.Lack]bool{}
 	n.lines = n.newLines()
+	n.tracker, n.tracking = tracking.Tracker{}, 0
 	n.fetched = map[feed]fetch{}
 	n.startReplicas()
 }
@@ -178,7 +182,9 @@ func (n *nation) compareWithTwin() {
 }
 
 func (n *nation) tick() {
-	n.schedule()
+	if !n.schedule() {
+		n.track()
+	}
 	tick := n.newTick()
 	for _, key := range slices.Sorted(maps.Keys(n.keys)) {
 		tick.Keys = append(tick.Keys, []byte(key))
@@ -193,14 +199,16 @@ func (n *nation) tick() {
 	n.signRulings()
 }
 
-// schedule publishes timetables only as far as this run's orders can need them.
-func (n *nation) schedule() {
+// schedule publishes timetables only as far as this run's orders can need them, and reports whether any was due.
+func (n *nation) schedule() (due bool) {
 	now := n.clock() / escrow.HourS
 	for hour := max(n.ledger.ScheduledTo(), now); hour <= now+n.charter.HorizonS/escrow.HourS+3; hour++ {
 		n.contacts = slices.DeleteFunc(n.contacts, func(c antenna.Contact) bool { return c.Start/escrow.HourS >= hour })
-		contacts := n.antennas.Hour(hour, n.contacts)
+		contacts := n.antennas.Flying(n.ledger.Sky()).Hour(hour, n.contacts)
 		n.contacts = append(n.contacts, contacts...)
 		timetable := antenna.Timetable(hour, contacts)
+		due, timetable.Refitted = true, n.ledger.FliesFresh()
 		n.propose(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}, nil)
 	}
+	return due
 }

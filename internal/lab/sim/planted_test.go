@@ -113,6 +113,10 @@ var bugs = []bug{{
 	old: "kind).Lost(l.store, l.charter, head,", new: "kind).Lost(l.store, l.charter, nil,",
 	foundBy: []string{"lost_ledger_halts"},
 }, {
+	name: "a partner's blackouts are ignored", file: "ledger/closures.go",
+	old: "l.setClosures(nation, bare)", new: "_ = bare",
+	foundBy: []string{"blackouts_hold", "outages_hold"},
+}, {
 	name: "a restart forgets the lane's count", file: "ledger/ledger.go",
 	old: "l.touchAll()", new: "l.lanes[0].LastNumber = 0; l.touchAll()",
 	foundBy: []string{"replicas_agree"},

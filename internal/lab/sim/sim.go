@@ -132,6 +132,7 @@ func (w *world) run() (result *Result) {
 	w.closing = w.between(2*hour, 4*hour)
 	w.planDesks()
 	w.planFaults()
+	w.planFlights()
 	w.runUntil(w.closing + settling)
 	w.readHoldings()
 	w.compareBooks()

@@ -29,6 +29,8 @@ func Builtins() []Builtin {
 		{"physical", "region on the physical fleet, with limits on sensor, sun and angle", physical},
 		{"physical-smoke", "smoke on the physical fleet, mostly by place", func(seed uint64) *script { return smoke(seed).madePhysical(0.6) }},
 		{"physical-chaos", "chaos on the physical fleet, with a fifth of the images ordered by place", func(seed uint64) *script { return chaos(seed).madePhysical(0.2) }},
+		{"flight-chaos", "physical-chaos with burns, blackouts and station outages", func(seed uint64) *script { return chaos(seed).madePhysical(0.2).offCourse() }},
+		{"fortnight", "14 days of images on drifting orbits, with fresh elements each day", fortnight},
 		{"cutoff", "every station sealing while partners are slow, paused or gone", cutoff},
 		{"return", "a nation is away six hours, is revoked, and returns into a crisis", comeBack},
 		{"chaos", "every kind of fault, overlapping, in a crisis", chaos},

@@ -201,6 +201,9 @@ func (f *faultLine) fault(h Header) (*Fault, error) {
 	if f.Do != Slow && (f.RTTMs != 0 || f.MbitS != 0) {
 		return nil, errors.New("rtt_ms and mbit_s are only for slow")
 	}
+	if !f.OfFlight() && (f.Notice != 0 || f.MS != 0) {
+		return nil, errors.New("notice is only for a blackout or an outage, and m_s for a burn")
+	}
 	switch f.Do {
 	case Slow:
 		return &fault, Link{f.RTTMs, f.MbitS}.checkSlow()
@@ -239,8 +242,10 @@ func (f *faultLine) checkSubject(h Header) error {
 		return required("nation", f.Nation, 0, h.Nations-1)
 	case Kill, Pause, Wipe, Rollback, Skew:
 		return f.checkProcess(h)
+	case Blackout, Outage, Burn:
+		return f.checkFlight(h)
 	}
-	return oneOf("do", f.Do, Cut, CutLink, Slow, Kill, Pause, Wipe, Rollback, Skew, Revoke)
+	return oneOf("do", f.Do, Cut, CutLink, Slow, Kill, Pause, Wipe, Rollback, Skew, Revoke, Blackout, Outage, Burn)
 }
 
 func (f *faultLine) checkProcess(h Header) error {

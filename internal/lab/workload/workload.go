@@ -164,6 +164,8 @@ type Fault struct {
 	By        float64  `json:"by,omitempty"`     // Skew: how far the clock is off
 	RTTMs     float64  `json:"rtt_ms,omitempty"` // Slow
 	MbitS     float64  `json:"mbit_s,omitempty"` // Slow; 0 leaves it as it is
+	Notice    float64  `json:"notice,omitempty"` // Blackout and Outage
+	MS        float64  `json:"m_s,omitempty"`    // Burn
 	For       float64  `json:"for"`
 }
 

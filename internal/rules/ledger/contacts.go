@@ -106,7 +106,7 @@ func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 
 // countsOn reports whether a grant may rest on a contact.
 func (l *Ledger) countsOn(ln *lane, c Contact) bool {
-	return l.reaches(c) && l.stationKnows(c) && l.carries(l.charter.Stations[c.Station].Nation, ln)
+	return l.reaches(c) && l.stationKnows(ln, c) && !l.closures.callOff(c) && l.carries(l.charter.Stations[c.Station].Nation, ln)
 }
 
 // reaches reports whether the nation can expect to get a segment to a contact's station in time.
@@ -115,10 +115,10 @@ func (l *Ledger) reaches(c Contact) bool {
 		l.hopes.has(hopeRestart) && c.Start >= l.Now()+restartLeadS && l.brieflySilent(int32(c.Station))
 }
 
-// stationKnows reports whether a contact's station has been told of it by its own nation.
-func (l *Ledger) stationKnows(c Contact) bool {
+// stationKnows reports whether a contact's station has been told of it by its own nation, and needs no replan for it.
+func (l *Ledger) stationKnows(ln *lane, c Contact) bool {
 	last := l.LastStart(c.Station)
-	return last == 0 || c.Start <= last || l.hopes.has(hopeTimetables)
+	return (last == 0 || c.Start <= last) && (ln.unseen == nil || ln.sees(c)) || l.hopes.has(hopeTimetables)
 }
 
 // carries reports whether a nation's stations count for a satellite. A partner that has been revoked there has no reason left to keep its timetable.
@@ -240,7 +240,7 @@ func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64) 
 // crowded reports whether a contact is already the last chance of as many commands as the nation's
 // share of it can carry.
 func (l *Ledger) crowded(ln *lane, c Contact, until int64) bool {
-	room := l.roomBytes(c) / ln.commandBytes
+	room := (l.roomBytes(c) - l.ownBlackouts(ln.satellite).SizeVT()) / ln.commandBytes
 	if ln.unconfirmed < room || until-ln.opens(c) < int64(room) {
 		return false
 	}

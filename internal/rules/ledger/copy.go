@@ -122,6 +122,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		entries--
 		changes := decode(entry, new(Changes))
 		piece.Votes, piece.Revoked = append(piece.Votes, changes.Votes...), append(piece.Revoked, changes.Revoked...)
+		piece.Closures, piece.Orbits = append(piece.Closures, changes.Closures...), append(piece.Orbits, changes.Orbits...)
 		enoughBytes -= len(entry)
 		for _, serial := range changes.Orders {
 			if has[serial] {
@@ -166,6 +167,7 @@ func (l *Ledger) takeRecords(piece *Records) {
 		}
 		l.totals.ScheduledTo = l.firstUnscheduled(l.totals.ScheduledTo)
 	}
+	l.restoreFlight(piece)
 	for _, vote := range piece.Votes {
 		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts
 			l.copier.noteVote(vote)

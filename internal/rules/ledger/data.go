@@ -87,7 +87,7 @@ func (l *Ledger) awaitData(report *msg.Report, restarted bool, changed []*Order)
 // Downlinks returns the contacts in which a satellite can be expected to send data, by start. A partner's
 // station that the nation can't reach is taken to work. The list holds while ContactsRevision stays the same.
 func (l *Ledger) Downlinks(satellite int) []Contact {
-	return slices.DeleteFunc(slices.Clone(l.Contacts(satellite)), func(c Contact) bool { return l.owns(c) && l.Lost(c.Station) })
+	return slices.DeleteFunc(slices.Clone(l.Contacts(satellite)), func(c Contact) bool { return l.owns(c) && l.Lost(c.Station) || !l.Flies(satellite, c) })
 }
 
 // ExpectedDownlink returns the one of a satellite's Downlinks in which the last of a granted order's data should come down.

@@ -19,6 +19,7 @@ func (l *Ledger) forgetWord(nation int) {
 	l.store.Delete(wireKey(nation))
 
 	l.takeRivals(nation)
+	l.forgetFlight(nation)
 
 	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return int(way.receiver) == nation })
 	l.store.DeleteRange(key(heardPrefix, uint64(nation), uint64(max(l.hour()-1, 0))), key(heardPrefix, uint64(nation)+1))

@@ -82,13 +82,13 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 			break
 		}
 		nation := l.charter.Stations[c.Station].Nation
-		if c.Start < l.soonest() || ln.opens(c) >= starts.End || !l.carries(nation, ln) {
+		if c.Start < l.soonest() || ln.opens(c) >= starts.End || !l.carries(nation, ln) || l.closures.callOff(c) {
 			continue
 		}
 		if h.has(hopeStations) && !l.reaches(c) {
 			m.Stations = including(m.Stations, c.Station)
 		}
-		if h.has(hopeTimetables) && !l.stationKnows(c) {
+		if h.has(hopeTimetables) && !l.stationKnows(ln, c) {
 			m.Timetables = including(m.Timetables, nation)
 		}
 	}

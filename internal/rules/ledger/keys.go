@@ -56,6 +56,7 @@ const (
 	orbitPrefix          = 'J' // satellite: OrbitInUse
 	replanPrefix         = 'M' // hour, nation, satellite: Replan
 	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
+	unseenPrefix         = '#' // satellite: a Recheck, with only its unseen contacts
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
 	awaitedPrefix        = '0' // hour, satellite: nothing; a deed was set aside there while one of the nation's own was pending

@@ -29,6 +29,9 @@ type lane struct {
 	aboard      map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
 	enquiries   []booking               // the oldest, by start
 	testimonies map[int]*msg.Testimony  // by witness
+	closed      escrow.Runs             // by its pilot's blackouts
+	unseen      []Contact               // those that its orbit rules out, by start
+	doubts      uint64                  // see Ledger.DoubtsOn
 
 	unconfirmed int // bookings that are not on board yet
 	// These bounds spare a tick from walking all the bookings. No booking starts before bookedFrom,
@@ -57,7 +60,7 @@ type booking struct {
 	aheadS         int32
 	state          msg.State
 	aimed          bool // it has a target
-	cancelling     bool
+	cancelling     bool // or spoiled
 	setBack        bool // the ledger's time was set back after it was sealed
 }
 
@@ -134,7 +137,7 @@ func anyBooking(booking) bool { return true }
 func (ln *lane) put(o *Order) {
 	b := booking{
 		Run: o.Window(), serial: o.Serial, number: o.LaneNumber, budget: o.Request.Budget(),
-		mandate: o.Mandate, aheadS: int32(o.aheadS()), state: o.State, cancelling: o.Cancelling, setBack: o.SetBackTo != 0,
+		mandate: o.Mandate, aheadS: int32(o.aheadS()), state: o.State, cancelling: o.Cancelling || o.Spoiled != 0, setBack: o.SetBackTo != 0,
 		backing: escrow.Backing{Credit: charter.Budget{EnergyJ: o.BackingJ, StorageMB: o.BackingMb}, Deeds: int(o.BackingDeeds)},
 	}
 	if o.Request.Target != nil {
@@ -300,6 +303,9 @@ func (l *Ledger) freeTime(ln *lane, hour int64) escrow.Runs {
 		return u.free
 	}
 	free := l.book.Held(ln.satellite, hour, l.self).Minus(ln.claimed(hour))
+	for _, blackout := range ln.closed {
+		free.Remove(blackout)
+	}
 	if applying := l.store != nil; applying {
 		u := ln.use(hour)
 		u.free, u.freeKnown = free, true

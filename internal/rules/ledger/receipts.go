@@ -201,7 +201,7 @@ func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, r
 	}
 	l.endEnquiry(o)
 	o.Cancelling, o.GivenUp = o.Cancelling && !receipt.State.Ended(), false
-	l.move(o, state, &Event{Pass: pass})
+	l.move(o, o.settleSpoiled(state), &Event{Pass: pass})
 }
 
 // receiveAnothers takes a receipt for a command that had o's serial, but was not o. That

@@ -49,10 +49,7 @@ func (l *Ledger) takeRoster(offered *msg.RosterChain, by string) error {
 		}
 	}
 	if !slices.EqualFunc(before.Charter().Stations, l.charter.Stations, func(a, b charter.Station) bool { return a.OutOfService == b.OutOfService }) {
-		for i := range l.lanes {
-			l.lanes[i].contacts = nil
-		}
-		l.loadContacts(l.store)
+		l.reloadContacts()
 		l.touchAll()
 	}
 	return nil

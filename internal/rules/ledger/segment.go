@@ -63,7 +63,7 @@ func (l *Ledger) Open(satellite int) (open []Contact) {
 	near, far, own := l.near(), 0, false
 	for _, c := range l.lanes[satellite].contacts {
 		switch {
-		case c.End <= l.Now() || l.unreachable[c.Station]:
+		case c.End <= l.Now() || l.unreachable[c.Station] || l.closures.callOff(c):
 		case c.Start <= near:
 			open = append(open, c)
 		case !l.countsOn(&l.lanes[satellite], c): // it is booked once it is close, for earlier grants
@@ -171,6 +171,7 @@ func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
 		ReportedWatchS: ln.ReportedWatchS, ReportedBy: ln.ReportedBy, ReportedDoubtS: ln.ReportedDoubtS,
 		Written: l.Now(), Era: l.Era(), Gap: l.totals.Gap, LeewayS: l.leewayS(ln), EarlierBootsTo: l.earlierBootsTo(ln),
 		Certificates: l.certificates(ln, certificatesHeld), OpenVotes: l.votesToEnd(ln), Partial: mandate > escrow.FirstMandate,
+		Blackouts: l.ownBlackouts(ln.satellite),
 	}
 	// A time that no majority has borne out may have been ahead, and be right now only because of a freeze.
 	if ln.ReportedDoubtS > msg.LeastLeewayS && !l.totals.AloneSinceGap {

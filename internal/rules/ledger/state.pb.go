@@ -68,6 +68,7 @@ type Totals struct {
 	BootstrapMark   string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
 	BootstrapKept   string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
 	AllReadFlight   bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"` // every nation has said that it reads closures, orbits and replans
+	OwnReplans      uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`            // see Ledger.OwnReplans
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -396,6 +397,13 @@ func (x *Totals) GetAllReadFlight() bool {
 	return false
 }
 
+func (x *Totals) GetOwnReplans() uint64 {
+	if x != nil {
+		return x.OwnReplans
+	}
+	return 0
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -583,7 +591,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\x93\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\xb5\n" +
 	"\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
@@ -635,7 +643,9 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
 	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\x12'\n" +
-	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlightJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xe3\x04\n" +
+	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlight\x12 \n" +
+	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
+	"ownReplansJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xe3\x04\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +

@@ -49,6 +49,13 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwnReplans != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnReplans))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.AllReadFlight {
 		i--
 		if m.AllReadFlight {
@@ -815,6 +822,9 @@ func (m *Totals) SizeVT() (n int) {
 	}
 	if m.AllReadFlight {
 		n += 3
+	}
+	if m.OwnReplans != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnReplans))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2287,6 +2297,25 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllReadFlight = bool(v != 0)
+		case 621:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnReplans", wireType)
+			}
+			m.OwnReplans = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnReplans |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,6 +51,8 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		l.store.Set(key(sealingPrefix, uint64(s.Start), uint64(s.Satellite), uint64(s.Station)), msg.Encode(s))
 	}
 	l.notePasses(t.Passes)
+	l.noteReaders()
+	moreSpoiled := l.tendSpoilage()
 	l.tendQueue()
 	work, pressing, first := tickOrders, pressingOrders, int(l.totals.NextLane)
 	for i := 0; i < len(l.lanes) && pressing > 0; i++ {
@@ -69,7 +71,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		}
 	}
 	l.outcome.Ticked, l.outcome.Behind = true, work == 0
-	return work == 0 || l.sweep(work) == work
+	return work == 0 || moreSpoiled || l.sweep(work) == work
 }
 
 // pressing returns the time before which windows can't wait for another tick. They can go up only
@@ -222,6 +224,7 @@ func (l *Ledger) turnHour(was int64) {
 	l.forgetUsage()
 	plannedFrom := min(kept, uint64(max(l.NextToSchedule()-ScheduleHours, 0)))
 	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, plannedFrom))
+	l.store.DeleteRange(key(replanPrefix), key(replanPrefix, plannedFrom))
 	l.store.DeleteRange(key(doubtedPrefix), key(doubtedPrefix, kept))
 	l.store.DeleteRange(key(shelvedPrefix), key(shelvedPrefix, plannedFrom))
 	l.store.DeleteRange(key(rivalPrefix), key(rivalPrefix, kept))
@@ -239,6 +242,7 @@ func (l *Ledger) turnHour(was int64) {
 	if was/24 != l.hour()/24 {
 		l.republishMotions()
 		l.republishTerms()
+		l.republishFlight()
 		l.testifyAgain()
 		l.republishLastDeed()
 		sayWire(l.store, l.self)

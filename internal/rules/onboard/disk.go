@@ -35,6 +35,7 @@ func (d Disk) Apply(save Disk) {
 
 // Keys sort in the order in which they must be restored.
 const (
+	blackoutsPrefix   = "blackouts/"
 	certificatePrefix = "certificate/"
 	deedPrefix        = "deed/"
 	givenPrefix       = "given/"
@@ -91,6 +92,8 @@ func (c *Computer) restore(disk Disk) error {
 	for _, key := range slices.Sorted(maps.Keys(disk)) {
 		var err error
 		switch value := disk[key]; {
+		case strings.HasPrefix(key, blackoutsPrefix):
+			err = c.restoreBlackouts(value)
 		case strings.HasPrefix(key, certificatePrefix):
 			err = c.restoreCertificate(value)
 		case strings.HasPrefix(key, deedPrefix):

@@ -11,6 +11,7 @@ const (
 	MandateGranted Event = "mandate_granted" // from here on it knows of Nation's new Mandate
 	MandateRenewed Event = "mandate_renewed" // from here on it ignores one motion to revoke Nation's Mandate, whose votes had lapsed
 	DeedApplied    Event = "deed_applied"    // from here on it goes by Deed
+	BlackoutsSet   Event = "blackouts_set"   // from here on it runs nothing in Closed, while Nation is its pilot
 	Loaded         Event = "loaded"          // Command passed every check, and waits
 	Refused        Event = "refused"         // Command failed a check on arrival, for Reason; it is reported expired
 	Cancelled      Event = "cancelled"       // Command will never run
@@ -38,6 +39,7 @@ type Entry struct {
 
 	Command *LoggedCommand `json:"command,omitempty"`
 	Deed    *LoggedDeed    `json:"deed,omitempty"`
+	Closed  [][2]int64     `json:"closed,omitempty"` // each from a start up to, but without, an end
 	Data    *LoggedData    `json:"data,omitempty"`
 	Reason  string         `json:"reason,omitempty"` // a msg.Reason's word
 	Disk    string         `json:"disk,omitempty"`   // "kept" (though it may be old) or "empty"

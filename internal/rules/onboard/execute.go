@@ -85,6 +85,9 @@ func (c *Computer) checkExecution(o *order, m Moment) msg.Reason {
 	if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
 		return reason
 	}
+	if c.blackedOut(o) {
+		return msg.Reason_BLACKOUT
+	}
 	if !c.affords(o, c.used(o.Nation, o.hour()).spent) {
 		return msg.Reason_OVER_BUDGET
 	}

@@ -14,6 +14,7 @@ const maxReportReceipts = 16384
 type owner struct {
 	lanes        map[uint32]*lane // by mandate
 	highest      highestOrder
+	blackouts    blackouts
 	generation   uint64
 	knowsRulings bool // its last segment was under its live mandate, and came after the last ruling on it
 	// putOff says that commands came while the time might go back, and may have had no answer.

@@ -126,6 +126,7 @@ func (c *Computer) listen(s *msg.Segment) {
 	c.keepTime()
 	owner.knowsRulings = live && !superseded
 	if owner.knowsRulings {
+		c.takeBlackouts(s)
 		c.lastWritten = max(c.lastWritten, min(s.Written, c.notBefore()))
 	}
 	if s.Boot != c.boot {

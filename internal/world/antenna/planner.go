@@ -3,7 +3,7 @@
 //
 // It promises that every contact lies inside a pass, that an antenna serves one
 // satellite at a time, and that the nation never has two contacts with one
-// satellite at once. An hour's plan is a function of the charter and of the
+// satellite at once. An hour's plan is a function of the charter, the orbits and the
 // hours before, so any leader can carry on where another stopped. No other
 // nation is consulted, and a satellite may be in several nations' contacts.
 package antenna
@@ -72,6 +72,16 @@ func NewPlanner(c *charter.Charter, nation int) *Planner {
 	return p
 }
 
+// Flying returns a planner that goes by a sky's orbits instead of the charter's.
+func (p *Planner) Flying(sky *orbit.Sky) *Planner {
+	flying := *p
+	flying.satellites = make([]*orbit.Propagator, len(p.satellites))
+	for i := range flying.satellites {
+		flying.satellites[i] = sky.Propagator(i)
+	}
+	return &flying
+}
+
 // MemoryHours is how many earlier hours Hour looks at. With fewer its plans are
 // still sound, but it can't tell who has waited longest.
 func (p *Planner) MemoryHours() int64 { return p.memoryHours }
@@ -99,9 +109,7 @@ func (p *Planner) Hour(hour int64, earlier []Contact) []Contact {
 		}
 		waiting = served
 	}
-	slices.SortFunc(plan.contacts, func(a, b Contact) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Station, b.Station), cmp.Compare(a.Antenna, b.Antenna))
-	})
+	slices.SortFunc(plan.contacts, byStart)
 	return plan.contacts
 }
 

@@ -25,7 +25,7 @@ export const mayHaveRun = order => ['no_record', 'cut_short'].includes(order.rea
 
 export const stateOf = order => [
   badge(order.state), mayHaveRun(order) && badge('doubt', order.ran === 'partly' ? 'ran partly' : 'may have run'), order.state === 'executed' && order.reason && badge('doubt', spaced(order.reason)),
-  order.retryable && badge('doubt', 'for now'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
+  order.retryable && badge('doubt', 'for now'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.spoiled && badge('doubt', `spoiled: ${order.spoiled.replaceAll('_', ' ')}`), order.overdue && badge('overdue'),
   order.satellite_silent && badge('lost', 'satellite silent'),
   order.data?.state === 'down' && badge('own', 'data down'), order.data?.state === 'lost' && badge('lost', 'data lost'),
 ];

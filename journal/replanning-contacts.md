@@ -1,0 +1,28 @@
+# Replanning contacts
+
+**The problem.** A timetable is published two days ahead. After a burn of 1 m/s a satellite is 1.5 s later for every hour, so fresh elements must move contacts. But each grant counts on a contact,
+and a second timetable for an hour is a fault, on which the fixes of four bugs about restores and leaps rest.
+
+## A layer over the timetable
+[An earlier line of work](work-that-did-not-land.md) published a whole timetable again, with a higher number. One burn touches most of the 48 hours. By our reckoning that is 240 kB from each nation of the reference Accord, which all commit.
+A *replan* has only one satellite's contacts of one hour, about 35 bytes, and the timetable stays as it was published. So none of the old rules changed.
+Replans need no copy: a new life's leader compares its contacts with the orbits, as every new leader does.
+
+## Repair, and don't plan afresh
+The planner deals antennas greedily, so one changed pass reshuffles all that follow. The earlier line measured 860 of 1,406 contacts lost that way when one satellite was 200 s early.
+We keep every contact that is in sight, give or take 10 s, and book the nearest free time for the rest. These are one nation's twelve hours in the reference Accord:
+
+| what moved | replans | its contacts before, after |
+|---|---|---|
+| all 240 satellites by 3 s, a week's drift | 0 | 2,788, 2,788 |
+| one by 200 s | 9 | 12, 11 |
+| one by 30 minutes | 12 | 12, **2** |
+| all by a minute | 1,693 | 2,788, 2,898, some of them shorter |
+| all by 30 minutes | 2,865 | 2,788, 2,604 |
+
+We had expected two thirds to survive in every case. But the antennas are always busy, and one satellite that has left its passes altogether finds only gaps. Shortening other contacts would make room.
+We don't, since grants count on their bytes, and a pilot could then harm satellites that are not its own.
+
+## Judging a partner's contacts
+A timetable with a contact that the charter's orbits rule out is left out whole, with an incident. Now two honest nations may fly different elements, so a timetable says whether it was planned by the charter's.
+If not, a contact that our own elements rule out only has the leader recheck that satellite, and no grant counts on it meanwhile. Dropping it on arrival would be wrong, since a replan can come before its elements.
