@@ -41,6 +41,9 @@ func (s *Runs) Add(r Run) {
 	if n := len(runs); n == 0 || runs[n-1].End < r.Start {
 		*s = append(runs, r)
 		return
+	} else if last := &runs[n-1]; last.Start <= r.Start {
+		last.End = max(last.End, r.End)
+		return
 	}
 	first := sort.Search(len(runs), func(i int) bool { return runs[i].End >= r.Start })
 	last := first
@@ -68,6 +71,19 @@ func (s *Runs) Remove(r Run) {
 		}
 	}
 	*s = slices.Replace(runs, first, last, rest...)
+}
+
+// Plus returns the seconds that are in either set.
+func (s Runs) Plus(other Runs) Runs {
+	all := slices.Grow(Runs(nil), len(s)+len(other))
+	for len(s)+len(other) > 0 {
+		if len(s) == 0 || len(other) > 0 && other[0].Start < s[0].Start {
+			s, other = other, s
+		}
+		all.Add(s[0])
+		s = s[1:]
+	}
+	return all
 }
 
 // Minus returns the seconds of s that are not in other.

@@ -155,10 +155,13 @@ func spans(runs escrow.Runs) (spans []*msg.Span) {
 
 // union returns the seconds that are in any of some sets.
 func union(sets ...escrow.Runs) (all escrow.Runs) {
-	runs := slices.Concat(sets...)
-	slices.SortFunc(runs, func(a, b escrow.Run) int { return cmp.Compare(a.Start, b.Start) })
-	for _, run := range runs {
-		all.Add(run)
+	if half := len(sets) / 2; half > 1 {
+		return union(sets[:half]...).Plus(union(sets[half:]...))
+	}
+	for _, set := range sets {
+		if len(set) > 0 {
+			all = all.Plus(set)
+		}
 	}
 	return all
 }

@@ -60,7 +60,7 @@ func (m *Market) Asked(from Source, want Want) {
 func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
 	slots := b.Slots()
 	for _, slot := range slots {
-		m.takeTime(slot, b.Claim().Clip(escrow.Hour(slot.Hour)), m.withMargin(b), lenders, wants)
+		m.takeTime(slot, b, lenders, wants)
 	}
 	m.takeBudget(slots[0], b.Budget, lenders, wants)
 }
@@ -74,7 +74,8 @@ func (m *Market) withMargin(b Booking) escrow.Run {
 	return b.Range.Clip(escrow.Run{Start: max(b.Window.Start-marginS, v.Ledger.LaneEnd(b.Satellite)), End: b.Window.End + marginS})
 }
 
-func (m *Market) takeTime(slot escrow.Slot, window, around escrow.Run, lenders Nations, wants Wants) {
+func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wants) {
+	window := b.Claim().Clip(escrow.Hour(slot.Hour))
 	if m.seconds(slot, Nations{}).Covers(window) {
 		lenders = Nations{}
 	}
@@ -82,19 +83,23 @@ func (m *Market) takeTime(slot escrow.Slot, window, around escrow.Run, lenders N
 	for nation := range p.holders {
 		h := &p.holders[nation]
 		taken := h.time.Within(window)
+		if len(taken) == 0 {
+			continue
+		}
 		if nation != m.self && lenders.Has(nation) && len(taken.Minus(h.asked.Time)) > 0 {
 			want := Want{Bundle: escrow.Bundle{Time: taken.Minus(h.asked.Time)}}
 			if h.floor == nil { // or the margin might use up what the floor allows
-				want.Margin = h.time.Within(around).Minus(h.asked.Time)
+				want.Margin = h.time.Within(m.withMargin(b)).Minus(h.asked.Time)
 			}
 			if from := (Source{nation, slot}); len(want.Time)+len(want.Margin) > 0 {
 				wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time, want.Margin)
 			}
 		}
-		if len(taken) > 0 {
-			if h.time = h.time.Minus(taken); h.floor != nil {
-				h.floor = &floor{Headroom: h.floor.Without(taken)}
-			}
+		if !h.ownsTime {
+			h.time, h.ownsTime = slices.Clone(h.time), true
+		}
+		if h.time.Remove(window); h.floor != nil {
+			h.floor = &floor{Headroom: h.floor.Without(taken)}
 		}
 	}
 	for lenders, all := range p.anyones {
