@@ -108,3 +108,18 @@ func TestADeliveryCountsOnlyWithItsOwnWitnesssSignatureForThatGiver(t *testing.T
 		}
 	}
 }
+
+func TestAPlanThatComesInManyCommitsMakesOneAskOfEachLender(t *testing.T) {
+	a := newAccordOf(t, 7)
+	var desks []*desk
+	for block := 1; block <= 10; block++ {
+		for lender := 1; lender < 7; lender++ {
+			desks = append(desks, a.send(0, false, a.requestFor(a.freeTime(lender)[block].Start, 5))...)
+		}
+		a.run(commitTime)
+	}
+	a.await(desks...)
+	if last := desks[len(desks)-1]; a.asks != 6 || !last.granted() || last.waited > delivered {
+		t.Errorf("after %d asks and %v, the last order is %v", a.asks, last.waited, last.Order)
+	}
+}
