@@ -1,0 +1,37 @@
+# Where a loan's time goes
+
+After [direct delivery](direct-delivery.md), every stage of a loan was timed in drills of real processes, on ten cores of a crowded host.
+A commit took 10 ms there at the median, against 2 on a quiet one, and 3.5 with its disks in memory. So the waits said little, and we went by counts and by each thread's processor time.
+
+## The rules cost little
+`crisis-many --seed 21 --ends 2400`, processor time in ms:
+
+| | how often, at all replicas | p50 | p99 |
+|---|---|---|---|
+| a tick of the controller | 75,689 | under 0.1 | 0.7 |
+| applying orders | 47,475 | 0.1 | 0.8 |
+| a debit, which may count the floor afresh | 5,400 | 0.2 | 1.9 |
+| a witness's record | 24,861 | 0.1 | 0.6 |
+| deeds with their grants | 5,832 | 0.2 | 1.1 |
+| a partner's log | 34,800 | 0.2 | 1.4 |
+
+We had expected signing on the controller's thread, or long ticks. There is neither. What a single loan adds to its crossings is its commits in a row.
+
+## What was changed
+| change | gains, by itself |
+|---|---|
+| A leader lends without first asking its siblings whether it is current. The debit's commit shows that. An answer that needs no commit still asks. | One round trip between replicas in each loan. Not timed. |
+| One plea is signed once for all six witnesses. | Five signatures in a row, or about 0.1 ms. Not timed. |
+| Booking an order no longer copies its lenders' seconds, or works out a margin that it doesn't ask for. | In `bench/lending plans:11`, from 8.3 to 3.2 ms of processor time for each plan. |
+| Asks wait while a desk's plan is still coming in (`control/rush.go`). | See below. |
+
+## A plan made 57 asks
+`bench/lending` admits a plan's 250 orders at one instant, and so showed six asks for each. On real processes they come in some twenty commits, over 10 to 40 ms, and each commit made an ask of every lender.
+That used up the burst, so the last orders waited 150 ms for the pace. Now, once six orders in a row have needed loans within 3 ms of each other, asks wait for a lull, or for 20 ms.
+
+| 22 plans among 24 satellites, disks in memory, one run each | asks | deeds | borrowed p50 / p99, ms |
+|---|---|---|---|
+| before | 700 | 694 | 201 / 480 |
+| after | 286 | 286 | 187 / 306 |
+
+A plan's last order still waits for the 249 requests before it to be read, and for their answers to be written. The controller also books all of them again whenever one of their loans comes, which is 7 to 30 ms for a plan.
