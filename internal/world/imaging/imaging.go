@@ -10,6 +10,7 @@ package imaging
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"accord.example/boreal/internal/world/charter"
@@ -84,11 +85,8 @@ type Search struct {
 // Sightings yields the times between from and to in which any window would give a useful image,
 // earliest first. Its cost grows with the time that it searches.
 func (s Search) Sightings(from, to int64) iter.Seq[orbit.Opportunity] {
-	wanted := func(satellite int, t int64) bool {
-		return s.Suits(satellite) &&
-			(s.Charter.Satellites[satellite].Sensor != charter.Optical || orbit.SunElevationDeg(s.LonDeg, s.LatDeg, t) > s.MinSunDeg-duskDeg)
-	}
 	return func(yield func(orbit.Opportunity) bool) {
+		from := s.pastNight(from, to)
 		// Trimming puts a sighting's start off, so one that opens later may yet come first.
 		var held []orbit.Opportunity
 		release := func(through orbit.Opportunity) bool {
@@ -100,7 +98,7 @@ func (s Search) Sightings(from, to int64) iter.Seq[orbit.Opportunity] {
 			return true
 		}
 		// The range is widened so that the margin is taken from a sighting's own ends, and not from the range's.
-		for whole := range s.Sky.SightingsBy(wanted, s.LonDeg, s.LatDeg, from-MarginS, to+MarginS) {
+		for whole := range s.Sky.SightingsWithin(s.cones(), s.LonDeg, s.LatDeg, from-MarginS, to+MarginS) {
 			o := s.trim(whole)
 			if o.Start, o.End = max(o.Start, from), min(o.End, to); o.Start < o.End {
 				place, _ := slices.BinarySearchFunc(held, o, Compare)
@@ -119,16 +117,44 @@ func Compare(a, b orbit.Opportunity) int {
 	return cmp.Or(cmp.Compare(a.Start, b.Start), a.Satellite-b.Satellite)
 }
 
-// trim cuts a sighting down to the aim's limits, and to the margins.
+// cones says how far each imager may look, and whether it is worth trying at a time.
+func (s Search) cones() func(satellite int, t int64) (orbit.Cone, bool) {
+	whole, inner := orbit.NewCone(s.MaxOffNadirDeg), orbit.NewCone(s.MaxOffNadirDeg-MarginDeg)
+	askedAt, mayBeLit := int64(math.MinInt64), false
+	return func(satellite int, t int64) (orbit.Cone, bool) {
+		switch sensor := s.Charter.Satellites[satellite].Sensor; {
+		case !s.Suits(satellite):
+			return whole, false
+		case sensor == charter.NoSensor:
+			return whole, true
+		case sensor == charter.Radar:
+			return inner, true
+		case t != askedAt:
+			askedAt, mayBeLit = t, orbit.SunElevationDeg(s.LonDeg, s.LatDeg, t) > s.MinSunDeg-duskDeg
+		}
+		return inner, mayBeLit
+	}
+}
+
+// pastNight puts the start of a range off until shortly before dawn, if only optical imagers count.
+func (s Search) pastNight(from, to int64) int64 {
+	for satellite := range s.Charter.Satellites {
+		if model := &s.Charter.Satellites[satellite]; model.Kind == charter.Imaging && model.Sensor != charter.Optical && s.Suits(satellite) {
+			return from
+		}
+	}
+	if dawn, rises := orbit.SunReaches(s.LonDeg, s.LatDeg, s.MinSunDeg-1, from); rises {
+		return min(dawn, to)
+	}
+	return to
+}
+
+// trim takes the margins off a sighting, and what is too dark.
 func (s Search) trim(o orbit.Opportunity) orbit.Opportunity {
 	sensor := s.Charter.Satellites[o.Satellite].Sensor
 	if sensor == charter.NoSensor {
-		if s.MaxOffNadirDeg < orbit.OffNadirDeg {
-			o = s.Sky.Narrow(o, s.LonDeg, s.LatDeg, s.MaxOffNadirDeg)
-		}
 		return o
 	}
-	o = s.Sky.Narrow(o, s.LonDeg, s.LatDeg, s.MaxOffNadirDeg-MarginDeg)
 	if o.Start, o.End = o.Start+MarginS, o.End-MarginS; sensor == charter.Optical && o.Start < o.End {
 		o = orbit.Sunlit(o, s.LonDeg, s.LatDeg, s.MinSunDeg+MarginDeg)
 	}

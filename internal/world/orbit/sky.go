@@ -132,6 +132,12 @@ func (s *Sky) Sightings(lonDeg, latDeg float64, from, to int64) iter.Seq[Opportu
 // SightingsBy is Sightings by only some imagers. It asks whether one is wanted at a time up to two
 // minutes before a sighting opens, and so saves working that out.
 func (s *Sky) SightingsBy(wanted func(satellite int, t int64) bool, lonDeg, latDeg float64, from, to int64) iter.Seq[Opportunity] {
+	widest := NewCone(OffNadirDeg)
+	return s.SightingsWithin(func(satellite int, t int64) (Cone, bool) { return widest, wanted(satellite, t) }, lonDeg, latDeg, from, to)
+}
+
+// SightingsWithin is SightingsBy with a cone for each imager that is wanted.
+func (s *Sky) SightingsWithin(wanted func(satellite int, t int64) (Cone, bool), lonDeg, latDeg float64, from, to int64) iter.Seq[Opportunity] {
 	return func(yield func(Opportunity) bool) {
 		if !(math.Abs(lonDeg) <= 360 && math.Abs(latDeg) <= 90) {
 			return
@@ -153,14 +159,18 @@ func (s *Sky) SightingsBy(wanted func(satellite int, t int64) bool, lonDeg, latD
 }
 
 // appendStep adds the chances of the range [from, to) that open in what is left of one step.
-func (s *Sky) appendStep(found []Opportunity, wanted func(int, int64) bool, camera *view, from, after, to int64) []Opportunity {
+func (s *Sky) appendStep(found []Opportunity, wanted func(int, int64) (Cone, bool), camera *view, from, after, to int64) []Opportunity {
 	step := stepOf(after)
 	directions := s.snapshot(step).directions
 	for i := s.nextNear(directions, camera, 0); i < len(directions); i = s.nextNear(directions, camera, i+1) {
-		if !wanted(s.imagers[i], after) {
+		cone, ok := wanted(s.imagers[i], after)
+		if !ok {
 			continue
 		}
 		tr := track{propagator: s.satellites[s.imagers[i]], shared: s.knots[i*sharedKnots:][:sharedKnots]}
+		if camera.cosCone = cone.cos; !tr.mayReach(camera.place, cone, step) {
+			continue
+		}
 		start, ok := from, after == from && tr.margin(camera, from) >= 0
 		if !ok {
 			start, ok = tr.opening(camera, after, min((step+1)*stepS, to))

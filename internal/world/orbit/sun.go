@@ -38,13 +38,17 @@ func Sunlit(o Opportunity, lonDeg, latDeg, minSunDeg float64) Opportunity {
 // SunReaches finds, to a minute, the first time from now on at which the sun stands so high over
 // a place. It fails if that doesn't happen in a year, and so never does.
 func SunReaches(lonDeg, latDeg, elevationDeg float64, now int64) (t int64, ok bool) {
-	const fastestSDeg = 239 // the sun takes at least this long to climb a degree
+	// The sun takes at least so many seconds to climb a degree, and its height at noon to change by one.
+	const fastestSDeg, noonFastestSDeg = 239, 210_000
+	_, up := ground(lonDeg, latDeg)
 	for t = now; t < now+366*86400; {
-		lackingDeg := elevationDeg - SunElevationDeg(lonDeg, latDeg, t)
+		sun := sunward(t)
+		lackingDeg := elevationDeg - asinDeg(up.dot(sun))
 		if lackingDeg <= 0 {
 			return t, true
 		}
-		t += max(60, int64(lackingDeg*fastestSDeg))
+		noonDeg := 90 - math.Abs(latDeg-asinDeg(sun.z))
+		t += max(60, int64(lackingDeg*fastestSDeg), int64((elevationDeg-noonDeg)*noonFastestSDeg))
 	}
 	return 0, false
 }
