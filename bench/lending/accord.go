@@ -147,7 +147,7 @@ func (a *accord) order(o *workload.Order) {
 		if o.Image != (workload.Image{}) {
 			r.Image = &ledger.Image{Sensor: int32(must(charter.ParseSensor(o.Sensor))), MinSunDeg: o.MinSunDeg, MaxOffNadirDeg: o.MaxOffNadirDeg, BestAngle: o.Prefer == "best_angle"}
 		}
-		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.charter, a.sky).Sightings
+		submit = control.Admit(a.charter, a.sky, r, a.now())
 	}
 	sentMs := a.nowMs
 	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {

@@ -61,8 +61,11 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	n.sightings[id] = sightings
 	serve := func(answer func(ledger.Result)) {
-		first := control.Sight{Request: r, Within: r.Range(n.mission()+n.charter.CutoffS, n.charter.HorizonS), Limit: ledger.FewSightings}
-		n.submit(&ledger.Admit{Request: r, Sightings: n.sight(first).Sightings}, answer)
+		admit := &ledger.Admit{Request: r, Sightings: sightings[:min(len(sightings), ledger.FewSightings)]}
+		if n.physical() && r.Target != nil {
+			admit = control.Admit(n.charter, n.sky, r, n.mission())
+		}
+		n.submit(admit, answer)
 	}
 	n.call(submit, serve)
 

@@ -34,7 +34,7 @@ func (w *world) makePhysical(r *ledger.Request, aimed bool) {
 
 // sight does a controller's Sight. On the reference fleet the sightings are made up: see drawRequest.
 func (n *nation) sight(s control.Sight) control.Sighted {
-	if n.physical() && s.Request.Target != nil {
+	if n.physical() {
 		return s.Find(n.charter, n.sky)
 	}
 	all := n.sightings[s.Request.Id]

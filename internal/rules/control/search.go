@@ -15,8 +15,8 @@ const (
 	// since other orders may get to the first ones first.
 	pickedSightings = 64
 	// sightingsAtATick bounds those that one tick judges.
-	sightingsAtATick = 64
-	searchesAtOnce   = 4
+	sightingsAtATick = 512
+	searchesAtOnce   = 32
 )
 
 // A prospect is what a sighting offers an order. A higher one is nearer to a grant.
@@ -107,11 +107,36 @@ func (ss *searches) failed(id ID) {
 // nextLimit grows fast, since each look at the sky begins again from the start.
 func (s *search) nextLimit() int { return max(3*s.limit, pickedSightings) }
 
-// tick advances one search by a little. It returns its order if that has its sightings now.
-func (ss *searches) tick(p *pass) *waiter {
+// tick advances the searches in turn, and returns the orders that have their sightings now. A tick waits for the ledger and
+// reads the mirror afresh, so one that served only one search could not keep up with a crisis.
+func (ss *searches) tick(p *pass) (done []*waiter) {
+	for left := sightingsAtATick; left > 0; {
+		ss.begin(p)
+		i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
+		if i < 0 {
+			break
+		}
+		s := ss.active[i]
+		p.again()
+		left -= 1 + min(max(len(s.found)-s.judged, 0), pickedSightings)
+		if ss.active = slices.Delete(ss.active, i, i+1); s.advance(p) {
+			done = append(done, ss.finish(p, s))
+		} else {
+			ss.active = append(ss.active, s)
+		}
+	}
+	return done
+}
+
+// begin starts as many searches as there is room for.
+func (ss *searches) begin(p *pass) {
 	start := func(list *[]*waiter) {
 		w := (*list)[0]
-		*list, ss.active = (*list)[1:], append(ss.active, &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)})
+		s := &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
+		if w.all != nil {
+			s.found, s.limit, w.all = w.all, ledger.FewSightings, nil
+		}
+		*list, ss.active = (*list)[1:], append(ss.active, s)
 	}
 	ss.active = slices.DeleteFunc(ss.active, func(s *search) bool { return !s.waits(p.Ledger) })
 	for len(ss.waiting) > 0 && len(ss.active) < searchesAtOnce {
@@ -120,16 +145,10 @@ func (ss *searches) tick(p *pass) *waiter {
 	if len(ss.queued) > 0 && len(ss.active) == 0 && p.due(ss.restUntil) {
 		start(&ss.queued)
 	}
-	i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
-	if i < 0 {
-		return nil
-	}
-	s := ss.active[i]
-	p.again()
-	if ss.active = slices.Delete(ss.active, i, i+1); !s.advance(p) {
-		ss.active = append(ss.active, s)
-		return nil
-	}
+}
+
+// finish gives a search's order the sightings that were picked.
+func (ss *searches) finish(p *pass, s *search) *waiter {
 	w := s.waiter
 	w.sightings, w.prospect, w.surveyed = s.picked, max(s.best, hopeless), false
 	w.ranked = nil
@@ -149,7 +168,7 @@ func (ss *searches) tick(p *pass) *waiter {
 
 // advance judges some more sightings, or has more found. It reports whether the search is over.
 func (s *search) advance(p *pass) bool {
-	some, hoped := s.found[min(s.judged, len(s.found)):min(s.judged+sightingsAtATick, len(s.found))], p.hoped(s.waiter)
+	some, hoped := s.found[min(s.judged, len(s.found)):min(s.judged+pickedSightings, len(s.found))], p.hoped(s.waiter)
 	for _, sighting := range some {
 		s.consider(p, hoped, sighting)
 	}

@@ -28,6 +28,18 @@ func (s Sight) Find(c *charter.Charter, sky *orbit.Sky) Sighted {
 	return sighted
 }
 
+// Admit returns the command that admits an order for a place, with its first sightings.
+func Admit(c *charter.Charter, sky *orbit.Sky, r *ledger.Request, now int64) *ledger.Admit {
+	const behindS, aheadS = 5, 60 // that the ledger's time is likely to be, at most
+	within := r.Range(now-behindS, behindS+c.HorizonS+aheadS)
+	sighted := Sight{Request: r, Within: within, Limit: ledger.FewSightings, Horizon: now + c.HorizonS}.Find(c, sky)
+	admit := &ledger.Admit{Request: r, Sightings: sighted.Sightings, Darkness: sighted.Darkness}
+	if len(admit.Sightings) < ledger.FewSightings {
+		admit.Searched = &ledger.Bounds{Earliest: within.Start, Latest: within.End}
+	}
+	return admit
+}
+
 // SightingOf returns an opportunity in the ledger's form.
 func SightingOf(o orbit.Opportunity) *ledger.Sighting {
 	return &ledger.Sighting{Satellite: int32(o.Satellite), Start: o.Start, End: o.End}

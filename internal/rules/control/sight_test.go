@@ -32,7 +32,7 @@ func BenchmarkSight(b *testing.B) {
 			c, _ := charter.Draft(charter.Size{Physical: one.image != nil})
 			sky, from := c.NewSky(), c.Start.Unix()+escrow.HourS
 			for b.Loop() {
-				r := &ledger.Request{Target: &msg.Point{LonDeg: 360*rand.Float64() - 180, LatDeg: one.latDeg}, DurationS: 4, Image: one.image}
+				r := &ledger.Request{Target: &msg.Point{LonDeg: 360*rand.Float64() - 180, LatDeg: one.latDeg}, DurationS: 4, EnergyJ: 800, StorageMb: 400, Image: one.image}
 				control.Sight{Request: r, Within: escrow.Run{Start: from, End: from + one.hours*escrow.HourS}, Limit: ledger.FewSightings}.Find(c, sky)
 			}
 		})

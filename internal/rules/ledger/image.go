@@ -121,3 +121,10 @@ func (p Placement) withDarkness(dark *Darkness) Placement {
 	}
 	return p
 }
+
+// hasAllSightings reports whether an order for a place has no sightings but those that it is admitted with. The
+// replica that searched went by its own clock, so the ledger checks that the search covered the order's range.
+func (l *Ledger) hasAllSightings(a *Admit) bool {
+	allowed := a.Request.Range(l.Now(), l.charter.HorizonS)
+	return a.Searched != nil && a.Searched.Earliest <= allowed.Start && allowed.End <= a.Searched.Latest
+}

@@ -29,6 +29,8 @@ type Admit struct {
 	Request       *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"` // the first FewSightings of its target, or all if there are fewer
 	Follows       bool                   `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`    // it is in one desk's batch with the Admit before it, and is decided after that
+	Searched      *Bounds                `protobuf:"bytes,600,opt,name=searched,proto3" json:"searched,omitempty"` // if the sightings are all that there are in this span
+	Darkness      *Darkness              `protobuf:"bytes,601,opt,name=darkness,proto3" json:"darkness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +86,20 @@ func (x *Admit) GetFollows() bool {
 	return false
 }
 
+func (x *Admit) GetSearched() *Bounds {
+	if x != nil {
+		return x.Searched
+	}
+	return nil
+}
+
+func (x *Admit) GetDarkness() *Darkness {
+	if x != nil {
+		return x.Darkness
+	}
+	return nil
+}
+
 // Waiting is an order that has no answer yet. It is not saved, and has no serial.
 type Waiting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -91,8 +107,9 @@ type Waiting struct {
 	Request       *Request               `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Sightings     []*Sighting            `protobuf:"bytes,3,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	By            string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
-	After         uint64                 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"` // the turn of the order that must be decided first, if any
-	Short         bool                   `protobuf:"varint,6,opt,name=short,proto3" json:"short,omitempty"` // it lacked quota on the satellite that it names
+	After         uint64                 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`                                     // the turn of the order that must be decided first, if any
+	Short         bool                   `protobuf:"varint,6,opt,name=short,proto3" json:"short,omitempty"`                                     // it lacked quota on the satellite that it names
+	AllSightings  bool                   `protobuf:"varint,600,opt,name=all_sightings,json=allSightings,proto3" json:"all_sightings,omitempty"` // its range has no others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +182,13 @@ func (x *Waiting) GetAfter() uint64 {
 func (x *Waiting) GetShort() bool {
 	if x != nil {
 		return x.Short
+	}
+	return false
+}
+
+func (x *Waiting) GetAllSightings() bool {
+	if x != nil {
+		return x.AllSightings
 	}
 	return false
 }
@@ -378,18 +402,21 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\x8a\x01\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\xf4\x01\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
-	"\afollows\x18\x03 \x01(\bR\afollows\"\xc2\x01\n" +
+	"\afollows\x18\x03 \x01(\bR\afollows\x122\n" +
+	"\bsearched\x18\xd8\x04 \x01(\v2\x15.boreal.ledger.BoundsR\bsearched\x124\n" +
+	"\bdarkness\x18\xd9\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\"\xe8\x01\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05short\x18\x06 \x01(\bR\x05short\"\xd6\x02\n" +
+	"\x05short\x18\x06 \x01(\bR\x05short\x12$\n" +
+	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\xd6\x02\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
@@ -427,25 +454,28 @@ var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Restate)(nil),  // 4: boreal.ledger.Restate
 	(*Request)(nil),  // 5: boreal.ledger.Request
 	(*Sighting)(nil), // 6: boreal.ledger.Sighting
-	(*Promised)(nil), // 7: boreal.ledger.Promised
-	(*Missing)(nil),  // 8: boreal.ledger.Missing
+	(*Bounds)(nil),   // 7: boreal.ledger.Bounds
+	(*Promised)(nil), // 8: boreal.ledger.Promised
+	(*Missing)(nil),  // 9: boreal.ledger.Missing
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	5,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
 	6,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
-	5,  // 2: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
-	6,  // 3: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 4: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	7,  // 5: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
-	6,  // 6: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	8,  // 7: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	3,  // 8: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	8,  // 9: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
+	3,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
+	5,  // 4: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
+	6,  // 5: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 6: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
+	8,  // 7: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
+	6,  // 8: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 9: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	3,  // 10: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	9,  // 11: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
