@@ -149,7 +149,7 @@ func (a *accord) order(o *workload.Order) {
 		}
 		submit = control.Admit(a.charter, a.sky, r, a.now())
 	}
-	sentMs := a.nowMs
+	sentMs, held := a.nowMs, a.nations[o.Nation].ledger.Place(r, submit.Sightings)
 	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {
 		class := "own"
 		switch {
@@ -158,7 +158,7 @@ func (a *accord) order(o *workload.Order) {
 		case answer.Borrowed:
 			class = "borrowed"
 		}
-		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs})
+		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
 		if a.nowMs-sentMs > a.oneWayMs() && class == "borrowed" {
 			a.races.grants = append(a.races.grants, waitedGrant{o.Nation, int(answer.Satellite), answer.Window(), sentMs, a.nowMs})
 		}
