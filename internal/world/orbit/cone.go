@@ -10,11 +10,12 @@ func NewCone(offNadirDeg float64) Cone {
 	return Cone{math.Sin(offNadirDeg * degree), math.Cos(offNadirDeg * degree)}
 }
 
-// mayReach is false if a place is surely outside the cone throughout a step from a to b. It lifts the place to the satellite's
+// mayReach is false if a place is surely outside a cone throughout a step. It lifts the place to the satellite's
 // height, and measures from there to the straight line between the step's ends. That costs about as much as one look,
 // where finding the peak of a near miss takes eighteen.
-func (cone Cone) mayReach(place, a, b vector) bool {
+func (tr *track) mayReach(place vector, cone Cone, step int64) bool {
 	const bulgeKm = 25 // more than gravity and the Earth's spin can take a satellite off that line
+	a, b := tr.knot(step).position, tr.knot(step+1).position
 	fromKm, toKm, groundKm := a.length(), b.length(), place.length()
 	highestKm := max(fromKm, toKm) + bulgeKm
 	sinSlant := highestKm / groundKm * cone.sin // of the angle at the place, from its vertical to the cone's edge

@@ -23,7 +23,7 @@ func TestTheScreenPassesEveryStepThatHasAView(t *testing.T) {
 		for at := step * stepS; at <= (step+1)*stepS; at++ {
 			sees = sees || tr.margin(&camera, at) >= 0
 		}
-		switch may := cone.mayReach(camera.place, tr.knot(step).position, tr.knot(step+1).position); {
+		switch may := tr.mayReach(camera.place, cone, step); {
 		case sees && !may:
 			t.Fatalf("at %.0f km, %+v was screened out", altitudeKm, cone)
 		case sees:

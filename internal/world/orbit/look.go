@@ -55,7 +55,7 @@ func (s *Sky) Narrow(o Opportunity, lonDeg, latDeg, maxOffNadirDeg float64) Oppo
 func (s *Sky) trackOf(satellite int) track {
 	tr := track{propagator: s.satellites[satellite]}
 	if i, found := slices.BinarySearch(s.imagers, satellite); found {
-		tr.sky, tr.imager = s, i
+		tr.shared = s.knots[i*sharedKnots:][:sharedKnots]
 	}
 	return tr
 }

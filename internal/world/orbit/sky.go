@@ -15,8 +15,12 @@ const OffNadirDeg = 45
 // skySteps is how many steps a Sky remembers: 80 hours, for orders that reach 72.
 const skySteps = 80 * 3600 / stepS
 
+// sharedKnots is how many of each imager's knots a Sky remembers: over four hours' worth. The
+// orders of a crisis need the same ones again and again.
+const sharedKnots = 128
+
 // A Sky answers questions about a whole fleet. It is safe for concurrent use,
-// takes no locks, and keeps at most 29 kB an imager.
+// takes no locks, and keeps at most 38 kB an imager.
 type Sky struct {
 	fleet      []Elements
 	satellites []*Propagator
@@ -25,13 +29,15 @@ type Sky struct {
 
 	// A ring, by step. Two callers may both fill a slot, with the same values.
 	snapshots [skySteps]atomic.Pointer[snapshot]
+	knots     []atomic.Pointer[knot] // such a ring for each imager
 }
 
-// A snapshot is where every imager is at the start of a step, to half a metre. That is zero for one that isn't flying.
+// A snapshot is the direction of every imager from the Earth's centre, in the
+// middle of a step. It is zero for one that isn't flying.
 type snapshot struct {
-	step      int64
-	positions [][3]float32
-	flown     []*Propagator // the satellites of the Sky that made it
+	step       int64
+	directions [][3]float32
+	flown      []*Propagator // the satellites of the Sky that made it
 }
 
 // An Opportunity is when a satellite can image a point: all the time from Start
@@ -43,7 +49,7 @@ type Opportunity struct {
 
 // NewSky flies a fleet, of which the listed satellites can image.
 func NewSky(fleet []Elements, imagers []int) *Sky {
-	s := &Sky{fleet: slices.Clone(fleet), imagers: slices.Clone(imagers)}
+	s := &Sky{fleet: slices.Clone(fleet), imagers: slices.Clone(imagers), knots: make([]atomic.Pointer[knot], len(imagers)*sharedKnots)}
 	for _, elements := range fleet {
 		s.satellites = append(s.satellites, NewPropagator(elements))
 	}
@@ -59,6 +65,7 @@ func NewSky(fleet []Elements, imagers []int) *Sky {
 func (s *Sky) With(fresh map[int]Elements) *Sky {
 	next := &Sky{
 		fleet: slices.Clone(s.fleet), satellites: slices.Clone(s.satellites), imagers: s.imagers, near: slices.Clone(s.near),
+		knots: make([]atomic.Pointer[knot], len(s.knots)),
 	}
 	for satellite, elements := range fresh {
 		next.fleet[satellite], next.satellites[satellite] = elements, NewPropagator(elements)
@@ -67,6 +74,10 @@ func (s *Sky) With(fresh map[int]Elements) *Sky {
 	for i, satellite := range s.imagers {
 		if next.satellites[satellite] != s.satellites[satellite] {
 			next.near[i] = float32(next.satellites[satellite].nearCos(&camera))
+			continue
+		}
+		for k := i * sharedKnots; k < (i+1)*sharedKnots; k++ {
+			next.knots[k].Store(s.knots[k].Load())
 		}
 	}
 	for i := range s.snapshots {
@@ -150,16 +161,16 @@ func (s *Sky) SightingsWithin(wanted func(satellite int, t int64) (Cone, bool), 
 // appendStep adds the chances of the range [from, to) that open in what is left of one step.
 func (s *Sky) appendStep(found []Opportunity, wanted func(int, int64) (Cone, bool), camera *view, from, after, to int64) []Opportunity {
 	step := stepOf(after)
-	first, last := s.snapshot(step).positions, s.snapshot(step+1).positions
-	for i := s.nextNear(first, last, camera, 0); i < len(first); i = s.nextNear(first, last, camera, i+1) {
+	directions := s.snapshot(step).directions
+	for i := s.nextNear(directions, camera, 0); i < len(directions); i = s.nextNear(directions, camera, i+1) {
 		cone, ok := wanted(s.imagers[i], after)
 		if !ok {
 			continue
 		}
-		if camera.cosCone = cone.cos; !cone.mayReach(camera.place, widen(first[i]), widen(last[i])) {
+		tr := track{propagator: s.satellites[s.imagers[i]], shared: s.knots[i*sharedKnots:][:sharedKnots]}
+		if camera.cosCone = cone.cos; !tr.mayReach(camera.place, cone, step) {
 			continue
 		}
-		tr := track{propagator: s.satellites[s.imagers[i]], sky: s, imager: i}
 		start, ok := from, after == from && tr.margin(camera, from) >= 0
 		if !ok {
 			start, ok = tr.opening(camera, after, min((step+1)*stepS, to))
@@ -176,12 +187,10 @@ func (s *Sky) appendStep(found []Opportunity, wanted func(int, int64) (Cone, boo
 
 // nextNear finds the first imager from i on that may see a place in a step. Most of a search is
 // spent in this loop, which is kept free of calls.
-func (s *Sky) nextNear(first, last [][3]float32, camera *view, i int) int {
+func (s *Sky) nextNear(directions [][3]float32, camera *view, i int) int {
 	x, y, z := float32(camera.up.x), float32(camera.up.y), float32(camera.up.z)
-	for near, last := s.near[:len(first)], last[:len(first)]; i < len(first); i++ {
-		a, b := &first[i], &last[i]
-		mx, my, mz := a[0]+b[0], a[1]+b[1], a[2]+b[2] // towards the middle of the step
-		if dot := mx*x + my*y + mz*z; dot*dot >= near[i]*near[i]*(mx*mx+my*my+mz*mz) && dot > 0 {
+	for near := s.near[:len(directions)]; i < len(directions); i++ {
+		if d := &directions[i]; d[0]*x+d[1]*y+d[2]*z >= near[i] {
 			break
 		}
 	}
@@ -200,26 +209,12 @@ func (s *Sky) snapshot(step int64) *snapshot {
 	fresh := &snapshot{step, make([][3]float32, len(s.imagers)), s.satellites}
 	for i, satellite := range s.imagers {
 		if kept != nil && kept.flown[satellite] == s.satellites[satellite] {
-			fresh.positions[i] = kept.positions[i]
-		} else if position, _, err := s.satellites[satellite].fixed(step * stepS); err == nil {
-			fresh.positions[i] = [3]float32{float32(position.x), float32(position.y), float32(position.z)}
+			fresh.directions[i] = kept.directions[i]
+		} else if position, _, err := s.satellites[satellite].fixed(step*stepS + stepS/2); err == nil {
+			d := position.unit()
+			fresh.directions[i] = [3]float32{float32(d.x), float32(d.y), float32(d.z)}
 		}
 	}
 	slot.Store(fresh)
 	return fresh
-}
-
-func widen(p [3]float32) vector { return vector{float64(p[0]), float64(p[1]), float64(p[2])} }
-
-// knot reads an imager's from the snapshots, so that a search runs no SGP4 of its own. The velocity comes from
-// the two steps on either side, which moves the curve by about a metre. It fails if the imager isn't flying in all five.
-func (s *Sky) knot(imager int, step int64) (knot, bool) {
-	var p [5]vector
-	for i := range p {
-		if p[i] = widen(s.snapshot(step + int64(i) - 2).positions[imager]); p[i] == (vector{}) {
-			return knot{}, false
-		}
-	}
-	velocity := p[3].minus(p[1]).times(8).minus(p[4].minus(p[0])).times(1.0 / (12 * stepS))
-	return knot{step, true, true, p[2], velocity}, true
 }

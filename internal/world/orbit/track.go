@@ -2,6 +2,7 @@ package orbit
 
 import (
 	"math"
+	"sync/atomic"
 )
 
 // Searches step through time on one fixed grid, so that an answer doesn't
@@ -16,9 +17,8 @@ func stepOf(t int64) int64 { return int64(math.Floor(float64(t) / stepS)) }
 // curves. That is off by metres, and makes finding a pass's edges nearly free.
 type track struct {
 	propagator *Propagator
-	knots      [16]knot // the last used, by step
-	sky        *Sky     // if it is one of that sky's imagers
-	imager     int
+	knots      [16]knot               // the last used, by step
+	shared     []atomic.Pointer[knot] // likewise, by all tracks of this satellite; may be nil
 }
 
 type knot struct {
@@ -36,13 +36,20 @@ func (tr *track) knot(step int64) *knot {
 }
 
 func (tr *track) fetch(step int64) knot {
-	if tr.sky != nil {
-		if k, ok := tr.sky.knot(tr.imager, step); ok {
-			return k
-		}
+	fly := func() knot {
+		position, velocity, err := tr.propagator.fixed(step * stepS)
+		return knot{step, true, err == nil, position, velocity}
 	}
-	position, velocity, err := tr.propagator.fixed(step * stepS)
-	return knot{step, true, err == nil, position, velocity}
+	if tr.shared == nil {
+		return fly()
+	}
+	slot := &tr.shared[uint64(step)%uint64(len(tr.shared))]
+	k := slot.Load()
+	if k == nil || k.step != step {
+		k = new(fly())
+		slot.Store(k)
+	}
+	return *k
 }
 
 func (tr *track) at(t int64) (position vector, flying bool) {
