@@ -117,7 +117,7 @@ groups:
           runbook: docs/runbook.md#a-missed-pass
 
       - alert: BorealOrdersMissTheirWindows
-        expr: max by (job, reason) (increase(boreal_orders_ended_total{state=~"expired|executed", reason=~"missed|no_pass|no_key|no_record|cut_short|off_time|time_unsure"}[30m])) > 0
+        expr: max by (job, reason) (increase(boreal_orders_ended_total{state=~"expired|executed", reason=~"missed|no_pass|no_key|no_record|cut_short|no_time_to_slew|under_cost|too_dark|off_time|time_unsure"}[30m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Saved orders have ended as {{ $labels.reason }}."
