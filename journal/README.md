@@ -50,6 +50,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 ## Stations and satellites
 - [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.
+- [what-slew-costs](what-slew-costs.md): every order claims the worst slew, and blocks grow by as much.
 - [antenna-scheduling](antenna-scheduling.md): antennas are planned by the hour, the longest unseen satellite first.
 - [how-far-segments-reach](how-far-segments-reach.md): a held order goes on board before it is acknowledged.
 - [sealing-in-a-flood](sealing-in-a-flood.md): orders that can't wait are sealed in every tick, however many are granted.

@@ -161,3 +161,7 @@ Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new
 |---|---|---|
 | `TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled` | `TestARefusedDeedHoldsUpOnlyItsOwnSlot` | It wanted other slots' deeds to wait, for borrowers that went by the lender's highest number. Since ledger 41 they go by the slot. It now wants those deeds to pass at once, and loans to stop in the stalled slot alone. |
 | `TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | `TestAnotherSlotsDeedPassesOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | Likewise. The deed with the bad countersignature must still be pending after 5 s. |
+
+## Searches for places
+`TestALoneOrderIsSearchedForAheadOfBatchesThatCameFirst` counted every order that was answered by the time that the lone one was, even those decided after it in the same commit.
+A leader that searched faster therefore failed it, with 244. It now counts those with a lower serial, against the same limit of 80.

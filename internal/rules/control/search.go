@@ -113,11 +113,7 @@ func (s *search) nextLimit() int { return max(3*s.limit, pickedSightings) }
 func (ss *searches) tick(p *pass) (done []*waiter) {
 	for left := sightingsAtATick; left > 0; {
 		ss.begin(p)
-		// Orders that came by themselves have the first half of a tick, so that batches don't hold them up.
-		i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 && s.before == nil && s.after == nil })
-		if i < 0 || left < sightingsAtATick/2 {
-			i = slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
-		}
+		i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
 		if i < 0 {
 			break
 		}
