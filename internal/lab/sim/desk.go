@@ -63,7 +63,7 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	serve := func(answer func(ledger.Result)) {
 		admit := &ledger.Admit{Request: r, Sightings: sightings[:min(len(sightings), ledger.FewSightings)]}
 		if n.physical() && r.Target != nil {
-			admit = control.Admit(n.charter, n.sky, r, n.mission())
+			admit = control.Admit(n.charter, n.ledger.Sky(), r, n.mission())
 		}
 		n.submit(admit, answer)
 	}
@@ -234,7 +234,7 @@ func requestOf(r *ledger.Request) *record.Request {
 
 func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	order := &record.Order{
-		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(),
+		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(), Spoiled: o.Spoiled.Word(),
 		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}
