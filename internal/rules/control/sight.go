@@ -35,7 +35,7 @@ func Admit(c *charter.Charter, sky *orbit.Sky, r *ledger.Request, now int64) *le
 	sighted := Sight{Request: r, Within: within, Limit: ledger.FewSightings, Horizon: now + c.HorizonS}.Find(c, sky)
 	admit := &ledger.Admit{Request: r, Sightings: sighted.Sightings, Darkness: sighted.Darkness}
 	if len(admit.Sightings) < ledger.FewSightings {
-		admit.Searched = &ledger.Bounds{Earliest: within.Start, Latest: within.End}
+		admit.Searched, admit.Sky = &ledger.Bounds{Earliest: within.Start, Latest: within.End}, sky.Digest()
 	}
 	return admit
 }

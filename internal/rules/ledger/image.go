@@ -123,8 +123,8 @@ func (p Placement) withDarkness(dark *Darkness) Placement {
 }
 
 // hasAllSightings reports whether an order for a place has no sightings but those that it is admitted with. The
-// replica that searched went by its own clock, so the ledger checks that the search covered the order's range.
+// replica that searched went by its own clock, and may have lacked the newest orbits, so the ledger checks both.
 func (l *Ledger) hasAllSightings(a *Admit) bool {
 	allowed := a.Request.Range(l.Now(), l.charter.HorizonS)
-	return a.Searched != nil && a.Searched.Earliest <= allowed.Start && allowed.End <= a.Searched.Latest
+	return a.Searched != nil && a.Searched.Earliest <= allowed.Start && allowed.End <= a.Searched.Latest && a.Sky == l.Sky().Digest()
 }

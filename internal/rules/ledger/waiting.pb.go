@@ -31,6 +31,7 @@ type Admit struct {
 	Follows       bool                   `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`    // it is in one desk's batch with the Admit before it, and is decided after that
 	Searched      *Bounds                `protobuf:"bytes,600,opt,name=searched,proto3" json:"searched,omitempty"` // if the sightings are all that there are in this span
 	Darkness      *Darkness              `protobuf:"bytes,601,opt,name=darkness,proto3" json:"darkness,omitempty"`
+	Sky           uint64                 `protobuf:"fixed64,602,opt,name=sky,proto3" json:"sky,omitempty"` // the Digest of the orbits that were searched
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +99,13 @@ func (x *Admit) GetDarkness() *Darkness {
 		return x.Darkness
 	}
 	return nil
+}
+
+func (x *Admit) GetSky() uint64 {
+	if x != nil {
+		return x.Sky
+	}
+	return 0
 }
 
 // Waiting is an order that has no answer yet. It is not saved, and has no serial.
@@ -402,13 +410,14 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\xf4\x01\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\x87\x02\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
 	"\afollows\x18\x03 \x01(\bR\afollows\x122\n" +
 	"\bsearched\x18\xd8\x04 \x01(\v2\x15.boreal.ledger.BoundsR\bsearched\x124\n" +
-	"\bdarkness\x18\xd9\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\"\xe8\x01\n" +
+	"\bdarkness\x18\xd9\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12\x11\n" +
+	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\"\xe8\x01\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +

@@ -5,6 +5,7 @@
 package ledger
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -47,6 +48,14 @@ func (m *Admit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sky != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sky))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.Darkness != nil {
 		size, err := m.Darkness.MarshalToSizedBufferVT(dAtA[:i])
@@ -423,6 +432,9 @@ func (m *Admit) SizeVT() (n int) {
 		l = m.Darkness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Sky != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -725,6 +737,16 @@ func (m *Admit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 602:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sky", wireType)
+			}
+			m.Sky = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sky = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,7 +2,9 @@ package orbit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"hash/fnv"
 	"iter"
 	"math"
 	"slices"
@@ -23,6 +25,7 @@ const sharedKnots = 128
 // takes no locks, and keeps at most 38 kB an imager.
 type Sky struct {
 	fleet      []Elements
+	digest     uint64
 	satellites []*Propagator
 	imagers    []int
 	near       []float32 // by imager; see nearCos
@@ -57,6 +60,7 @@ func NewSky(fleet []Elements, imagers []int) *Sky {
 	for _, satellite := range imagers {
 		s.near = append(s.near, float32(s.satellites[satellite].nearCos(&camera)))
 	}
+	s.digest = digestOf(s.fleet)
 	return s
 }
 
@@ -83,7 +87,25 @@ func (s *Sky) With(fresh map[int]Elements) *Sky {
 	for i := range s.snapshots {
 		next.snapshots[i].Store(s.snapshots[i].Load())
 	}
+	next.digest = digestOf(next.fleet)
 	return next
+}
+
+// Digest tells skies with different orbits apart. It is the same on every processor.
+func (s *Sky) Digest() uint64 { return s.digest }
+
+func digestOf(fleet []Elements) uint64 {
+	sum := fnv.New64a()
+	for _, e := range fleet {
+		values := []float64{float64(e.Epoch.UnixMicro()), e.InclinationDeg, e.NodeDeg, e.Eccentricity, e.PerigeeDeg, e.AnomalyDeg, e.MotionRevDay, e.Drag}
+		for i, v := range values {
+			if v == 0 {
+				values[i] = 0 // a file doesn't keep the sign of zero
+			}
+		}
+		_ = binary.Write(sum, binary.LittleEndian, values) // a hash can't fail
+	}
+	return sum.Sum64()
 }
 
 // Elements returns those that a satellite flies.
