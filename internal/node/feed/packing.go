@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -15,17 +16,19 @@ const packingName = "zstd"
 // packing compresses claims on the wire. Each is published whole at every
 // change of state, and after a long cut they must all cross one slow link.
 type packing struct {
-	encoder *zstd.Encoder
-	decoder *zstd.Decoder
-	packed  *shortMemory[[sha256.Size]byte, []byte] // by the hash of what was packed
+	encoders *sync.Pool // each takes a third of a megabyte, and most processes need none
+	decoder  *zstd.Decoder
+	packed   *shortMemory[[sha256.Size]byte, []byte] // by the hash of what was packed
 }
 
 func init() {
 	// Neither fails with these options.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
-	encoder.EncodeAll([]byte{0}, nil) // its first use makes a channel, which must not belong to one test's virtual time
+	encoders := &sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
+		return encoder
+	}}
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxChunkMessageBytes))
-	encoding.RegisterCompressor(packing{encoder, decoder, new(shortMemory[[sha256.Size]byte, []byte])})
+	encoding.RegisterCompressor(packing{encoders, decoder, new(shortMemory[[sha256.Size]byte, []byte])})
 }
 
 func (packing) Name() string { return packingName }
@@ -41,15 +44,26 @@ func (p packing) pack(plain []byte) []byte {
 	if len(plain) < leastPackedBytes {
 		return stored(plain)
 	} else if len(plain) < leastRememberedBytes {
-		return p.encoder.EncodeAll(plain, nil)
+		return p.encode(plain)
 	}
 	hash := sha256.Sum256(plain)
 	packed, ok := p.packed.recall(time.Now(), hash)
 	if !ok {
-		packed = p.encoder.EncodeAll(plain, nil)
+		packed = p.encode(plain)
 		p.packed.note(time.Now(), hash, packed)
 	}
 	return packed
+}
+
+// encode avoids EncodeAll, which makes a channel that must not belong to one test's virtual time.
+func (p packing) encode(plain []byte) []byte {
+	encoder := p.encoders.Get().(*zstd.Encoder)
+	defer p.encoders.Put(encoder)
+	var packed bytes.Buffer
+	encoder.ResetContentSize(&packed, int64(len(plain)))
+	_, _ = encoder.Write(plain) // a buffer takes all
+	_ = encoder.Close()
+	return packed.Bytes()
 }
 
 // leastPackedBytes is more than a heartbeat, whose hashes and signature don't shrink.
