@@ -41,13 +41,16 @@ func (all hearings) note(s store.Store, pass *PassOutcome, nation int, now int64
 
 // notePasses takes in the outcomes that are about real contacts. A station may make others up.
 func (l *Ledger) notePasses(passes []*PassOutcome) {
+	changed := false
 	for _, pass := range passes {
 		isIt := func(c Contact) bool { return c.Station == int(pass.Station) && c.Start == pass.Start }
 		if pass.Satellite >= 0 && int(pass.Satellite) < len(l.lanes) && slices.ContainsFunc(l.Contacts(int(pass.Satellite)), isIt) {
+			was := l.Silent(int(pass.Satellite))
 			l.hearings.note(l.store, pass, l.charter.Station(int(pass.Station)).Nation, l.Now())
+			changed = changed || was != l.Silent(int(pass.Satellite))
 		}
 	}
-	if len(passes) > 0 {
+	if changed {
 		l.listSilent()
 	}
 }
