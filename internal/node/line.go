@@ -212,10 +212,12 @@ func (ln *line) detached() {
 
 func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) error {
 	// The lines send their heartbeats in a few groups. Waking for each line alone costs too much
-	// processor time, and sending them all at once holds orders up.
+	// processor time, and sending them all at once holds orders up. They go by the time of day, so that
+	// a station hears all its owners in one waking, as far as their clocks agree.
 	const groups = 5
 	untilBeat := func() time.Duration {
-		return clock.UntilBeat(health.StationBeat, time.Duration(ln.station%groups)*health.StationBeat/groups)
+		phase := time.Duration(ln.station%groups) * health.StationBeat / groups
+		return health.StationBeat - (time.Duration(time.Now().Nanosecond())+phase)%health.StationBeat
 	}
 	heartbeat := time.NewTimer(untilBeat())
 	defer heartbeat.Stop()
