@@ -2,7 +2,9 @@ package orbit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"hash/fnv"
 	"iter"
 	"math"
 	"slices"
@@ -23,6 +25,7 @@ const sharedKnots = 128
 // takes no locks, and keeps at most 38 kB an imager.
 type Sky struct {
 	fleet      []Elements
+	digest     uint64
 	satellites []*Propagator
 	imagers    []int
 	near       []float32 // by imager; see nearCos
@@ -57,6 +60,7 @@ func NewSky(fleet []Elements, imagers []int) *Sky {
 	for _, satellite := range imagers {
 		s.near = append(s.near, float32(s.satellites[satellite].nearCos(&camera)))
 	}
+	s.digest = digestOf(s.fleet)
 	return s
 }
 
@@ -83,7 +87,25 @@ func (s *Sky) With(fresh map[int]Elements) *Sky {
 	for i := range s.snapshots {
 		next.snapshots[i].Store(s.snapshots[i].Load())
 	}
+	next.digest = digestOf(next.fleet)
 	return next
+}
+
+// Digest tells skies with different orbits apart. It is the same on every processor.
+func (s *Sky) Digest() uint64 { return s.digest }
+
+func digestOf(fleet []Elements) uint64 {
+	sum := fnv.New64a()
+	for _, e := range fleet {
+		values := []float64{float64(e.Epoch.UnixMicro()), e.InclinationDeg, e.NodeDeg, e.Eccentricity, e.PerigeeDeg, e.AnomalyDeg, e.MotionRevDay, e.Drag}
+		for i, v := range values {
+			if v == 0 {
+				values[i] = 0 // a file doesn't keep the sign of zero
+			}
+		}
+		_ = binary.Write(sum, binary.LittleEndian, values) // a hash can't fail
+	}
+	return sum.Sum64()
 }
 
 // Elements returns those that a satellite flies.
@@ -132,6 +154,12 @@ func (s *Sky) Sightings(lonDeg, latDeg float64, from, to int64) iter.Seq[Opportu
 // SightingsBy is Sightings by only some imagers. It asks whether one is wanted at a time up to two
 // minutes before a sighting opens, and so saves working that out.
 func (s *Sky) SightingsBy(wanted func(satellite int, t int64) bool, lonDeg, latDeg float64, from, to int64) iter.Seq[Opportunity] {
+	widest := NewCone(OffNadirDeg)
+	return s.SightingsWithin(func(satellite int, t int64) (Cone, bool) { return widest, wanted(satellite, t) }, lonDeg, latDeg, from, to)
+}
+
+// SightingsWithin is SightingsBy with a cone for each imager that is wanted.
+func (s *Sky) SightingsWithin(wanted func(satellite int, t int64) (Cone, bool), lonDeg, latDeg float64, from, to int64) iter.Seq[Opportunity] {
 	return func(yield func(Opportunity) bool) {
 		if !(math.Abs(lonDeg) <= 360 && math.Abs(latDeg) <= 90) {
 			return
@@ -153,14 +181,18 @@ func (s *Sky) SightingsBy(wanted func(satellite int, t int64) bool, lonDeg, latD
 }
 
 // appendStep adds the chances of the range [from, to) that open in what is left of one step.
-func (s *Sky) appendStep(found []Opportunity, wanted func(int, int64) bool, camera *view, from, after, to int64) []Opportunity {
+func (s *Sky) appendStep(found []Opportunity, wanted func(int, int64) (Cone, bool), camera *view, from, after, to int64) []Opportunity {
 	step := stepOf(after)
 	directions := s.snapshot(step).directions
 	for i := s.nextNear(directions, camera, 0); i < len(directions); i = s.nextNear(directions, camera, i+1) {
-		if !wanted(s.imagers[i], after) {
+		cone, ok := wanted(s.imagers[i], after)
+		if !ok {
 			continue
 		}
 		tr := track{propagator: s.satellites[s.imagers[i]], shared: s.knots[i*sharedKnots:][:sharedKnots]}
+		if camera.cosCone = cone.cos; !tr.mayReach(camera.place, cone, step) {
+			continue
+		}
 		start, ok := from, after == from && tr.margin(camera, from) >= 0
 		if !ok {
 			start, ok = tr.opening(camera, after, min((step+1)*stepS, to))
