@@ -25,7 +25,7 @@ func writeOrder(w http.ResponseWriter, status int, o client.Order) {
 func isPlainGrant(o *client.Order) bool {
 	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Note == "" &&
 		!o.Retryable && o.Missing == nil && o.Attempt == 0 && !o.OnSatellite &&
-		len(o.Epochs) == 0 && len(o.History) == 0 && !o.Borrowed && !o.Cancelling && !o.Overdue && !o.SatelliteSilent && o.Ran == "" && o.Started == nil
+		len(o.Epochs) == 0 && len(o.AwaitsLoansFrom) == 0 && len(o.History) == 0 && !o.Borrowed && !o.Cancelling && !o.Overdue && !o.SatelliteSilent && o.Ran == "" && o.Started == nil
 }
 
 // appendPlainGrant gives the very bytes that writeJSON would; a test holds it to that.

@@ -87,6 +87,7 @@ func recordedOrder(o *client.Order) record.Order {
 	if order.Ran = string(o.Ran); o.Started != nil {
 		order.Started = [2]int64{o.Started.Earliest.Unix(), o.Started.Latest.Unix()}
 	}
+	order.AwaitsLoansFrom = o.AwaitsLoansFrom
 	if order.Retryable = o.Retryable; o.Missing != nil {
 		order.Missing = record.Missing(*o.Missing)
 	}

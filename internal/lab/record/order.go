@@ -67,8 +67,9 @@ type Order struct {
 	Reason string `json:"reason,omitempty"`
 	Ran    string `json:"ran,omitempty"`
 
-	Retryable bool    `json:"retryable,omitempty"`
-	Missing   Missing `json:"missing,omitzero"`
+	AwaitsLoansFrom []int   `json:"awaits_loans_from,omitempty"`
+	Retryable       bool    `json:"retryable,omitempty"`
+	Missing         Missing `json:"missing,omitzero"`
 
 	Grant      `json:"grant,omitzero"`
 	Mandate    uint32 `json:"mandate,omitempty"`

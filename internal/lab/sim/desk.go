@@ -222,7 +222,7 @@ func requestOf(r *ledger.Request) *record.Request {
 func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	order := &record.Order{
 		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(),
-		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber, AwaitsLoansFrom: o.AwaitedLenders(),
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}
 	order.Retryable, order.Missing = o.Retryable(), missingOf(o.Missing)

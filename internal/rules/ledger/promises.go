@@ -152,6 +152,15 @@ func (a *Awaited) ID() escrow.DeedID {
 	return escrow.DeedID{Giver: int(a.Lender), Mandate: a.Mandate, Number: a.Number}
 }
 
+// AwaitedLenders returns those whose promised deeds an order awaits, or did when it ended.
+func (o *Order) AwaitedLenders() (lenders []int) {
+	for _, d := range o.Awaits {
+		lenders = append(lenders, int(d.Lender))
+	}
+	slices.Sort(lenders)
+	return slices.Compact(lenders)
+}
+
 // redeemPromises ends a batch. It frees the orders whose deeds all count now.
 func (l *Ledger) redeemPromises() {
 	var freed []uint64

@@ -85,7 +85,7 @@ func TestAnOrderOnAPromisedBudgetRunsWhateverElseBecomesOfItsHour(t *testing.T) 
 	if o := w.findOrder(1, "kept"); o.State != msg.State_EXECUTED {
 		t.Errorf("the order whose deed came is %v %v", o.State, o.Reason)
 	}
-	if o := w.findOrder(1, "broken"); o.State != msg.State_EXPIRED || o.Reason != msg.Reason_WITNESSES_UNREACHABLE {
+	if o := w.findOrder(1, "broken"); o.State != msg.State_EXPIRED || o.Reason != msg.Reason_LOAN_UNCONFIRMED {
 		t.Errorf("the order whose deed never came is %v %v", o.State, o.Reason)
 	}
 	for range w.nations[1].Awaited() {

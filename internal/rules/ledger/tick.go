@@ -96,7 +96,7 @@ func (l *Ledger) seal(ln *lane, before int64, limit int) int {
 		case o.Start > l.Now():
 			l.move(o, msg.State_SEALED, &Event{Pass: first})
 		case o.Awaits != nil:
-			l.expire(o, msg.Reason_WITNESSES_UNREACHABLE)
+			l.expire(o, msg.Reason_LOAN_UNCONFIRMED)
 		case l.LacksKey(ln.satellite):
 			l.expire(o, msg.Reason_NO_KEY)
 		default: // the nation was down, whatever passes there were
