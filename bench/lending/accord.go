@@ -36,7 +36,6 @@ type accord struct {
 	replies  []reply
 	asks     []ask
 	deeds    int
-	races    races
 }
 
 func newAccord(h workload.Header) *accord {
@@ -156,9 +155,6 @@ func (a *accord) order(o *workload.Order) {
 			class = "borrowed"
 		}
 		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs})
-		if a.nowMs-sentMs > a.oneWayMs() && class == "borrowed" {
-			a.races.grants = append(a.races.grants, waitedGrant{o.Nation, int(answer.Satellite), answer.Window(), sentMs, a.nowMs})
-		}
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
 			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}
 		}

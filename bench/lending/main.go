@@ -41,8 +41,6 @@ func main() {
 		fmt.Println(name, a.summary(plan))
 		if *why {
 			a.explain(plan)
-			a.races.report(2*a.oneWayMs(), len(a.waitsMs("borrowed")), false)
-			a.races.report(2*a.oneWayMs(), len(a.waitsMs("borrowed")), true)
 		}
 	}
 }

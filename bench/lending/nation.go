@@ -76,7 +76,7 @@ func (n *nation) submit(admit *ledger.Admit, answer func(*ledger.Order)) {
 	}
 }
 
-// step carries out the controller's actions. It checks no signature, and witnesses only take their time.
+// step carries out the controller's actions. It checks no signature, and witnesses keep only earmarks.
 func (n *nation) step(event control.Event) {
 	view := control.View{Ledger: n.ledger, Mirror: n.mirror, Partners: n.partners, Term: 1}
 	for _, action := range n.controller.Step(time.Duration(n.nowMs)*time.Millisecond, event, view) {
@@ -89,7 +89,6 @@ func (n *nation) step(event control.Event) {
 			n.after(0, func() { n.step(a.Find(n.sky)) })
 		case control.Ask:
 			n.asks = append(n.asks, ask{n, a.ID})
-			n.races.noteAsk(n.nowMs, n.index, a.Lender, a.Ask)
 			asked := control.Asked{Call: uint64(len(n.asks) - 1), Borrower: n.index, Ask: a.Ask}
 			n.call(a.Lender, a.ID, a.Timeout, n.oneWayMs(), func() { n.nations[a.Lender].step(asked) })
 		case control.Answer:
@@ -104,15 +103,34 @@ func (n *nation) step(event control.Event) {
 			}
 			n.after(n.oneWayMs(), func() { from.step(answered) })
 		case control.Plead:
-			pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
-			n.call(a.Witness, a.ID, a.Timeout, 2*n.toWitnessMs()+commitMs, func() {
-				n.step(pleaded)
-				n.deliver(a, pleaded.Signatures)
+			n.call(a.Witness, a.ID, a.Timeout, n.toWitnessMs()+commitMs, func() { n.countersign(a) })
+		case control.Tell:
+			witness := n.nations[a.Word.Witness]
+			n.call(witness.index, a.ID, a.Timeout, n.oneWayMs()+commitMs, func() {
+				witness.apply(&ledger.Command{Does: &ledger.Command_Word{Word: a.Word}})
+				told := control.Told{ID: a.ID, Yeses: witness.ledger.Yeses(witness.store, n.index)}
+				n.after(n.oneWayMs(), func() { n.step(told) })
 			})
 		case control.Publish:
 			n.after(commitMs, func() { n.publish(a) })
 		}
 	}
+}
+
+// countersign has a witness sign all of a plea that no earmark bars.
+func (n *nation) countersign(a control.Plead) {
+	command, _, err := ledger.OpenPlea(n.charter, n.ledger.Mandates(), msg.Accord(n.charter.Fingerprint()).Sign(n.keys.Nations[n.index], a.Plea))
+	must(0, err)
+	pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
+	for i, holder := range n.nations[a.Witness].ledger.Holders(command, make([]bool, len(command.Deeds))) {
+		if holder != escrow.Nobody {
+			pleaded.Signatures[i] = nil
+		}
+	}
+	n.after(n.toWitnessMs(), func() {
+		n.step(pleaded)
+		n.deliver(a, pleaded.Signatures)
+	})
 }
 
 func (n *nation) deliver(a control.Plead, signatures [][]byte) {

@@ -68,7 +68,7 @@ func (d *driver) run(ctx context.Context) {
 				d.work(func() control.Event { return d.ask(ctx, a) })
 			case control.Sight:
 				d.work(func() control.Event { return a.Find(d.node.sky) })
-			case control.Plead, control.Publish:
+			case control.Plead, control.Publish, control.Tell:
 				d.signing.put(a)
 			}
 		}
@@ -104,6 +104,12 @@ func (d *driver) lead(ctx context.Context) {
 				}
 				plea := signed
 				calls.Go(func() { d.events.put(d.plead(ctx, a, plea)) })
+			case control.Tell:
+				if key, err := n.keys.findAny(a.Keys); err != nil {
+					d.events.put(control.Failed{ID: a.ID})
+				} else {
+					calls.Go(func() { d.events.put(d.tell(ctx, a, n.accord.Sign(key, a.Word))) })
+				}
 			case control.Publish:
 				if command, err := a.Sign(n.accord, n.keys.find); err != nil {
 					n.log.Warn("deeds wait to be published", "error", err)

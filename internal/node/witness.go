@@ -43,8 +43,8 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err := s.spend(ctx, deedsPerCall+paid); err != nil {
 		return nil, err
 	}
-	var mandates *escrow.Mandates
-	if err := n.Peek(func(l *ledger.Ledger) error { mandates = l.Mandates().Clone(); return nil }); err != nil {
+	mandates, err := n.mandates()
+	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	witness, bodies, err := ledger.OpenPlea(n.charter, mandates, plea)

@@ -89,7 +89,11 @@ func (r *replica) step(event control.Event) {
 		case control.Ask:
 			r.ask(a)
 		case control.Answer:
-			r.calls[a.Call](a.Sign(r.accord, r.privateKey))
+			answer := a.Sign(r.accord, r.privateKey)
+			r.calls[a.Call](answer)
+			r.betray(answer)
+		case control.Tell:
+			r.sendWord(a)
 		case control.Plead:
 			r.plead(a)
 		case control.Publish:
@@ -156,6 +160,9 @@ func (r *replica) plead(a control.Plead) {
 	}
 	witness, plea := r.nations[a.Witness], r.accord.Sign(key, a.Plea)
 	r.send(r.index, a.Witness, witness.whileUp(func() {
+		if r.treachery.withholds(a.Plea) {
+			return
+		}
 		witness.countersign(plea, func(signatures [][]byte) {
 			r.send(a.Witness, r.index, func() {
 				pleaded := a.Open(signatures)

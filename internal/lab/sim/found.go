@@ -16,6 +16,9 @@ const ampleBitS = 32_000
 // everyone's orders, deeds and faults meet on the same few satellites.
 func (w *world) found() {
 	nations := pick(w, 2, 3, 3, 3, 4, 5)
+	if w.treachery.on {
+		nations = 7
+	}
 	size := charter.Size{Nations: nations, Replicas: 1, Stations: nations + w.random.IntN(3), Satellites: pick(w, 2, 2, 3)}
 	for range nations {
 		size.Shares = append(size.Shares, pick[int64](w, 1, 1, 2, 3))

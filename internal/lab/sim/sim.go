@@ -88,6 +88,7 @@ type world struct {
 	sightings  map[string][]*ledger.Sighting // by order
 	restored   *nation                       // from a backup, if any has been
 	skewedTo   time.Duration
+	treachery  treachery
 	// marked has some nation restored as "boreal restore" does it, and not by a rollback that it can't notice.
 	marked      bool
 	grantedKept uint64          // how many grants its backup had
@@ -129,6 +130,10 @@ func (w *world) run() (result *Result) {
 	w.found()
 	w.closing = w.between(2*hour, 4*hour)
 	w.planDesks()
+	if w.treachery.on {
+		w.runTreacherously()
+		return result
+	}
 	w.planFaults()
 	w.runUntil(w.closing + settling)
 	w.readHoldings()

@@ -47,6 +47,7 @@ type leader struct {
 	aheadS  int64                      // of its time
 	silent  bool                       // it answers nobody, whatever the detector says
 	answers func(*msg.Ask) *msg.Answer // in its controller's place, if set
+	deaf    bool                       // to words
 	keeps   bool                       // its log to itself
 	behind  bool                       // by a release, and so knows of no early ask or delivery
 }
@@ -212,14 +213,16 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 		case control.Answer:
 			n.calls[a.Call](a.Sign(n.Charter.Fingerprint(), n.privateKey))
 		case control.Plead:
-			var signatures [][]byte
-			for _, body := range a.Plea.Deeds {
-				signatures = append(signatures, a.Panel.Countersign(n.Keys.Nations[a.Witness], body))
-			}
 			if then(a.Timeout, control.Failed{ID: a.ID}); !n.leaders[a.Witness].silent {
-				then(roundTrip, a.Open(signatures))
-				n.deliver(a, signatures)
+				n.after(roundTrip/2, func() {
+					signatures := n.countersign(a)
+					then(roundTrip/2, a.Open(signatures))
+					n.deliver(a, signatures)
+				})
 			}
+		case control.Tell:
+			then(a.Timeout, control.Failed{ID: a.ID})
+			n.tell(a, then)
 		case control.Publish:
 			command, _ := a.Sign(n.Charter.Fingerprint(), n.privateKey)
 			propose(a.ID, command)
@@ -235,7 +238,7 @@ func (n *leader) deliver(a control.Plead, signatures [][]byte) {
 	for to, delivery := range control.Deliveries(len(n.leaders), &msg.Signed{Body: msg.Encode(a.Plea)}, signatures) {
 		if receiver := n.leaders[to]; delivery != nil && !n.leaders[a.Witness].behind {
 			n.deliveries++
-			n.after(roundTrip, func() { receiver.step(receiver.controller, control.OpenDelivery(a.Panel, a.Witness, delivery)) })
+			n.after(roundTrip/2, func() { receiver.step(receiver.controller, control.OpenDelivery(a.Panel, a.Witness, delivery)) })
 		}
 	}
 }

@@ -14,7 +14,7 @@ const delivered = 3*roundTrip/2 + 10*commitTime
 
 func TestALoanTakesThreeCrossingsAndNoLog(t *testing.T) {
 	for _, nations := range []int{2, 7, many} {
-		a := newAccordOf(t, nations)
+		a := newAccordOf(t, nations).withoutEarmarks()
 		for _, n := range a.leaders {
 			n.keeps = true
 		}
@@ -25,7 +25,7 @@ func TestALoanTakesThreeCrossingsAndNoLog(t *testing.T) {
 }
 
 func TestALoanDoesNotWaitForTheLogToBringTheDeedBeforeIt(t *testing.T) {
-	a := newAccordOf(t, 7)
+	a := newAccordOf(t, 7).withoutEarmarks()
 	a.leaders[1].keeps = true
 	free := a.freeTime(1)
 	first := a.send(2, false, a.requestFor(free[1].Start, 5))[0]
@@ -36,7 +36,7 @@ func TestALoanDoesNotWaitForTheLogToBringTheDeedBeforeIt(t *testing.T) {
 }
 
 func TestTheLoserOfARaceAsksAgainAfterOneRoundTrip(t *testing.T) {
-	a := newAccordOf(t, 7)
+	a := newAccordOf(t, 7).withoutEarmarks()
 	run := a.freeTime(1)[3]
 	a.send(2, false, a.requestFor(run.Start, run.Len()))
 	a.run(roundTrip / 4)
@@ -61,7 +61,7 @@ func TestALoanIsMadeOnceWhoeverIsAReleaseBehind(t *testing.T) {
 		"most witnesses":                   {[]int{2, 3, 4, 5}, false, oneLoan},
 		"most witnesses, and no log comes": {[]int{2, 3, 4, 5}, true, 500 * time.Millisecond},
 	} {
-		a := newAccordOf(t, 7)
+		a := newAccordOf(t, 7).withoutEarmarks()
 		for i := 2; i < 7; i++ {
 			a.bar(i)
 		}
@@ -77,7 +77,7 @@ func TestALoanIsMadeOnceWhoeverIsAReleaseBehind(t *testing.T) {
 }
 
 func TestAnOrderTurnsFromALenderThatSignsButNeverPleads(t *testing.T) {
-	a := newAccordOf(t, 7)
+	a := newAccordOf(t, 7).withoutEarmarks()
 	for i := 3; i < 7; i++ {
 		a.bar(i)
 	}

@@ -23,9 +23,10 @@ const (
 // A promise is a pending deed that its giver has signed, to whomever.
 type promise struct {
 	*escrow.Deed
-	since    time.Duration
-	remindAt time.Duration
-	guess    bool // it answered one
+	since     time.Duration
+	remindAt  time.Duration
+	guess     bool // it answered one
+	earmarked bool // so it is planned with as the nation's own; see holder.go
 }
 
 func (p *promise) source() lending.Source { return lending.Source{Lender: p.ID.Giver, Slot: p.Slot()} }
@@ -38,7 +39,7 @@ func (a *asks) notePromises(s *step, ln *loan, promised []*escrow.Deed) {
 			continue
 		}
 		calls.promises++
-		a.promises = append(a.promises, &promise{d, s.now, s.now + 2*s.Partners[ln.Lender].RoundTrip + retryEvery/2, ln.kind == guess})
+		a.promises = append(a.promises, &promise{Deed: d, since: s.now, remindAt: s.now + 2*s.Partners[ln.Lender].RoundTrip + retryEvery/2, guess: ln.kind == guess})
 	}
 	a.requote(s, ln.Source)
 }
@@ -51,7 +52,7 @@ func (a *asks) requote(s *step, from lending.Source) {
 	}
 	var promised lending.Want
 	for _, p := range a.promises {
-		if p.source() == from && p.Receiver == s.Ledger.Nation() {
+		if p.source() == from && p.Receiver == s.Ledger.Nation() && !p.earmarked {
 			promised = promised.Plus(lending.Want{Bundle: p.Bundle()})
 		}
 	}

@@ -208,7 +208,7 @@ func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Plac
 
 // Lendable forecasts whether partners that are not Down could make up what a placement lacks. They have the last word.
 func (v View) Lendable(r *ledger.Request, placed ledger.Placement) bool {
-	p := newBroker(len(v.Partners), 0).newPass(&step{View: v, rules: v.lending(nil)})
+	p := newBroker(len(v.Partners), 0).newPass(&step{View: v, rules: v.lending(nil)}, nil)
 	_, could := p.find(p.quoted, &waiter{request: r}, placed.Shortfalls(r), expected)
 	return could
 }

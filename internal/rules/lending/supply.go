@@ -51,6 +51,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 	for _, d := range s.arrived[slot] {
 		st.budgets[self] = escrow.Plus(st.budgets[self], d.Budget)
 	}
+	st.budgets[self] = escrow.Excess(st.budgets[self], l.Overdrawn(slot))
 	for partner := range nations {
 		// One that is borrowing itself is troubled only for an order that waits.
 		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && v.hasBorrowed(partner, slot) {

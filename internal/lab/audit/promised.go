@@ -1,0 +1,35 @@
+package audit
+
+import (
+	"slices"
+	"time"
+)
+
+// A nation may grant on a loan that its lender has debited, a moment before the deed is countersigned. If that never
+// happens, the order goes on naming the lender. Only such an order may count on a deed that stayed pending, and it must never be sent up.
+
+// mayCountOn reports whether a grant can have rested on a deed to its nation.
+func (s *story) mayCountOn(d *deed) bool {
+	return d.arrivedAfter <= s.grantedBy || d.promisedAfter <= s.grantedBy && slices.Contains(s.last.AwaitsLoansFrom, d.Giver)
+}
+
+// untrueAwaiting judges what an order says of the loans that it awaits.
+func (e *evidence) untrueAwaiting(s *story, l look) string {
+	switch awaits := len(l.AwaitsLoansFrom) > 0; {
+	case awaits && l.State.Ended() && e.wasSealed(s):
+		return "was sent up while it awaited a loan"
+	case l.Reason != "loan_unconfirmed":
+	case !awaits:
+		return "was reported loan_unconfirmed, but names no lender"
+	case !e.Run.Shared && !slices.ContainsFunc(l.AwaitsLoansFrom, func(lender int) bool { return e.mayHoldUpLoan(s, lender) }):
+		return "was reported loan_unconfirmed, but nothing kept its loans from being countersigned"
+	}
+	return ""
+}
+
+// mayHoldUpLoan reports whether a fault came between a grant and its window, at either party of a loan or at a witness.
+func (e *evidence) mayHoldUpLoan(s *story, lender int) bool {
+	from, to := s.grantedAfter-time.Second, e.Run.Wall(s.last.Start)
+	return lender >= 0 && lender < len(e.Charter.Nations) && (e.lostLedger[lender] || e.ownTimeWasWrong(s.nation, to) ||
+		slices.ContainsFunc(append(e.Charter.Witnesses(lender), s.nation), func(nation int) bool { return !e.inTouch(lender, nation, from, to) }))
+}
