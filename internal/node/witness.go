@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/platform/store/disk"
-	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"

@@ -165,7 +165,7 @@ func TestANewLeaderKeepsTheEarmarksOfGrantedOrdersAndReleasesTheRest(t *testing.
 		t.Fatalf("the order is %v", d.Order)
 	}
 	a.leaders[1].answers = func(*msg.Ask) *msg.Answer { return nil }
-	elsewhere := a.energyFromLender()
+	elsewhere := a.Request(5, a.Charter.Share(0, 0).EnergyJ+1)
 	elsewhere.NotBefore, elsewhere.NotAfter = elsewhere.NotBefore-escrow.HourS, elsewhere.NotAfter-escrow.HourS
 	a.send(0, false, elsewhere)
 	if a.run(roundTrip * 3 / 4); a.earmarks() != 12 {
