@@ -153,8 +153,11 @@ Someone who wrote none of these read them at `9643789a`.
 Not yet checked by anyone else. `needless` now allows for [the floor that lenders must keep](needless-refusals.md#the-auditor-had-another-floor-than-the-ledger), which is higher than the one that it knew.
 Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new, and the twin follows.
 
+## The recorder
+- The story `late` now ends one contact with a sign-off, since a satellite keeps an outcome until its data has left. It still ends in `no_record` after two days.
+- `expectOutcome` and `TestHardwareLimits` pass over the log's new lines about data. The latter empties the recorder by `SignOff`, which replaces `Downlink`.
 ## Direct delivery
 | was | is | why |
 |---|---|---|
-| `TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled` | `TestARefusedDeedHoldsUpOnlyItsOwnSlot` | It wanted other slots' deeds to wait, for borrowers that went by the lender's highest number. Since ledger 41 they go by the slot. It now wants those deeds to pass at once. |
+| `TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled` | `TestARefusedDeedHoldsUpOnlyItsOwnSlot` | It wanted other slots' deeds to wait, for borrowers that went by the lender's highest number. Since ledger 41 they go by the slot. It now wants those deeds to pass at once, and loans to stop in the stalled slot alone. |
 | `TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | `TestAnotherSlotsDeedPassesOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | Likewise. The deed with the bad countersignature must still be pending after 5 s. |

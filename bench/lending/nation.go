@@ -86,7 +86,7 @@ func (n *nation) step(event control.Event) {
 		case control.Propose:
 			n.after(commitMs, func() { n.step(control.Committed{ID: a.ID, Results: n.apply(a.Commands...)}) })
 		case control.Sight:
-			n.after(0, func() { n.step(a.Find(n.sky)) })
+			n.after(0, func() { n.step(a.Find(n.charter, n.sky)) })
 		case control.Ask:
 			n.asks = append(n.asks, ask{n, a.ID})
 			asked := control.Asked{Call: uint64(len(n.asks) - 1), Borrower: n.index, Ask: a.Ask}
@@ -122,7 +122,8 @@ func (n *nation) countersign(a control.Plead) {
 	command, _, err := ledger.OpenPlea(n.charter, n.ledger.Mandates(), msg.Accord(n.charter.Fingerprint()).Sign(n.keys.Nations[n.index], a.Plea))
 	must(0, err)
 	pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
-	for i, holder := range n.nations[a.Witness].ledger.Holders(command, make([]bool, len(command.Deeds))) {
+	pleaded.Holders = n.nations[a.Witness].ledger.Holders(command, make([]bool, len(command.Deeds)))
+	for i, holder := range pleaded.Holders {
 		if holder != escrow.Nobody {
 			pleaded.Signatures[i] = nil
 		}

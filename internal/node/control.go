@@ -67,7 +67,7 @@ func (d *driver) run(ctx context.Context) {
 			case control.Ask:
 				d.work(func() control.Event { return d.ask(ctx, a) })
 			case control.Sight:
-				d.work(func() control.Event { return a.Find(d.node.sky) })
+				d.work(func() control.Event { return a.Find(d.node.charter, d.node.sky) })
 			case control.Plead, control.Publish, control.Tell:
 				d.signing.put(a)
 			}
@@ -152,20 +152,20 @@ func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) c
 	if err != nil && status.Code(err) != codes.InvalidArgument { // which means that it has yet to hear of the plea's mandate
 		return control.Failed{ID: a.ID}
 	}
-	return a.Open(answer.GetSignatures())
+	return a.Open(answer.GetSignatures(), answer.GetHolders()...)
 }
 
 // answer has the controller answer a partner's ask.
-func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (*msg.Answer, error) {
+func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (control.Answer, error) {
 	call, answered := d.calls.Add(1), make(chan control.Answer, 1)
 	d.answers.Store(call, answered)
 	defer d.answers.Delete(call)
 	d.events.put(control.Asked{Call: call, Borrower: borrower, Ask: ask})
 	select {
 	case answer := <-answered:
-		return answer.Sign(d.node.accord, d.node.keys.find), nil
+		return answer, nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return control.Answer{}, ctx.Err()
 	}
 }
 

@@ -99,9 +99,7 @@ func (r *replica) step(event control.Event) {
 		case control.Publish:
 			r.publish(a)
 		case control.Sight:
-			// The ledger takes the proposer's word for sightings, and these are made up. See drawRequest.
-			all := r.sightings[a.Request.Id]
-			r.after(r.between(0, 30*time.Millisecond), func() { r.step(control.Sighted{ID: a.ID, Sightings: all[:min(len(all), a.Limit)]}) })
+			r.after(r.between(0, 30*time.Millisecond), func() { r.step(r.sight(a)) })
 		}
 	}
 }
@@ -163,9 +161,9 @@ func (r *replica) plead(a control.Plead) {
 		if r.treachery.withholds(a.Plea) {
 			return
 		}
-		witness.countersign(plea, func(signatures [][]byte) {
+		witness.countersign(plea, func(signatures [][]byte, holders []int32) {
 			r.send(a.Witness, r.index, func() {
-				pleaded := a.Open(signatures)
+				pleaded := a.Open(signatures, holders...)
 				r.countSigners(a, pleaded)
 				r.step(pleaded)
 			}, nil)

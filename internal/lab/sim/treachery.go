@@ -15,17 +15,23 @@ import (
 // another nation as well, and one witness helps it. A third nation loses its disks at the worst moment, and begins a new life.
 // Such an Accord never comes to rest, so only the checks that are made as it runs apply.
 type treachery struct {
-	on              bool
 	lender, witness *nation
 	outdone         map[string]bool // the digests of promised deeds whose rivals count
 	withheld        map[string]bool // for the body of each deed that the lender has promised: it never pleads for that
 	lossFrom        time.Duration
 }
 
+// firstTreacherousSeed and all above it give such runs.
+const firstTreacherousSeed = 1_000_000_000_000
+
+func (w *world) treacherous() bool { return w.Seed >= firstTreacherousSeed }
+
 func (w *world) runTreacherously() {
+	w.closing /= 3 // so that orders meet
+	w.planDesks()
 	lender, witness := w.twoNations()
 	w.treachery = treachery{
-		on: true, lender: w.nations[lender], witness: w.nations[witness], outdone: map[string]bool{}, withheld: map[string]bool{},
+		lender: w.nations[lender], witness: w.nations[witness], outdone: map[string]bool{}, withheld: map[string]bool{},
 		lossFrom: w.between(opening, w.closing),
 	}
 	w.plan(w.cutOff, opening)
@@ -116,7 +122,7 @@ func (n *nation) pushRival(body []byte) {
 // strikeBorrower follows a grant on a promise.
 func (n *nation) strikeBorrower() {
 	switch {
-	case !n.treachery.on:
+	case !n.treacherous():
 	case n.mayLoseDisks() && n.chance(0.3):
 		n.loseDisks()
 	case n.chance(0.1):
@@ -129,7 +135,7 @@ func (n *nation) strikeBorrower() {
 
 func (n *nation) mayLoseDisks() bool {
 	t := &n.treachery
-	return t.on && n.now >= t.lossFrom && n != t.lender && n != t.witness
+	return n.treacherous() && n.now >= t.lossFrom && n != t.lender && n != t.witness
 }
 
 // loseDisks leaves a nation only its copy, and has its partners vote it a new life.

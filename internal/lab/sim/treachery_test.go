@@ -1,38 +1,42 @@
 package sim
 
 import (
-	"flag"
 	"math/rand/v2"
 	"testing"
 )
 
-var treacherousSeed = flag.Uint64("treacherous-seed", 0, "the first seed of TestPromisedLoansAreSafeFromLiarsAndNewLives")
-
-func runTreacherous(seed uint64) *Result {
-	w := newWorld(seed, nil)
-	w.treachery.on = true
-	return w.run()
-}
-
 func TestPromisedLoansAreSafeFromLiarsAndNewLives(t *testing.T) {
-	first, seeds, tally := *treacherousSeed, uint64(3), map[string]int{}
-	if long() {
-		if seeds = 40; first == 0 {
-			first = uint64(rand.Uint32())
-		}
+	if !long() {
+		play(t, firstTreacherousSeed, 2)
+		return
 	}
-	for seed := first; seed < first+seeds; seed++ {
-		result := runTreacherous(seed)
-		if len(result.Failures) > 0 {
-			t.Errorf("-treacherous-seed %d: %+v", seed, result.Failures[0])
-		}
-		for what, count := range result.Tally {
-			tally[what] += count
-		}
-	}
+	tally := play(t, firstTreacherousSeed+uint64(rand.Uint32()), 40)
 	for _, what := range []string{"orders granted on a promise", "rivals of promised deeds countersigned", "new lives"} {
-		if t.Log(tally[what], what); tally[what] == 0 && long() {
+		if tally[what] == 0 {
 			t.Errorf("there were no %s", what)
 		}
 	}
 }
+
+// earmarkBugs are hunted in treacherous runs.
+var earmarkBugs = []bug{{
+	name: "an earmark bars nothing", file: "ledger/witness.go",
+	old: " && l.earmarks.holder(w.Giver, d) == escrow.Nobody", new: "",
+	foundBy: []string{"promises_hold"},
+}, {
+	name: "a yes counts whatever it lists", file: "control/holder.go",
+	old: "!slices.ContainsFunc(yes.Recorded, unknown)", new: "unknown != nil",
+	foundBy: []string{"promises_hold"},
+}, {
+	name: "an earmark is released while an order awaits its deed", file: "control/holder.go",
+	old: "		if listed[from].Earmark == nil {\n", new: "		if h.earmarks[from] == nil {\ncontinue\n}\nif listed[from].Earmark == nil {\n",
+	foundBy: []string{"promises_hold"},
+}, {
+	name: "a witness goes by the word that came last", file: "ledger/earmarks.go",
+	old: "(last.GetVoice() != voice ||", new: "(true ||",
+	foundBy: []string{"promises_hold"},
+}, {
+	name: "testimony leaves earmarks out", file: "ledger/testimony.go",
+	old: " && l.outlivesMandate(s)", new: " && false",
+	foundBy: []string{"promises_hold"},
+}}

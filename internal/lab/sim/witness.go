@@ -12,7 +12,7 @@ import (
 // witness looks at each batch as it is applied, which no drill can.
 func (n *nation) witness(outcome *ledger.Outcome) {
 	for _, incident := range outcome.Incidents {
-		if n.whole(n.index, incident.Nation) && !n.treachery.on {
+		if n.whole(n.index, incident.Nation) && !n.treacherous() {
 			n.fail("honest_is_believed", "nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err)
 		}
 	}
@@ -20,7 +20,7 @@ func (n *nation) witness(outcome *ledger.Outcome) {
 		if o.State == msg.State_ON_BOARD && n.whole(n.index) {
 			n.checkBootsWord(o.Serial)
 		}
-		if n.treachery.on && o.State.Claims() {
+		if n.treacherous() && o.State.Claims() {
 			n.checkGrantedOnce(o)
 		}
 		if n.story != nil {

@@ -215,8 +215,8 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 		case control.Plead:
 			if then(a.Timeout, control.Failed{ID: a.ID}); !n.leaders[a.Witness].silent {
 				n.after(roundTrip/2, func() {
-					signatures := n.countersign(a)
-					then(roundTrip/2, a.Open(signatures))
+					signatures, holders := n.countersign(a)
+					then(roundTrip/2, a.Open(signatures, holders...))
 					n.deliver(a, signatures)
 				})
 			}

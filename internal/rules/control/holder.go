@@ -72,9 +72,11 @@ func (h *holder) open(s *step, from lending.Source) {
 		e.answerBy = s.overdueFrom(from.Lender)
 		return
 	}
+	lagging := h.words.lagging(s.now)
 	unfit := func(nation int) bool {
 		partner := s.Partners[nation]
-		return nation != s.Ledger.Nation() && (partner.State != health.Up || partner.RoundTrip > slowestEarmarked || s.Ledger.Reads(nation) < ledger.EarmarksWire)
+		return lagging.Has(nation) ||
+			nation != s.Ledger.Nation() && (partner.State != health.Up || partner.RoundTrip > slowestEarmarked || s.Ledger.Reads(nation) < ledger.EarmarksWire)
 	}
 	witnesses := slices.DeleteFunc(s.Ledger.Charter().Witnesses(from.Lender), unfit)
 	if h.epoch == nil || unfit(from.Lender) || len(witnesses) < s.yesesNeeded() || !h.hasRoomAt(s, from.Lender) {

@@ -39,8 +39,8 @@ func (n *leader) tell(a control.Tell, then func(time.Duration, control.Event)) {
 }
 
 // countersign has a witness record a plea, and sign all of it that no earmark bars.
-func (n *leader) countersign(a control.Plead) (signatures [][]byte) {
-	witness, holders := n.leaders[a.Witness], []int32(nil)
+func (n *leader) countersign(a control.Plead) (signatures [][]byte, holders []int32) {
+	witness := n.leaders[a.Witness]
 	if command, _, err := ledger.OpenPlea(n.Charter, n.ledger.Mandates(), n.signed(n.index, a.Plea)); err == nil {
 		witness.asWitness(&ledger.Command{Does: &ledger.Command_Witness{Witness: command}})
 		recorded, _ := witness.ledger.Witnessed(n.Nations[a.Witness].Store, command)
@@ -52,7 +52,7 @@ func (n *leader) countersign(a control.Plead) (signatures [][]byte) {
 			signatures[i] = a.Panel.Countersign(n.Keys.Nations[a.Witness], body)
 		}
 	}
-	return signatures
+	return signatures, holders
 }
 
 // newEarmarking returns an accord whose leaders have committed their epochs.
@@ -206,7 +206,7 @@ func (a *accord) promising(deeds ...*msg.Deed) func(*msg.Ask) *msg.Answer {
 func (a *accord) signers(d *msg.Deed) (count int) {
 	for _, witness := range a.Charter.Witnesses(1) {
 		plead := control.Plead{Witness: witness, Plea: &msg.Plea{Giver: 1, Mandate: 1, Deeds: [][]byte{msg.Encode(d)}}, Panel: a.leaders[1].ledger.Mandates().Panel(1)}
-		if a.leaders[1].countersign(plead)[0] != nil {
+		if signatures, _ := a.leaders[1].countersign(plead); signatures[0] != nil {
 			count++
 		}
 	}

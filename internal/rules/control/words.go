@@ -14,8 +14,12 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// wordsAtOnce may be under way to one witness. That is fewer than it serves at once.
-const wordsAtOnce = 24
+const (
+	// wordsAtOnce may be under way to one witness. That is fewer than it serves at once.
+	wordsAtOnce = 24
+	// A word's answer is overdue after wordWithin and two round trips.
+	wordWithin = 50 * time.Millisecond
+)
 
 // Tell signs a word with any one of some keys, and brings it to its witness.
 type Tell struct {
@@ -49,10 +53,10 @@ func (t Tell) Open(mandates *escrow.Mandates, signed *msg.Signed) Event {
 // words sees to it that each witness has the holder's present list of earmarks, within one epoch. The first word
 // goes to every nation, since a former leader may have left earmarks with any.
 type words struct {
-	number    uint64      // of the last
-	witnesses []wordCalls // by nation
-	sent      map[ID]*msg.Word
-	own       []ownWord // to the nation's own ledger, and not proposed yet
+	number    uint64           // of the last
+	witnesses []wordCalls      // by nation
+	sent      map[ID]timedWord // each with when it is overdue
+	own       []timedWord      // to the nation's own ledger, each with when to propose it
 }
 
 type wordCalls struct {
@@ -62,7 +66,7 @@ type wordCalls struct {
 	retryAt  time.Duration
 }
 
-type ownWord struct {
+type timedWord struct {
 	*msg.Word
 	at time.Duration
 }
@@ -80,7 +84,17 @@ func (l listing) pass(digest []byte) {
 }
 
 func newWords(nations int) words {
-	return words{witnesses: make([]wordCalls, nations), sent: map[ID]*msg.Word{}}
+	return words{witnesses: make([]wordCalls, nations), sent: map[ID]timedWord{}}
+}
+
+// lagging returns the witnesses whose answers are overdue. An earmark would gain nothing there, and only add to their work.
+func (w *words) lagging(now time.Duration) (lagging lending.Nations) {
+	for _, word := range w.sent {
+		if now > word.at {
+			lagging.Add(int(word.Witness))
+		}
+	}
+	return lagging
 }
 
 func (w *words) mustTell(witnesses []int) {
@@ -111,16 +125,16 @@ func (w *words) send(s *step, epoch *msg.WordID, listed map[lending.Source]listi
 			Borrower: int32(self), Witness: int32(witness), Id: &msg.WordID{Voice: epoch.Voice, Epoch: epoch.Epoch, Number: w.number}, Earmarks: lists[witness],
 		}
 		if witness == self {
-			w.own = append(w.own, ownWord{calls.last, s.now + s.shortestCrossing()})
+			w.own = append(w.own, timedWord{calls.last, s.now + s.shortestCrossing()})
 			continue
 		}
 		_, keys := s.Ledger.Mandates().Voice(self)
 		tell := Tell{s.newID(), calls.last, keys, health.CallTimeout(s.Partners[witness].RoundTrip)}
-		w.sent[tell.ID] = tell.Word
+		w.sent[tell.ID] = timedWord{tell.Word, s.now + wordWithin + 2*s.Partners[witness].RoundTrip}
 		s.do(tell)
 	}
 	for ; len(w.own) > 0 && s.due(w.own[0].at); w.own = w.own[1:] {
-		w.sent[s.propose(&ledger.Command{Does: &ledger.Command_Word{Word: w.own[0].Word}})] = w.own[0].Word
+		w.sent[s.propose(&ledger.Command{Does: &ledger.Command_Word{Word: w.own[0].Word}})] = timedWord{w.own[0].Word, s.now + wordWithin}
 	}
 }
 
@@ -142,7 +156,7 @@ func sameEarmark(a, b *msg.Earmark) bool {
 
 // answered returns the word that an action brought, or nil if it is no such action.
 func (w *words) answered(id ID) *msg.Word {
-	word := w.sent[id]
+	word := w.sent[id].Word
 	if word != nil {
 		delete(w.sent, id)
 		calls := &w.witnesses[word.Witness]
