@@ -101,7 +101,7 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	for _, e := range status.Earmarks {
 		const usualWallS = 5
 		if status.MissionTime.Sub(e.Since).Seconds() > usualWallS*status.Speed {
-			warnings = append(warnings, fmt.Sprintf("EARMARK: since %s nation %d has kept nation %d from lending satellite %d at %s to others. See Earmarks in the runbook.",
+			warnings = append(warnings, fmt.Sprintf("EARMARK: since %s nation %d has kept nation %d from lending satellite %d at %s to others. See Trouble with a partner in the runbook.",
 				showTime(e.Since), e.Holder, e.Lender, e.Satellite, showTime(e.Hour)))
 		}
 	}

@@ -33,3 +33,19 @@ func (e *evidence) mayHoldUpLoan(s *story, lender int) bool {
 	return lender >= 0 && lender < len(e.Charter.Nations) && (e.lostLedger[lender] || e.ownTimeWasWrong(s.nation, to) ||
 		slices.ContainsFunc(append(e.Charter.Witnesses(lender), s.nation), func(nation int) bool { return !e.inTouch(lender, nation, from, to) }))
 }
+
+// earmarked is when a third nation may have barred a deed: it was cut off or stopped just as it had an order under way that may have needed that hour.
+func (e *evidence) earmarked(d *deed) (barred spans) {
+	for _, s := range e.stories {
+		x := s.firstAnswer()
+		if s.nation == d.Giver || s.nation == d.Receiver || s.last == nil || s.granted() && (s.last.Satellite != d.Satellite || s.last.End()/3600 < d.Hour) {
+			continue
+		}
+		for _, away := range e.unlinked[s.nation][d.Giver] {
+			if s.sent <= away.from+time.Second && (x == nil || x.Answered >= away.from-time.Second) {
+				barred = append(barred, away)
+			}
+		}
+	}
+	return union(barred)
+}

@@ -26,7 +26,7 @@ func statusCode(o client.Order, step int) string {
 		return statusCodes[state]
 	case o.Ran == client.RanUnknown, o.Ran == client.RanPartly, step < len(o.History)-1: // only those two endings are ever corrected
 		return "failed"
-	case o.Reason == "missed", o.Window == nil && o.Reason != "revoked":
+	case o.Reason == "missed", o.Reason == "loan_unconfirmed", o.Window == nil && o.Reason != "revoked":
 		return "expired"
 	}
 	return "cancelled"
