@@ -145,7 +145,7 @@ func (a *accord) order(o *workload.Order) {
 		r.Target = &msg.Point{LonDeg: o.Target[0], LatDeg: o.Target[1]}
 		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.charter, a.sky).Sightings
 	}
-	sentMs := a.nowMs
+	sentMs, held := a.nowMs, a.nations[o.Nation].ledger.Place(r, submit.Sightings)
 	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {
 		class := "own"
 		switch {
@@ -154,7 +154,7 @@ func (a *accord) order(o *workload.Order) {
 		case answer.Borrowed:
 			class = "borrowed"
 		}
-		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs})
+		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
 			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}
 		}
