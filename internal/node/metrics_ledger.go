@@ -74,6 +74,7 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	emit(unreachableStations, unreachable[true], "own")
 	emit(unreachableStations, unreachable[false], "partners")
+	n.collectFlight(emit)
 
 	var free, claimed amounts
 	var short int64

@@ -137,6 +137,7 @@ func (w *world) run() (result *Result) {
 	}
 	w.planDesks()
 	w.planFaults()
+	w.planFlights()
 	w.runUntil(w.closing + settling)
 	w.readHoldings()
 	w.compareBooks()
