@@ -82,7 +82,7 @@ func (n *nation) step(event control.Event) {
 	for _, action := range n.controller.Step(time.Duration(n.nowMs)*time.Millisecond, event, view) {
 		switch a := action.(type) {
 		case control.Wake:
-			n.wake(a.At.Milliseconds())
+			n.wake((a.At + time.Millisecond - 1).Milliseconds())
 		case control.Propose:
 			n.after(commitMs, func() { n.step(control.Committed{ID: a.ID, Results: n.apply(a.Commands...)}) })
 		case control.Sight:

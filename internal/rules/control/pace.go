@@ -1,6 +1,7 @@
 package control
 
 import "time"
+import "os"
 
 const (
 	// A nation sends a burst of burstAsks at once, to all its lenders together, and then one every askEvery. All that is wanted
@@ -13,13 +14,31 @@ const (
 )
 
 // A pace is a token bucket for asks.
-type pace struct{ fullAt time.Duration }
+//
+// It is there to spare lenders, and they have time to spare while few nations borrow. So an ask that has brought a
+// waiting order its loan gets most of its token back, and each ask that the nation hears cancels one such refund.
+// All nations together hear as many asks as they send.
+type pace struct {
+	fullAt time.Duration
+	heard  int // asks that have yet to cancel a refund
+}
+
+func (p *pace) hear() { p.heard = min(p.heard+1, guessAsks) }
+
+func (p *pace) refund() {
+	if p.heard > 0 {
+		p.heard--
+	} else if os.Getenv("NOREF")=="" {
+		p.fullAt -= askEvery * 3 / 4
+	}
+}
 
 // next returns when a lender may be asked that was last asked at some time.
 func (p pace) next(lastAskAt time.Duration, kind loanKind) time.Duration {
 	if kind == guess {
 		return min(p.fullAt-(guessAsks-1)*askEvery, lastAskAt+widestGuessGap)
 	}
+	if os.Getenv("NOPACE")!="" {return 0}
 	return min(p.fullAt-(burstAsks-1)*askEvery, lastAskAt+widestGap)
 }
 

@@ -168,6 +168,20 @@ func (p *pass) surveyFirst(w *waiter) bool {
 	return w.surveyed && w.surveys > 0
 }
 
+// surveyFloors goes with an ask that a floor will probably defeat. The order then learns in the same trip what else it could have.
+func (p *pass) surveyFloors(w *waiter, chances []ledger.Demand) {
+	if w.rounds != 1 || w.surveys > 0 || len(chances) == 1 && chances[0].Range.Len() == w.request.DurationS {
+		return
+	}
+	wanted := lending.Wants{}
+	for from := range p.sources(w, chances) {
+		if p.rules.NearFloor(from) {
+			wanted[from] = lending.Want{}
+		}
+	}
+	p.broker.asks.add(w, wanted, survey)
+}
+
 // survey asks lenders what they have spare for an order's chances, wherever their quote is older than the order or
 // provisional. With all, it also asks where there is none.
 func (p *pass) survey(w *waiter, chances []ledger.Demand, all bool) {

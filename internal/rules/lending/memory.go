@@ -27,6 +27,7 @@ type Memory struct {
 	recent  [][]seen // by satellite, oldest first
 	stirred map[int]struct{}
 	spent   map[Source]remark
+	floors map[fleetHour]floorRemark
 }
 
 type seen struct {
@@ -52,7 +53,7 @@ const (
 
 // NewMemory returns an empty memory.
 func NewMemory(c *charter.Charter) *Memory {
-	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}}
+	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}, floors: map[fleetHour]floorRemark{}}
 }
 
 // Observe notes the nation's orders, granted or not.
@@ -60,6 +61,7 @@ func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 	if now < m.now { // the time has been set back
 		clear(m.recent)
 		clear(m.spent)
+		clear(m.floors)
 	}
 	m.now = now
 	for _, d := range demand {
@@ -93,6 +95,7 @@ func (m *Memory) NoteSpent(now int64, from Source, lastCall bool) {
 // Forget drops the remarks that have run out.
 func (m *Memory) Forget(now int64) {
 	maps.DeleteFunc(m.spent, func(_ Source, r remark) bool { return r.until <= now })
+	maps.DeleteFunc(m.floors, func(_ fleetHour, r floorRemark) bool { return r.until <= now })
 }
 
 // said returns what a lender has lately said that it lacks of a slot.

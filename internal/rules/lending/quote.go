@@ -40,9 +40,11 @@ type Quote struct {
 // Quotes has the quotes that a Market believes.
 type Quotes map[Source]*Quote
 
+// mostLengths bounds the lengths of order that a lender may give counts for.
+const mostLengths = 64
+
 // NewQuote reads a lender's word on an hour, which may be hostile or nil.
 func NewQuote(s *msg.Spare, hour int64) *Quote {
-	const mostLengths = 64
 	q := &Quote{later: s.GetLater() || s.GetUnwitnessed(), lastDeed: s.GetLastDeed(), credits: int(s.GetCredits())}
 	if q.Unwitnessed, q.Holder = s.GetUnwitnessed(), escrow.Nobody; q.Unwitnessed && s.Holder != nil {
 		q.Holder = int(*s.Holder)

@@ -2,6 +2,7 @@ package lending
 
 import (
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -20,6 +21,7 @@ type stock struct {
 	budgets  []charter.Budget
 	cushions []charter.Budget // besides, for a last call or an order that waits
 	willing  Nations
+	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
 	times    map[int]escrow.Runs // those that have been needed
 }
 
@@ -52,8 +54,8 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		st.budgets[self] = escrow.Plus(st.budgets[self], d.Budget)
 	}
 	for partner := range nations {
-		// One that is borrowing itself is troubled only for an order that waits.
-		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && v.hasBorrowed(partner, slot) {
+		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.
+		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (v.hasBorrowed(partner, slot) || v.NearFloor(Source{partner, slot})) {
 			continue
 		}
 		st.willing.Add(partner)
@@ -62,6 +64,12 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		free, said := v.freeBudget(partner, slot), v.Memory.said(l.Now(), Source{partner, slot})
 		if said == noLack || !s.ahead && v.hasLent(self, slot) {
 			st.budgets[partner] = escrow.Excess(free, v.cushion(partner, slot.Satellite))
+		}
+		if room := v.likelyHeadroom(Source{partner, slot}); room != nil {
+			if st.headrooms == nil {
+				st.headrooms = map[int]*ledger.Headroom{}
+			}
+			st.headrooms[partner], st.budgets[partner] = room, escrow.Least(st.budgets[partner], room.Budget)
 		}
 		if !s.ahead || said != noCushion {
 			st.cushions[partner] = escrow.Excess(escrow.Excess(free, l.Reserve(slot.Satellite, partner)), st.budgets[partner])

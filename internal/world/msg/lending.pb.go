@@ -153,14 +153,15 @@ type Spare struct {
 	Time          []*Span                `protobuf:"bytes,1,rep,name=time,proto3" json:"time,omitempty"`
 	EnergyJ       int64                  `protobuf:"varint,2,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,3,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	Floor         *Floor                 `protobuf:"bytes,4,opt,name=floor,proto3" json:"floor,omitempty"`                        // if it is known to keep some of those seconds
-	LastDeed      uint64                 `protobuf:"varint,5,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // the lender's last in that hour, which may still be pending
-	Credits       uint32                 `protobuf:"varint,6,opt,name=credits,proto3" json:"credits,omitempty"`                   // how many deeds have brought the lender quota of that hour
-	Later         bool                   `protobuf:"varint,7,opt,name=later,proto3" json:"later,omitempty"`                       // it may have more in a moment, so this is not its last word
-	Unwitnessed   bool                   `protobuf:"varint,8,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`           // too few witnesses countersign its deeds for that hour
-	Holder        *int32                 `protobuf:"varint,500,opt,name=holder,proto3,oneof" json:"holder,omitempty"`             // if so, the nation whose earmark keeps them from it
-	Spent         bool                   `protobuf:"varint,9,opt,name=spent,proto3" json:"spent,omitempty"`                       // it expects to need the rest itself, and gives none of it ahead of need
-	Refused       bool                   `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`                  // it would lend none of that hour, whatever quota came to it
+	Floor         *Floor                 `protobuf:"bytes,4,opt,name=floor,proto3" json:"floor,omitempty"`                                    // if it is known to keep some of those seconds
+	LastDeed      uint64                 `protobuf:"varint,5,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`             // the lender's last in that hour, which may still be pending
+	Credits       uint32                 `protobuf:"varint,6,opt,name=credits,proto3" json:"credits,omitempty"`                               // how many deeds have brought the lender quota of that hour
+	Later         bool                   `protobuf:"varint,7,opt,name=later,proto3" json:"later,omitempty"`                                   // it may have more in a moment, so this is not its last word
+	Unwitnessed   bool                   `protobuf:"varint,8,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // too few witnesses countersign its deeds for that hour
+	Holder        *int32                 `protobuf:"varint,500,opt,name=holder,proto3,oneof" json:"holder,omitempty"`                         // if so, the nation whose earmark keeps them from it
+	Spent         bool                   `protobuf:"varint,9,opt,name=spent,proto3" json:"spent,omitempty"`                                   // it expects to need the rest itself, and gives none of it ahead of need
+	Refused       bool                   `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`                              // it would lend none of that hour, whatever quota came to it
+	FloorRoom     []int64                `protobuf:"varint,540,rep,packed,name=floor_room,json=floorRoom,proto3" json:"floor_room,omitempty"` // if its floor was in the way: see ledger.Headroom.Room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +273,13 @@ func (x *Spare) GetRefused() bool {
 	return false
 }
 
+func (x *Spare) GetFloorRoom() []int64 {
+	if x != nil {
+		return x.FloorRoom
+	}
+	return nil
+}
+
 // Floor limits which seconds may go. See ledger.Headroom.
 type Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +353,7 @@ const file_internal_world_msg_lending_proto_rawDesc = "" +
 	"\bpromised\x18\xf4\x03 \x03(\v2\x0e.boreal.SignedR\bpromised\"F\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12$\n" +
-	"\x05deeds\x18\x02 \x03(\v2\x0e.boreal.SignedR\x05deeds\"\xd0\x02\n" +
+	"\x05deeds\x18\x02 \x03(\v2\x0e.boreal.SignedR\x05deeds\"\xf0\x02\n" +
 	"\x05Spare\x12 \n" +
 	"\x04time\x18\x01 \x03(\v2\f.boreal.SpanR\x04time\x12\x19\n" +
 	"\benergy_j\x18\x02 \x01(\x03R\aenergyJ\x12\x1d\n" +
@@ -359,7 +367,9 @@ const file_internal_world_msg_lending_proto_rawDesc = "" +
 	"\x06holder\x18\xf4\x03 \x01(\x05H\x00R\x06holder\x88\x01\x01\x12\x14\n" +
 	"\x05spent\x18\t \x01(\bR\x05spent\x12\x18\n" +
 	"\arefused\x18\n" +
-	" \x01(\bR\arefusedB\t\n" +
+	" \x01(\bR\arefused\x12\x1e\n" +
+	"\n" +
+	"floor_room\x18\x9c\x04 \x03(\x03R\tfloorRoomB\t\n" +
 	"\a_holder\"b\n" +
 	"\x05Floor\x12 \n" +
 	"\x04kept\x18\x01 \x03(\v2\f.boreal.SpanR\x04kept\x12\x1d\n" +
