@@ -37,11 +37,12 @@ type call struct {
 // served is what became of a want.
 type served struct {
 	*msg.Want
-	slot     escrow.Slot
-	lendable bool
-	command  int // its place in the proposal, or -1
-	spent    bool
-	err      error
+	slot      escrow.Slot
+	lendable  bool
+	command   int // its place in the proposal, or -1
+	spent     bool
+	floorRoom []int64
+	err       error
 }
 
 // errLate stands for a want that can't be judged yet.
@@ -68,7 +69,7 @@ func (ld *lender) committed(s *step, id ID, results []ledger.Result) {
 			if _, lendable := s.rules.Lendable(c.Borrower, want.Want); results == nil || lendable && !want.lendable { // it may have been judged on an old view
 				want.err = errLate
 			} else if want.command >= 0 {
-				want.err = results[want.command].Err
+				want.err, want.floorRoom = results[want.command].Err, results[want.command].FloorRoom
 			}
 		}
 		c.awaitDeeds(s)
@@ -205,7 +206,9 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 		return &msg.Spare{Spent: true, Refused: true}
 	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):
 		spare = s.rules.Spare(want.slot, b.reserved(s.Ledger, want.slot, borrower, false), headroom)
-		spare.Spent = want.spent || atFloor
+		if spare.Spent = want.spent || atFloor; !atFloor {
+			spare.FloorRoom = want.floorRoom
+		}
 	default:
 		spare = s.rules.NothingSpare(want.slot)
 		spare.Later = errors.Is(want.err, errLate) || errors.Is(want.err, ledger.ErrNotReady) || errors.Is(want.err, ledger.ErrHalted)

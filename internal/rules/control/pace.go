@@ -1,7 +1,6 @@
 package control
 
 import "time"
-import "os"
 
 const (
 	// A nation sends a burst of burstAsks at once, to all its lenders together, and then one every askEvery. All that is wanted
@@ -28,7 +27,7 @@ func (p *pace) hear() { p.heard = min(p.heard+1, guessAsks) }
 func (p *pace) refund() {
 	if p.heard > 0 {
 		p.heard--
-	} else if os.Getenv("NOREF")=="" {
+	} else {
 		p.fullAt -= askEvery * 3 / 4
 	}
 }
@@ -38,7 +37,6 @@ func (p pace) next(lastAskAt time.Duration, kind loanKind) time.Duration {
 	if kind == guess {
 		return min(p.fullAt-(guessAsks-1)*askEvery, lastAskAt+widestGuessGap)
 	}
-	if os.Getenv("NOPACE")!="" {return 0}
 	return min(p.fullAt-(burstAsks-1)*askEvery, lastAskAt+widestGap)
 }
 

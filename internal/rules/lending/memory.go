@@ -27,7 +27,7 @@ type Memory struct {
 	recent  [][]seen // by satellite, oldest first
 	stirred map[int]struct{}
 	spent   map[Source]remark
-	floors map[fleetHour]floorRemark
+	floors  map[fleetHour]floorRemark
 }
 
 type seen struct {

@@ -18,11 +18,11 @@ type Supply struct {
 
 // A stock is the supply of one slot, by nation.
 type stock struct {
-	budgets  []charter.Budget
-	cushions []charter.Budget // besides, for a last call or an order that waits
-	willing  Nations
+	budgets   []charter.Budget
+	cushions  []charter.Budget // besides, for a last call or an order that waits
+	willing   Nations
 	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
-	times    map[int]escrow.Runs // those that have been needed
+	times     map[int]escrow.Runs      // those that have been needed
 }
 
 // Supply returns the supply for orders that wait. It counts some deeds that the ledger is about to take in.
@@ -54,8 +54,9 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		st.budgets[self] = escrow.Plus(st.budgets[self], d.Budget)
 	}
 	for partner := range nations {
+		room := v.likelyHeadroom(Source{partner, slot})
 		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.
-		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (v.hasBorrowed(partner, slot) || v.NearFloor(Source{partner, slot})) {
+		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (v.hasBorrowed(partner, slot) || room != nil) {
 			continue
 		}
 		st.willing.Add(partner)
@@ -65,7 +66,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		if said == noLack || !s.ahead && v.hasLent(self, slot) {
 			st.budgets[partner] = escrow.Excess(free, v.cushion(partner, slot.Satellite))
 		}
-		if room := v.likelyHeadroom(Source{partner, slot}); room != nil {
+		if room != nil {
 			if st.headrooms == nil {
 				st.headrooms = map[int]*ledger.Headroom{}
 			}

@@ -35,7 +35,7 @@ func (m *Memory) NoteFloor(now int64, from Source, s *msg.Spare) {
 	}
 }
 
-// NearFloor reports whether a lender has lately met the floor that a slot counts towards.
+// NearFloor reports whether a lender has lately come near the floor that a slot counts towards.
 func (v View) NearFloor(from Source) bool {
 	return v.Memory != nil && len(v.Memory.floors) > 0 && v.Memory.floors[v.Memory.fleetHour(from)].until > v.Ledger.Now()
 }
