@@ -144,6 +144,10 @@ func (a *accord) order(o *workload.Order) {
 		r.Satellite = int32(*o.Satellite)
 	} else {
 		r.Target = &msg.Point{LonDeg: o.Target[0], LatDeg: o.Target[1]}
+		if o.Image != (workload.Image{}) {
+			sensor, _ := charter.ParseSensor(o.Sensor)
+			r.Image = &ledger.Image{Sensor: int32(sensor), MinSunDeg: o.MinSunDeg, MaxOffNadirDeg: o.MaxOffNadirDeg, BestAngle: o.Prefer == "best_angle"}
+		}
 		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.charter, a.sky).Sightings
 	}
 	sentMs, held := a.nowMs, a.nations[o.Nation].ledger.Place(r, submit.Sightings)

@@ -114,8 +114,12 @@ func (p *pass) awaitsNews(w *waiter) bool {
 // hoped returns the market by the mirror, less only what lenders have firmly denied since an order came.
 // What they can't have countersigned is left out too, but for the tier anybody.
 func (p *pass) hoped(w *waiter) *lending.Market {
-	firm := lending.Quotes{}
+	firm, r := lending.Quotes{}, w.request
+	allowed := r.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)
 	for from, quote := range p.broker.asks.quotedSince(w.came) {
+		if r.Target == nil && from.Satellite != int(r.Satellite) || p.Ledger.ClaimOf(from.Satellite, allowed).Clip(escrow.Hour(from.Hour)).Len() == 0 {
+			continue // to judge a quote takes a while
+		}
 		if quote.Unwitnessed || p.rules.Standing(from, quote) == lending.Firm {
 			firm[from] = quote
 		}

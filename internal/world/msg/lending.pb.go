@@ -161,7 +161,7 @@ type Spare struct {
 	Holder        *int32                 `protobuf:"varint,500,opt,name=holder,proto3,oneof" json:"holder,omitempty"`                         // if so, the nation whose earmark keeps them from it
 	Spent         bool                   `protobuf:"varint,9,opt,name=spent,proto3" json:"spent,omitempty"`                                   // it expects to need the rest itself, and gives none of it ahead of need
 	Refused       bool                   `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`                              // it would lend none of that hour, whatever quota came to it
-	FloorRoom     []int64                `protobuf:"varint,540,rep,packed,name=floor_room,json=floorRoom,proto3" json:"floor_room,omitempty"` // if its floor was in the way: see ledger.Headroom.Room
+	FloorRoom     []int64                `protobuf:"varint,540,rep,packed,name=floor_room,json=floorRoom,proto3" json:"floor_room,omitempty"` // if its floor is near: see ledger.Headroom.Room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
