@@ -36,7 +36,6 @@ type accord struct {
 	replies  []reply
 	asks     []ask
 	deeds    int
-	races    races
 }
 
 func newAccord(h workload.Header) *accord {
@@ -66,13 +65,6 @@ func (a *accord) now() int64 {
 func (a *accord) wallMs(s float64) int64     { return int64(s * 1000 / a.header.Speed) }
 func (a *accord) oneWayMs() int64            { return int64(a.header.RTTMs / 2) }
 func (a *accord) linked(one, other int) bool { return a.cut[one] == a.cut[other] }
-
-func (a *accord) toWitnessMs() int64 {
-	if *instant {
-		return 0
-	}
-	return a.oneWayMs()
-}
 
 func (a *accord) after(ms int64, do func()) {
 	others, _ := a.due.Get(a.nowMs + ms)
@@ -145,10 +137,9 @@ func (a *accord) order(o *workload.Order) {
 	} else {
 		r.Target = &msg.Point{LonDeg: o.Target[0], LatDeg: o.Target[1]}
 		if o.Image != (workload.Image{}) {
-			sensor, _ := charter.ParseSensor(o.Sensor)
-			r.Image = &ledger.Image{Sensor: int32(sensor), MinSunDeg: o.MinSunDeg, MaxOffNadirDeg: o.MaxOffNadirDeg, BestAngle: o.Prefer == "best_angle"}
+			r.Image = &ledger.Image{Sensor: int32(must(charter.ParseSensor(o.Sensor))), MinSunDeg: o.MinSunDeg, MaxOffNadirDeg: o.MaxOffNadirDeg, BestAngle: o.Prefer == "best_angle"}
 		}
-		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.charter, a.sky).Sightings
+		submit = control.Admit(a.charter, a.sky, r, a.now())
 	}
 	sentMs, held := a.nowMs, a.nations[o.Nation].ledger.Place(r, submit.Sightings)
 	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {
@@ -160,9 +151,6 @@ func (a *accord) order(o *workload.Order) {
 			class = "borrowed"
 		}
 		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
-		if a.nowMs-sentMs > a.oneWayMs() && class == "borrowed" {
-			a.races.grants = append(a.races.grants, waitedGrant{o.Nation, int(answer.Satellite), answer.Window(), sentMs, a.nowMs})
-		}
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
 			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}
 		}

@@ -78,8 +78,9 @@ type Order struct {
 	Spoiled string `json:"spoiled,omitempty"`
 	Ran     string `json:"ran,omitempty"`
 
-	Retryable bool    `json:"retryable,omitempty"`
-	Missing   Missing `json:"missing,omitzero"`
+	AwaitsLoansFrom []int   `json:"awaits_loans_from,omitempty"`
+	Retryable       bool    `json:"retryable,omitempty"`
+	Missing         Missing `json:"missing,omitzero"`
 
 	Grant      `json:"grant,omitzero"`
 	Mandate    uint32 `json:"mandate,omitempty"`

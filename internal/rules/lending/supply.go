@@ -53,6 +53,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 	for _, d := range s.arrived[slot] {
 		st.budgets[self] = escrow.Plus(st.budgets[self], d.Budget)
 	}
+	st.budgets[self] = escrow.Excess(st.budgets[self], l.Overdrawn(slot))
 	for partner := range nations {
 		room := v.likelyHeadroom(Source{partner, slot})
 		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.
