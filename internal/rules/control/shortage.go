@@ -114,8 +114,12 @@ func (p *pass) awaitsNews(w *waiter) bool {
 // hoped returns the market by the mirror, less only what lenders have firmly denied since an order came.
 // What they can't have countersigned is left out too, but for the tier anybody.
 func (p *pass) hoped(w *waiter) *lending.Market {
-	firm := lending.Quotes{}
+	firm, r := lending.Quotes{}, w.request
+	allowed := r.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)
 	for from, quote := range p.broker.asks.quotedSince(w.came) {
+		if r.Target == nil && from.Satellite != int(r.Satellite) || p.Ledger.ClaimOf(from.Satellite, allowed).Clip(escrow.Hour(from.Hour)).Len() == 0 {
+			continue // to judge a quote takes a while
+		}
 		if quote.Unwitnessed || p.rules.Standing(from, quote) == lending.Firm {
 			firm[from] = quote
 		}
@@ -166,6 +170,20 @@ func (p *pass) surveyFirst(w *waiter) bool {
 		p.survey(w, chancesOf(p.Ledger, w.request, w.sightings, p.Ledger.Place(w.request, w.sightings)), true)
 	}
 	return w.surveyed && w.surveys > 0
+}
+
+// surveyFloors goes with an ask that a floor will probably defeat. The order then learns in the same trip what else it could have.
+func (p *pass) surveyFloors(w *waiter, chances []ledger.Demand) {
+	if w.rounds != 1 || w.surveys > 0 || len(chances) == 1 && chances[0].Range.Len() == w.request.DurationS {
+		return
+	}
+	wanted := lending.Wants{}
+	for from := range p.sources(w, chances) {
+		if p.rules.NearFloor(from) {
+			wanted[from] = lending.Want{}
+		}
+	}
+	p.broker.asks.add(w, wanted, survey)
 }
 
 // survey asks lenders what they have spare for an order's chances, wherever their quote is older than the order or
