@@ -23,6 +23,7 @@ We had expected signing on the controller's thread, or long ticks. There is neit
 | A leader lends without first asking its siblings whether it is current. The debit's commit shows that. An answer that needs no commit still asks. | One round trip between replicas in each loan. Not timed. |
 | One plea is signed once for all six witnesses. | Five signatures in a row, or about 0.1 ms. Not timed. |
 | Booking an order no longer copies its lenders' seconds, or works out a margin that it doesn't ask for. | In `bench/lending plans:11`, from 8.3 to 3.2 ms of processor time for each plan. |
+| The grants of one commit share their promised deeds, which each used to carry, parse and try by itself (`ledger/offer.go`). | In the same run, from 38 to 7.5 ms of applying for each plan. Most of the rest works out the free seconds again for each order. |
 | Asks wait while a desk's plan is still coming in (`control/rush.go`). | See below. |
 
 ## A plan made 57 asks

@@ -1,11 +1,13 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -121,5 +123,48 @@ func TestAPlanThatComesInManyCommitsMakesOneAskOfEachLender(t *testing.T) {
 	a.await(desks...)
 	if last := desks[len(desks)-1]; a.asks != 6 || !last.granted() || last.waited > delivered {
 		t.Errorf("after %d asks and %v, the last order is %v", a.asks, last.waited, last.Order)
+	}
+}
+
+func TestAPlansOrdersShareTheirPromisedDeeds(t *testing.T) {
+	a := newEarmarking(t, 7)
+	var plan []*ledger.Request
+	for block := 1; block <= 10; block++ {
+		plan = append(plan, a.fromLender(block), a.requestFor(a.freeTime(2)[block].Start, 5))
+	}
+	desks := a.send(0, false, plan...)
+	a.await(desks...)
+	for i, d := range desks {
+		if d.waited > oneTrip+3*commitTime || !slices.Equal(d.Order.AwaitedLenders(), []int{1 + i%2}) { // its asks wait for a lull
+			t.Fatalf("after %v, order %d is %v", d.waited, i, d.Order)
+		}
+	}
+	bodies := 0
+	for _, command := range slices.Concat(a.leaders[0].commits...) {
+		bodies += len(command.GetDecide().GetPromised().GetDeeds())
+	}
+	if a.expectAtRest(); bodies != 2 {
+		t.Errorf("two deeds were proposed %d times in all", bodies)
+	}
+}
+
+func TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed(t *testing.T) {
+	a := newEarmarking(t, 7)
+	a.send(2, false, a.fromLender(1))
+	a.run(roundTrip * 3 / 4)
+	a.cutOff(2)
+	a.run(3 * time.Second)
+	for block, within := range []time.Duration{2 * time.Second, oneTrip} {
+		d := a.order(0, a.fromLender(10+10*block))
+		if !d.Order.Retryable() || d.Order.Reason != msg.Reason_PARTNER_UNREACHABLE || !slices.Equal(d.Order.Missing.Holders, []int32{2}) || d.waited > within {
+			t.Errorf("after %v, order %d is %v", d.waited, block, d.Order)
+		}
+	}
+	if pending := len(a.leaders[1].ledger.Pending()); pending != 1 {
+		t.Errorf("%d deeds are stranded, and not just the first", pending)
+	}
+	a.Slot.Hour++
+	if d := a.order(0, a.fromLender(1)); !d.granted() || d.waited > oneTrip {
+		t.Errorf("after %v, an order for the next hour is %v", d.waited, d.Order)
 	}
 }

@@ -143,7 +143,8 @@ type Promised struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The voice and epoch under which the leader has gathered its yeses. They must still be the ledger's.
 	Under         *msg.WordID `protobuf:"bytes,1,opt,name=under,proto3" json:"under,omitempty"`
-	Deeds         [][]byte    `protobuf:"bytes,2,rep,name=deeds,proto3" json:"deeds,omitempty"` // their bodies, each after those that it rests on
+	Deeds         [][]byte    `protobuf:"bytes,2,rep,name=deeds,proto3" json:"deeds,omitempty"`                        // their bodies, each after those that it rests on
+	AsBefore      bool        `protobuf:"varint,3,opt,name=as_before,json=asBefore,proto3" json:"as_before,omitempty"` // in place of both: they are those of the last Decide that had any, with only Decides in between
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +191,13 @@ func (x *Promised) GetDeeds() [][]byte {
 		return x.Deeds
 	}
 	return nil
+}
+
+func (x *Promised) GetAsBefore() bool {
+	if x != nil {
+		return x.AsBefore
+	}
+	return false
 }
 
 // Awaited is a promised deed on which an order was granted.
@@ -288,10 +296,11 @@ const file_internal_rules_ledger_earmark_proto_rawDesc = "" +
 	"\bStanding\x12)\n" +
 	"\aearmark\x18\x01 \x01(\v2\x0f.boreal.EarmarkR\aearmark\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x03R\x05since\"F\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\"c\n" +
 	"\bPromised\x12$\n" +
 	"\x05under\x18\x01 \x01(\v2\x0e.boreal.WordIDR\x05under\x12\x14\n" +
-	"\x05deeds\x18\x02 \x03(\fR\x05deeds\"\x9b\x01\n" +
+	"\x05deeds\x18\x02 \x03(\fR\x05deeds\x12\x1b\n" +
+	"\tas_before\x18\x03 \x01(\bR\basBefore\"\x9b\x01\n" +
 	"\aAwaited\x12\x16\n" +
 	"\x06lender\x18\x01 \x01(\x05R\x06lender\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12\x18\n" +

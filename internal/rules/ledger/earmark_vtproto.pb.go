@@ -157,6 +157,16 @@ func (m *Promised) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AsBefore {
+		i--
+		if m.AsBefore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Deeds) > 0 {
 		for iNdEx := len(m.Deeds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Deeds[iNdEx])
@@ -299,6 +309,9 @@ func (m *Promised) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AsBefore {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -676,6 +689,26 @@ func (m *Promised) UnmarshalVT(dAtA []byte) error {
 			m.Deeds = append(m.Deeds, make([]byte, postIndex-iNdEx))
 			copy(m.Deeds[len(m.Deeds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsBefore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsBefore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

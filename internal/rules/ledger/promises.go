@@ -87,17 +87,19 @@ func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
 
 // grantOnPromise grants a window that the nation lacks the quota for, if it would have that once some promised deeds count.
 func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Order) {
-	if !l.InEpoch(d.Promised.GetUnder()) {
+	offer := l.outcome.offer
+	if d.Promised == nil || offer == nil || !l.InEpoch(offer.under) {
 		return nil
 	}
-	ln, trial := &l.lanes[d.Within.GetSatellite()], l.book.Trial()
+	ln, needed := &l.lanes[d.Within.GetSatellite()], l.neededOf(offer, r, d)
+	trial := offer.try(l.book, needed)
+	if trial == nil {
+		return nil
+	}
 	var awaits []*Awaited
-	for _, deed := range l.neededOf(r, d) {
-		if trial.Add(deed) != nil {
-			return nil
-		}
+	for _, deed := range needed {
 		awaits = append(awaits, &Awaited{
-			Lender: int32(deed.ID.Giver), Hour: deed.Hour, Mandate: deed.ID.Mandate, Number: deed.ID.Number, Digest: digestOf(deed), Receiver: int32(deed.Receiver),
+			Lender: int32(deed.ID.Giver), Hour: deed.Hour, Mandate: deed.ID.Mandate, Number: deed.ID.Number, Digest: deed.digest, Receiver: int32(deed.Receiver),
 		})
 	}
 	forgetFree := func() {
@@ -122,13 +124,12 @@ func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Orde
 
 // neededOf picks the promised deeds that bring a window's seconds or a budget that it lacks, and those that come before them.
 // So an order hangs on no lender that it doesn't need.
-func (l *Ledger) neededOf(r *Request, d *Decide) (needed []*escrow.Deed) {
+func (l *Ledger) neededOf(offer *offer, r *Request, d *Decide) (needed []offered) {
 	ln := &l.lanes[d.Within.GetSatellite()]
 	claim := ln.claim(escrow.Run{Start: d.Start, End: d.Start + r.DurationS})
 	lacking, lenders := escrow.Excess(r.Budget(), l.freeBudget(ln, d.Start/escrow.HourS)), map[source]bool{}
-	for _, body := range slices.Backward(d.Promised.Deeds) {
-		deed, err := l.book.Parse(&msg.Signed{Body: body})
-		if err != nil || deed.Satellite != ln.satellite || l.honours(deed.Slot(), deed.ID, digestOf(deed)) {
+	for _, deed := range slices.Backward(offer.deeds) {
+		if deed.Satellite != ln.satellite || l.honours(deed.Slot(), deed.ID, deed.digest) {
 			continue
 		}
 		helps := slices.ContainsFunc(deed.Time, func(t escrow.Tenure) bool { return t.Clip(claim).Len() > 0 }) ||
