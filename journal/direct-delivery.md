@@ -40,3 +40,7 @@ in `bench/lending`, seed 11, the p99 was 258 ms with either. A tick plans 32 ord
 
 In `bench/lending`, which has no queue for a processor, the p99 of borrowed grants on `exact` and `crisis-many` is 126 ms.
 It costs five more calls and up to five more verifications for each plea that an order waits for. Guesses and returns are not delivered.
+
+## Beside the last release
+`TestALoanIsMadeOnceWhoeverIsAReleaseBehind` has each party ignore the new fields. Once, at `db1dbb17`, the upgrade in turn of `TestTheNextRelease` was also run from the real program of ledger 41 to this one.
+Every promise held, and the first and last nations to upgrade each gave deeds while alone on their release. With four nations, that run hardly tried earmarks across releases.
