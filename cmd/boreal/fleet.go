@@ -111,7 +111,11 @@ func opportunitiesCommand() *cobra.Command {
 				cmp.Or(wordIf(o.Silent, "its satellite is silent"), verdicts[o.Availability]), o.Reason}
 		}, limit, client.All(limit.paging(), func(paging client.Paging) (client.Page[client.Opportunity], error) {
 			search.Paging = paging
-			return d.Opportunities(ctx, search)
+			page, err := d.Opportunities(ctx, search)
+			if err == nil && len(page.Items) == 0 && paging.Cursor == "" && !d.asJSON {
+				cmd.PrintErrln("No imager can take such an image in that time. An optical one needs the sun, and radar doesn't.")
+			}
+			return page, err
 		}))
 	})
 }

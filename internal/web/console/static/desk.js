@@ -58,7 +58,7 @@ export function openDesk(root, parameters, scene, signal) {
     const longestS = briefer.reduce((most, o) => Math.max(most, seconds(o.end) - seconds(o.start)), 0);
     const none = longestS ? `Imagers see this place for at most ${longestS} s at a time ${asked.words}. Ask for fewer seconds.`
       : `No imager sees this place ${asked.words}.${wanted.sensor === 'optical' ? ' An optical one needs the sun, and radar doesn’t.' : ''}`;
-    show(found, table(['Starts', 'Satellite', '#Sun', '#Angle', 'Availability', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
+    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
       h('p.empty.more', hasMore ? `These are the first ${asked.rows}. ` : opportunities.length > 0 && `There are no more ${asked.words}. `,
         (hasMore || asked === firstReach) && h('button', { onclick: lookFurther }, 'Look further')));
     // The soonest are often out of reach. Start just above the first that isn't.
@@ -75,7 +75,7 @@ export function openDesk(root, parameters, scene, signal) {
     const lack = lacks[o.reason] ?? spaced(o.reason ?? '');
     return h('tr', { 'data-key': `${o.satellite} ${o.end}`, class: o.availability },
       h('td.time', time(o.start)), h('td', satelliteLink(o.satellite), o.sensor && h('small', o.sensor)),
-      h('td.number', degrees(o.view.sun_elevation_deg)), h('td.number', { title: `Off nadir at its best, ${time(o.best)}` }, degrees(o.view.off_nadir_deg)),
+      h('td.number', { title: `Off nadir at ${time(o.best)}` }, degrees(o.view.off_nadir_deg), h('small', `sun ${Math.round(o.view.sun_elevation_deg)}°`)),
       h('td', badge(o.availability, o.availability === 'none' && lack ? lack : availabilities[o.availability])),
       h('td.number', mayTask() && h('button', {
         onclick: () => order(o, target), 'aria-label': `Order at ${time(o.start)}, ${availabilities[o.availability]}`,
