@@ -34,6 +34,7 @@ func images(r *Play) {
 // limit moves a place to any latitude, and may narrow what will do.
 func (r *Request) limit(dice *rand.Rand) {
 	r.Target[1] = float64(dice.IntN(1600)-800) / 10
+	r.Energy, r.Storage = 200*r.Duration, 100*r.Duration // it may have been drawn for a relay
 	r.Sensor, r.Prefer = []string{"", "optical", "radar"}[dice.IntN(3)], []string{"", "", "best_angle"}[dice.IntN(3)]
 	r.MinSun, r.MaxOffNadir = []float64{0, 0, 5, 30}[dice.IntN(4)], []float64{0, 0, 20, 35}[dice.IntN(4)]
 }

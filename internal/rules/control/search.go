@@ -134,7 +134,7 @@ func (ss *searches) begin(p *pass) {
 	start := func(list *[]*waiter) {
 		w := (*list)[0]
 		s := &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
-		if w.all != nil {
+		if w.all != nil && p.Ledger.Place(w.request, w.all).Satellite >= 0 { // or else only the sky can say if it is dark
 			s.found, s.limit, w.all = w.all, ledger.FewSightings, nil
 		}
 		*list, ss.active = (*list)[1:], append(ss.active, s)
