@@ -21,7 +21,6 @@ import (
 var (
 	why     = flag.Bool("why", false, "list what was refused that the reference served, and which orders took several trips")
 	profile = flag.String("cpuprofile", "", "write a profile to this file")
-	instant = flag.Bool("instant-witnesses", false, "let witnesses take no time, so that waits count the asks that an order needed")
 )
 
 func main() {
