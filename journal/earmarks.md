@@ -90,3 +90,34 @@ These hold, in exhaustive searches. The other 26 must fail, and do: 19 planted m
 
 The last three were models of holds on a place, and were changed with the rules. The first is new, and is the first to search a chain with the real quorum.
 None has budgets, a ruling on both parties, or nations of different releases.
+
+## What building it changed
+- **A nation takes its own word half a round trip late.** It is one of the witnesses. If it took its word at once, two borrowers within 40 ms would each deny the other a yes, and with a nation cut off both would lose.
+- **No rule keeps a promise from a window whose last cutoff is near,** though the plan had one. The wait is 40 ms of the second's notice that every grant has, and the commit that brings the deed seals the order.
+- **An order's backing is worked out again when its deeds come.** It names places on the page, and other deeds may have come first.
+- **No earmark goes to a witness whose last answer is overdue.** The first drill ran while the machine's disk was saturated. Borrowed grants took 2,302 ms at the median, and 219 without earmarks a minute later.
+  The load was not the same in both, so the cause is not proved. But a word costs each witness a commit, and gains nothing once it is late.
+- **The loser of a race waited 452 ms,** until the lender repeated a barred plea at once. It now waits up to 210.
+
+## What it gains
+Against direct delivery alone, which is the same commit with no epoch ever proposed.
+
+In virtual time, with commits of 2 ms (`go -C bench run ./lending exact:521`). Seeds 511 were run before a barred plea was repeated at once, which bears only on the longest wait.
+
+| borrowed grants | p99 without, ms | with | over 100 ms, % | longest without, ms | with | fill without, % | with |
+|---|---|---|---|---|---|---|---|
+| `exact:521` | 126 | **85** | 0.17 | 127 | 208 | 100.0 | 100.0 |
+| `plans:521` | 126 | **84** | 0.00 | 126 | 84 | 100.0 | 100.0 |
+| `crisis-many:511` | 126 | **84** | 0.60 | 745 | 904 | 98.0 | 98.0 |
+| `region:511` | 127 | **85** | 0.09 | 208 | 615 | 89.0 | 88.5 |
+
+On real processes, on ten cores of a machine that was badly overloaded. Each is one run of `exact`, cut to 25 or 30 s, so only the medians say much.
+
+| | p50 without, ms | with | p99 without | with | cores without | with |
+|---|---|---|---|---|---|---|
+| seed 511, real fsync | 170 | 124 | 385 | 207 | 5.9 | 6.4 |
+| seed 512, disks in memory | 151 | 113 | 327 | 218 | 5.1 | 5.6 |
+
+## How it is tested
+Seeds of the simulator from 1,000,000,000,000 have seven nations, a lender that tries to give each promised loan to another nation too, a witness that helps it, and a nation that loses its disks just after a promise.
+After every batch, in every run, a quorum must keep the earmark of each order that awaits a deed. Five mistakes are planted in `treachery_test.go`.

@@ -165,3 +165,12 @@ Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new
 ## Searches for places
 `TestALoneOrderIsSearchedForAheadOfBatchesThatCameFirst` counted every order that was answered by the time that the lone one was, even those decided after it in the same commit.
 A leader that searched faster therefore failed it, with 244. It now counts those with a lower serial, against the same limit of 80.
+
+## Earmarks
+| was | is | why |
+|---|---|---|
+| The models `holds_place_lender`, `_borrower` and `_waits` | `earmarks_lender`, `_borrower` and `_waits` | [The rules changed](earmarks.md). The two searches of waits that hold take 25 s each, and need `-all-searches`. |
+| The tests of `control/delivery_test.go` | The same, with witnesses that hear no word | Otherwise an earmark would grant the order, and no delivery would be tested. |
+| `within_quota` let no grant rest on a deed that stayed pending | One may, if it ends still naming that lender in `awaits_loans_from` | It was granted on the promise. `endings_are_true` now blames such an order if it was sent up, or expired with no fault. |
+| `within_quota` blamed any deed that was made in an overdrawn hour | Only one that gives some of the overdrawn resource | An order on a promise overdraws its hour, and the nation may still give seconds. The grants are judged as before. |
+| `transfers_are_whole` let a deed wait only for its parties and witnesses | Also for a third nation that was cut off or stopped within a second of having an order for that hour under way | Its earmark stands until it is back. |

@@ -3,6 +3,8 @@ package audit
 import (
 	"slices"
 	"time"
+
+	"accord.example/boreal/internal/lab/record"
 )
 
 // A nation may grant on a loan that its lender has debited, a moment before the deed is countersigned. If that never
@@ -38,7 +40,7 @@ func (e *evidence) mayHoldUpLoan(s *story, lender int) bool {
 func (e *evidence) earmarked(d *deed) (barred spans) {
 	for _, s := range e.stories {
 		x := s.firstAnswer()
-		if s.nation == d.Giver || s.nation == d.Receiver || s.last == nil || s.granted() && (s.last.Satellite != d.Satellite || s.last.End()/3600 < d.Hour) {
+		if s.nation == d.Giver || s.nation == d.Receiver || !mayNeed(s.request, d) {
 			continue
 		}
 		for _, away := range e.unlinked[s.nation][d.Giver] {
@@ -48,4 +50,9 @@ func (e *evidence) earmarked(d *deed) (barred spans) {
 		}
 	}
 	return union(barred)
+}
+
+// mayNeed allows an hour before the request's range, for its slew.
+func mayNeed(r *record.Request, d *deed) bool {
+	return r != nil && (r.Satellite == nil || *r.Satellite == d.Satellite) && r.NotBefore/3600-1 <= d.Hour && (r.NotAfter == 0 || d.Hour <= r.NotAfter/3600)
 }

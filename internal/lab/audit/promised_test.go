@@ -37,3 +37,21 @@ func TestOnlyAnOrderThatAwaitsItsLoanToTheEndMayRestOnAPendingDeed(t *testing.T)
 		}
 	}
 }
+
+// Nation 1's deed to nation 2 is for an hour of satellite 0. Nation 0 orders at 5 s, and is cut off.
+func TestOnlyANationThatIsCutOffAsItOrdersThatHourMayHoldUpADeed(t *testing.T) {
+	for name, c := range map[string]struct {
+		satellite int
+		cutAt     time.Duration
+		bars      bool
+	}{"it is": {0, 5 * sec, true}, "the cut comes later": {0, 9 * sec, false}, "it orders another satellite": {1, 5 * sec, false}} {
+		sc := newScene(t)
+		sc.lend(1, 2, sc.dealt(0, 1, 9000), 1, 100)
+		sc.order(0, c.satellite, sc.dealt(c.satellite, 0, 9000), 5*sec)
+		sc.cut(0, c.cutAt, 95*sec)
+		e := gather(sc.Record)
+		if barred := e.earmarked(e.sortedDeeds()[0]); barred.touch(50*sec, 50*sec) != c.bars {
+			t.Errorf("when %s, the deed may be barred during %v", name, barred)
+		}
+	}
+}
