@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -89,6 +90,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 	case envelope.Forward != nil && (envelope.History != l.history || !l.worksWith(from.member)):
 		l.send(from, parcel{refusal: refusalOf(envelope.Forward)})
 	case envelope.Forward != nil:
+		from.forwardedAt = time.Now()
 		if refusal := l.accept(envelope.Forward); refusal != nil {
 			l.send(from, parcel{refusal: refusal})
 		}

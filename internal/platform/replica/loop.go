@@ -281,7 +281,7 @@ func (l *loop) dispatch(m stamped) {
 	case m.GetType() == raftpb.MsgPreVote && (!l.settled || l.leaving):
 		// With no pre-votes asked for, no campaign begins.
 	default:
-		l.send(l.peers[memberOf(m.GetTo())], parcel{stamped: m})
+		l.sendOrHold(l.peers[memberOf(m.GetTo())], m)
 	}
 }
 

@@ -40,6 +40,7 @@ type peer struct {
 	nonce, session, challenge      uint64 // as last heard
 	wantsSnapshot, gettingSnapshot bool
 	heardAt                        int // the last tick at which it answered a poll, with its roll call over
+	announcements
 }
 
 // A parcel is an envelope that isn't encoded yet, so that the loop doesn't spend its time on that.
