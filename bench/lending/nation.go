@@ -82,7 +82,7 @@ func (n *nation) step(event control.Event) {
 	for _, action := range n.controller.Step(time.Duration(n.nowMs)*time.Millisecond, event, view) {
 		switch a := action.(type) {
 		case control.Wake:
-			n.wake(a.At.Milliseconds())
+			n.wake((a.At + time.Millisecond - 1).Milliseconds())
 		case control.Propose:
 			n.after(commitMs, func() { n.step(control.Committed{ID: a.ID, Results: n.apply(a.Commands...)}) })
 		case control.Sight:
@@ -103,7 +103,7 @@ func (n *nation) step(event control.Event) {
 			}
 			n.after(n.oneWayMs(), func() { from.step(answered) })
 		case control.Plead:
-			n.call(a.Witness, a.ID, a.Timeout, n.toWitnessMs()+commitMs, func() { n.countersign(a) })
+			n.call(a.Witness, a.ID, a.Timeout, n.oneWayMs()+commitMs, func() { n.countersign(a) })
 		case control.Tell:
 			witness := n.nations[a.Word.Witness]
 			n.call(witness.index, a.ID, a.Timeout, n.oneWayMs()+commitMs, func() {
@@ -128,7 +128,7 @@ func (n *nation) countersign(a control.Plead) {
 			pleaded.Signatures[i] = nil
 		}
 	}
-	n.after(n.toWitnessMs(), func() {
+	n.after(n.oneWayMs(), func() {
 		n.step(pleaded)
 		n.deliver(a, pleaded.Signatures)
 	})
