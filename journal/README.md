@@ -86,6 +86,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [earlier-figures](earlier-figures.md): what was measured up to `164d889`, with every target and miss.
 - [flat-out](flat-out.md): one thread decides, and everything else is moved off it.
 - [waking-less](waking-less.md): on few cores we paid mostly for waking up, so a calm replica wakes less.
+- [a-leaner-accord](a-leaner-accord.md): fewer wake-ups, messages and megabytes, and what staying in touch still costs.
+- [bystanders-hear-with-the-tick](bystanders-hear-with-the-tick.md): deeds between other nations take no commit of their own.
 - [postgres-peer](postgres-peer.md): how PostgreSQL was tuned, to be a fair peer.
 - [large-accord](large-accord.md): what 32 nations and 5,000 satellites showed.
 - [scale](scale.md): the figures of those runs, how costs grew, and 100 nations on paper.

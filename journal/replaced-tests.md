@@ -165,3 +165,6 @@ Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new
 ## Searches for places
 `TestALoneOrderIsSearchedForAheadOfBatchesThatCameFirst` counted every order that was answered by the time that the lone one was, even those decided after it in the same commit.
 A leader that searched faster therefore failed it, with 244. It now counts those with a lower serial, against the same limit of 80.
+
+## Reports that share a commit
+`TestCommandsThatComeDuringARestShareABatch` went with the proposer's rest. `TestCommandsShareATicksBatchUntilAnOrderNeedsThem` tests what took its place. Neither is a fault test.
