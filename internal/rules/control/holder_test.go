@@ -253,3 +253,15 @@ func TestALenderThatHasBrokenAPromiseIsNotTakenAtItsWordAgain(t *testing.T) {
 		t.Errorf("the orders are %v, %v and %v", first.Order, sameHour.Order, otherHour.Order)
 	}
 }
+
+func TestABorrowerThatKnowsOfAnothersEarmarkTurnsToAnotherLender(t *testing.T) {
+	a := newEarmarking(t, 7)
+	for i := 2; i < 7; i++ {
+		a.Submit(i, a.Request(5, 1)) // so nation 1 has most
+	}
+	a.send(2, false, a.fromLender(1))
+	a.run(roundTrip * 3 / 4)
+	if d := a.order(0, a.beyondShare(1)); !d.granted() || d.waited > oneTrip {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}

@@ -109,6 +109,12 @@ func (l *Ledger) Holders(w *Witness, recorded []bool) (holders []int32) {
 	return holders
 }
 
+// Contested reports whether the nation keeps another's earmark on a lender's slot, and so knows that a loan there would be slow.
+func (l *Ledger) Contested(lender int, slot escrow.Slot) bool {
+	h, stands := l.earmarks.bySource[source{lender, slot}]
+	return stands && h.borrower != l.self
+}
+
 // Earmarks yields those that the nation keeps as a witness, each with its borrower. The caller must not change them.
 func (l *Ledger) Earmarks() iter.Seq2[int, *Standing] {
 	return func(yield func(int, *Standing) bool) {
