@@ -174,5 +174,6 @@ A leader that searched faster therefore failed it, with 244. It now counts those
 | `within_quota` let no grant rest on a deed that stayed pending | One may, if it ends still naming that lender in `awaits_loans_from` | It was granted on the promise. `endings_are_true` now blames such an order if it was sent up, or expired with no fault. |
 | `within_quota` blamed any deed that was made in an overdrawn hour | Only one that gives some of the overdrawn resource | An order on a promise overdraws its hour, and the nation may still give seconds. The grants are judged as before. |
 | `transfers_are_whole` let a deed wait only for its parties and witnesses | Also for a third nation that was cut off or stopped within a second of having an order for that hour under way | Its earmark stands until it is back. |
+| Neither that nor the simulator let a deed wait for a nation that had lost its ledger | It may if that nation ordered for its hour, and in the simulator only if it has halted and the witnesses keep its earmark | A halted nation may have granted on that earmark. Seed 38200087 showed it, at `e90123cb`. |
 ## Reports that share a commit
 `TestCommandsThatComeDuringARestShareABatch` went with the proposer's rest. `TestCommandsShareATicksBatchUntilAnOrderNeedsThem` tests what took its place. Neither is a fault test.

@@ -37,11 +37,15 @@ func (e *evidence) mayHoldUpLoan(s *story, lender int) bool {
 }
 
 // earmarked is when a third nation may have barred a deed: it was cut off or stopped just as it had an order under way that may have needed that hour.
+// One that has lost its ledger releases nothing until its new life.
 func (e *evidence) earmarked(d *deed) (barred spans) {
 	for _, s := range e.stories {
 		x := s.firstAnswer()
 		if s.nation == d.Giver || s.nation == d.Receiver || !mayNeed(s.request, d) {
 			continue
+		}
+		if e.lostLedger[s.nation] {
+			barred = append(barred, span{s.sent, never})
 		}
 		for _, away := range e.unlinked[s.nation][d.Giver] {
 			if s.sent <= away.from+time.Second && (x == nil || x.Answered >= away.from-time.Second) {
