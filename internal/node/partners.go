@@ -22,5 +22,7 @@ func (n *Node) leader() int {
 	return n.replica.Status().Leader
 }
 
+func (n *Node) term() uint64 { return n.replica.Status().Term }
+
 // halted takes no lock.
 func (n *Node) halted() bool { return n.machine.standing() == feed.Halted }

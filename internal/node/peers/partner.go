@@ -44,8 +44,10 @@ func (d detour) broken() bool { return !d.echoedAt.IsZero() || d.through.hears(d
 // choose picks the route: a direct link to the leader, or else the detour. It needs mu.
 func (r *partner) choose() {
 	var route *link
-	if i := slices.IndexFunc(r.direct, (*link).leads); i >= 0 {
-		route, r.detours = r.direct[i], 0
+	for _, l := range r.direct {
+		if l.leads() && (route == nil || l.echo.Term > route.echo.Term) {
+			route, r.detours = l, 0
+		}
 	}
 	for _, l := range r.direct { // any replica may be the next leader, or know a way to it
 		l.wanted = route == nil || l == route || r.nation == r.peers.self.Nation
@@ -59,7 +61,7 @@ func (r *partner) choose() {
 	close(r.routed)
 	r.route, r.routed = route, make(chan struct{})
 	for _, l := range r.direct {
-		if route != nil && !l.up() {
+		if route != nil && (!l.up() || l.echo.Term < route.echo.Term) {
 			l.endCalls()
 			l.calls, l.endCalls = context.WithCancel(context.Background())
 		}

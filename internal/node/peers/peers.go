@@ -25,8 +25,9 @@ import (
 type Config struct {
 	Charter  *charter.Charter
 	Endpoint *wire.Endpoint
-	Leader   func() int  // the replica that leads this nation, or -1. It is called often
-	Halted   func() bool // whether the ledger is; may be nil. It is called as often
+	Leader   func() int    // the replica that leads this nation, or -1. It is called often
+	Halted   func() bool   // whether the ledger is; may be nil. It is called as often
+	Term     func() uint64 // Raft's; likewise
 }
 
 // Peers is one replica's routes to the others.
@@ -38,12 +39,13 @@ type Peers struct {
 
 	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
 	detector *health.Detector
-	nations  []*partner // our own has only links to siblings
+	nations  []*partner    // our own has only links to siblings
+	elected  chan struct{} // closed, and replaced, by Announce
 }
 
 // New connects to nobody until Run.
 func New(config Config) (*Peers, error) {
-	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now()}
+	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now(), elected: make(chan struct{})}
 	p.detector = health.NewDetector(0, len(config.Charter.Nations), health.PartnerBeat)
 	for nation, members := range config.Charter.Nations {
 		partner := &partner{peers: p, nation: nation, routed: make(chan struct{})}
@@ -121,7 +123,7 @@ func (p *Peers) cutOff() bool {
 }
 
 // Leader returns a connection to whichever replica leads a partner. A call waits for a route until its context ends, and
-// is sent once. It fails if its route falls silent and another is found. A stream fails at once if there is no route.
+// is sent once. It fails if its route falls silent and another is found, or a later leader is. A stream fails at once if there is no route.
 func (p *Peers) Leader(nation int) grpc.ClientConnInterface { return p.nations[nation] }
 
 // Gauged is Leader, with the gauge of what arrives by detours.

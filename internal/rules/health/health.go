@@ -143,6 +143,13 @@ func (d *Detector) Reconnecting(now time.Duration) {
 	}
 }
 
+// Called notes that a peer has just opened a connection to this process. That took a link both ways, so a cut is ending.
+func (d *Detector) Called(now time.Duration, peer int) {
+	if running, p := d.read(now), &d.peers[peer]; d.judge(p, running) == Down {
+		p.expect(running + DownAfter)
+	}
+}
+
 // GiveUp makes a peer Down until it is heard, for one that is already known to be of no use.
 func (d *Detector) GiveUp(peer int) {
 	d.peers[peer].heard, d.peers[peer].expectedUntil = false, 0
