@@ -90,6 +90,7 @@ type Client struct {
 	authorization []string
 	transport     *http.Transport
 	window        *window
+	pace          pace
 	replicas      []*replica
 	turn          atomic.Uint64 // whom to try first, modulo the number of replicas
 }

@@ -65,22 +65,26 @@ func (l *loop) campaignSoon() { l.campaignAt = l.now + 1 + 2*l.config.Self }
 func (l *loop) suspect(member int) {
 	if l.node != nil && l.node.BasicStatus().Lead == raftID(member) {
 		_, _ = l.node.ForgetLeader(), l.node.Campaign() // they never fail
-		l.standsUntil = l.now + rivalTicks
+		l.standsUntil, l.standsAside = l.now+rivalTicks, false
 		l.campaignAt = l.standsUntil + 2*l.config.Self
 	}
 }
 
-// outranks stands again in answer to a pre-vote, if this replica has just stood too and has the better claim: a longer log,
-// or else a lower number. If each said yes to the other, they would split the vote.
-func (l *loop) outranks(m *raftpb.Message) bool {
-	if m.GetType() == raftpb.MsgVote {
+// passesOver reports whether a message should be dropped, since replicas that stand together would otherwise split the vote.
+// The one with the better claim, which is a longer log or else a lower number, stands again. The other stands aside.
+func (l *loop) passesOver(m *raftpb.Message) bool {
+	switch kind := m.GetType(); {
+	case kind == raftpb.MsgVote:
 		l.campaignAt, l.standsUntil = 0, 0 // an election is under way
-	}
-	if m.GetType() != raftpb.MsgPreVote || l.now >= l.standsUntil || !l.settled || l.leaving || l.hung() || !l.leaderless() {
 		return false
+	case l.now >= l.standsUntil:
+		return false
+	case kind != raftpb.MsgPreVote || !l.settled || l.leaving || l.hung() || !l.leaderless():
+		return kind == raftpb.MsgPreVoteResp && l.standsAside
 	}
 	ours, theirs := l.disk.log.last(), position{m.GetLogTerm(), m.GetIndex()}
 	if ours.before(theirs) || ours == theirs && memberOf(m.GetFrom()) < l.config.Self {
+		l.standsAside = true
 		return false
 	}
 	_ = l.node.Campaign() // the other may have ignored the first, while it still had a leader

@@ -100,7 +100,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 	case m == nil:
 	case envelope.Echo != l.challenge:
 		l.send(from, parcel{})
-	case l.node != nil && envelope.History == l.history && l.worksWith(from.member) && l.mayHear(m) && l.canTake(m) && !l.outranks(m):
+	case l.node != nil && envelope.History == l.history && l.worksWith(from.member) && l.mayHear(m) && l.canTake(m) && !l.passesOver(m):
 		_ = l.node.Step(m) // only proposals can fail
 	}
 }

@@ -53,7 +53,8 @@ type loop struct {
 	now          int
 	readyAt      int // the last tick at which the replica was ready
 	campaignAt   int // when to stand for election without waiting out the timeout; 0 for never
-	standsUntil  int // see outranks
+	standsUntil  int // see passesOver
+	standsAside  bool
 	leaderWatch  leaderWatch
 	ledIn        uint64 // the last term in which a leader was known, or the first of this start
 	appendsOwing int

@@ -27,8 +27,9 @@ const (
 type Admit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"` // the first FewSightings of its target, or all if there are fewer
-	Follows       bool                   `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`    // it is in one desk's batch with the Admit before it, and is decided after that
+	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`                             // the first FewSightings of its target, or all if there are fewer
+	Follows       bool                   `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`                                // it is in one desk's batch with the Admit before it, and is decided after that
+	MustNotWait   bool                   `protobuf:"varint,580,opt,name=must_not_wait,json=mustNotWait,proto3" json:"must_not_wait,omitempty"` // its token has too many orders waiting, so it is turned away unless it can be answered at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +81,13 @@ func (x *Admit) GetSightings() []*Sighting {
 func (x *Admit) GetFollows() bool {
 	if x != nil {
 		return x.Follows
+	}
+	return false
+}
+
+func (x *Admit) GetMustNotWait() bool {
+	if x != nil {
+		return x.MustNotWait
 	}
 	return false
 }
@@ -378,11 +386,12 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\x8a\x01\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\xaf\x01\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
-	"\afollows\x18\x03 \x01(\bR\afollows\"\xc2\x01\n" +
+	"\afollows\x18\x03 \x01(\bR\afollows\x12#\n" +
+	"\rmust_not_wait\x18\xc4\x04 \x01(\bR\vmustNotWait\"\xc2\x01\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +

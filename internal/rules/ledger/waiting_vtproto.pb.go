@@ -48,6 +48,18 @@ func (m *Admit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MustNotWait {
+		i--
+		if m.MustNotWait {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Follows {
 		i--
 		if m.Follows {
@@ -379,6 +391,9 @@ func (m *Admit) SizeVT() (n int) {
 	if m.Follows {
 		n += 2
 	}
+	if m.MustNotWait {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -606,6 +621,26 @@ func (m *Admit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Follows = bool(v != 0)
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustNotWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustNotWait = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
