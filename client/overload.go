@@ -1,7 +1,8 @@
 package client
 
 import (
-	"math/rand/v2"
+	"cmp"
+	"context"
 	"sync/atomic"
 	"time"
 )
@@ -18,22 +19,20 @@ func (p *pace) observe(took time.Duration) {
 // patience is the silence that is normal at this pace.
 func (p *pace) patience() time.Duration { return 3 * time.Duration(p.mean.Load()) }
 
-// A backoff is how one call stands after being turned away. Such a call keeps its place in the window, so a
-// flood waits in the client, and does not become a storm of retries.
-type backoff struct {
-	times int
-	until time.Time
-}
-
-// putOff keeps a call from every replica that has lately failed: for the pause that was asked for at first, and later for up to four times that.
-func (b *backoff) putOff(replicas []*replica, tries []try, pause time.Duration) {
-	if now := time.Now(); now.After(b.until) {
-		b.until = now.Add(pause + rand.N(1+pause*time.Duration(min(b.times, 3))))
-		b.times++
-	}
-	for _, r := range replicas {
-		if r.isShunned() && tries[r.index].notBefore.Before(b.until) {
-			tries[r.index].notBefore = b.until
+// turnedAway keeps a call that got 429 from every replica that has lately failed, for the pause that was asked for. The call
+// also moves to the small window of those that try again. So a flood waits in the client, and does not become a
+// storm of retries, nor hold up new calls, which a replica may have room for.
+func (c *Client) turnedAway(ctx context.Context, held *place, tries []try, pause time.Duration) (*place, error) {
+	until := time.Now().Add(pause)
+	for _, r := range c.replicas {
+		if r.isShunned() && tries[r.index].notBefore.Before(until) {
+			tries[r.index].notBefore = until
 		}
 	}
+	if held.window == c.retries {
+		return held, nil
+	}
+	held.leave()
+	next, err := c.retries.enter(ctx)
+	return cmp.Or(next, held), err
 }

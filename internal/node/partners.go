@@ -10,6 +10,8 @@ func (n *Node) Partners() []health.Partner {
 	partners := n.peers.Partners()
 	for nation := range partners {
 		partners[nation].Mirror = n.feed.Freshness(nation)
+		// When a cut ends, a partner's word is older than what this replica sees.
+		partners[nation].Unwitnessed = partners[nation].Unwitnessed && !n.hearsWitnessesOf(nation, partners)
 	}
 	return partners
 }

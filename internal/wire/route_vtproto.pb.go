@@ -98,6 +98,18 @@ func (m *Echo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unwitnessed {
+		i--
+		if m.Unwitnessed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Unasked {
 		i--
 		if m.Unasked {
@@ -332,6 +344,9 @@ func (m *Echo) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	if m.Unasked {
+		n += 3
+	}
+	if m.Unwitnessed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -655,6 +670,26 @@ func (m *Echo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unasked = bool(v != 0)
+		case 582:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unwitnessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unwitnessed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

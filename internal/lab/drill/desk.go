@@ -18,7 +18,7 @@ type desk struct {
 	nation   int
 	client   *client.Client   // goes to the leader, and fails over
 	replicas []*client.Client // each makes one attempt at one replica
-	lines    chan struct{}    // holds a token for each request under way
+	limiter  callLimiter
 
 	pulses     []atomic.Pointer[record.Pulse] // the latest, by replica
 	working    atomic.Int64                   // when a replica last said that it takes orders
@@ -110,7 +110,6 @@ func recordedOrder(o *client.Order) record.Order {
 // when it is back. A call to a nation that is merely slow is never given up, since dialling
 // again would slow the nation more.
 func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call func(context.Context) (client.Order, error)) (client.Order, error) {
-	begun.Ready = d.now()
 	// The attempts themselves may outlive the record.
 	abandon := func(sent time.Duration) (client.Order, error) {
 		x := begun
@@ -118,18 +117,9 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 		d.note(func(r *record.Record) { r.Exchanges = append(r.Exchanges, x) })
 		return client.Order{}, ctx.Err()
 	}
-	select {
-	case k.lines <- struct{}{}:
-	default:
-		select {
-		case k.lines <- struct{}{}:
-			begun.HeldBack = d.now() - begun.Ready
-		case <-ctx.Done():
-			begun.HeldBack = d.now() - begun.Ready
-			return abandon(d.now())
-		}
+	if ctx.Err() != nil {
+		return abandon(d.now())
 	}
-	defer func() { <-k.lines }()
 	const look = time.Second / 2
 	sent := d.now()
 	for ctx = context.WithValue(ctx, purpose{}, &begun); ; {

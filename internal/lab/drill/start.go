@@ -223,7 +223,7 @@ func newDrill(w *workload.Workload, c *charter.Charter, profile client.Profile, 
 // begin fixes the workload's time 0 on both clocks.
 func (d *drill) begin(wall time.Time, mission int64) {
 	for _, k := range d.desks {
-		k.lines = make(chan struct{}, d.linesFor(k.nation))
+		k.limiter.free = d.linesFor(k.nation)
 	}
 	now := time.Now()
 	d.began = now.Add(wall.Sub(now)) // with a monotonic reading

@@ -166,6 +166,7 @@ func (p *process) spawn() error {
 			lowerPriority()
 		} else if p.accord.large() {
 			loosenTimers(3 * time.Millisecond)
+			lowerPriority()
 		}
 		var err error
 		if p.cores != nil {

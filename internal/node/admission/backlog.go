@@ -7,7 +7,7 @@ import (
 )
 
 // fewUndecided orders of a token may wait for loans however slowly those come.
-const fewUndecided = 64
+const fewUndecided = 16
 
 // A Backlog counts each token's orders that have been committed, and wait for the leader's decision. They are not in the
 // Queue's limit, or a slow lender could hold up orders that need no loan. The zero value is ready, and safe for concurrent use.
@@ -36,8 +36,8 @@ func (oldest arrival) expectedWait(served, orders int, judgedAfter time.Duration
 	return 0
 }
 
-// Add counts an order until decided is called.
-func (b *Backlog) Add(token string) (decided func()) {
+// Add counts an order until its desk stops waiting, and says whether that has an answer.
+func (b *Backlog) Add(token string) (end func(decided bool)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.byToken == nil {
@@ -49,24 +49,29 @@ func (b *Backlog) Add(token string) (decided func()) {
 		b.byToken[token] = u
 	}
 	place := u.arrivals.PushBack(arrival{time.Now(), u.decided})
-	return func() {
+	return func(decided bool) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		u.arrivals.Remove(place)
-		if u.decided++; u.arrivals.Len() == 0 {
+		if u.arrivals.Remove(place); decided {
+			u.decided++
+		}
+		if u.arrivals.Len() == 0 {
 			delete(b.byToken, token)
 		}
 	}
 }
 
-// Excess is how much longer than is acceptable a token's next order would wait for a loan. It is not above zero if there is room.
-func (b *Backlog) Excess(token string) time.Duration {
-	const loanTakes, acceptable = 400 * time.Millisecond, 800 * time.Millisecond
+// Lags reports whether a token's next order would wait too long for a loan. Of that wait, excused is not due to load.
+func (b *Backlog) Lags(token string, excused func() time.Duration) bool {
+	const loanTakes = 300 * time.Millisecond
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	u := b.byToken[token]
 	if u == nil || u.arrivals.Len() < fewUndecided {
-		return 0
+		return false
 	}
-	return u.arrivals.Front().Value.(arrival).expectedWait(u.decided, u.arrivals.Len(), loanTakes) - acceptable
+	late := func(excused time.Duration) bool {
+		return u.arrivals.Front().Value.(arrival).expectedWait(u.decided, u.arrivals.Len(), loanTakes+excused) > MaxWait+excused
+	}
+	return late(0) && late(excused())
 }

@@ -154,19 +154,23 @@ func TestNothingIsTurnedAwayThatCouldBeServed(t *testing.T) {
 func TestOnlyATokenWhoseLoansFallBehindIsTurnedAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b Backlog
-		var decide []func()
+		var ends []func(bool)
 		for range 1000 {
-			decide = append(decide, b.Add("greedy"))
+			ends = append(ends, b.Add("greedy"))
 		}
 		b.Add("modest")
-		if b.Excess("greedy") > 0 {
-			t.Error("a burst is turned away before any loan could have come")
+		lags := func(token string, excused time.Duration) bool {
+			return b.Lags(token, func() time.Duration { return excused })
 		}
-		for i, decided := range decide {
-			<-time.After(2 * time.Millisecond)
-			if decided(); (i == 300 || i == 700) && b.Excess("greedy") > 0 != (i == 300) || b.Excess("modest") > 0 {
-				t.Errorf("after %d decisions, the excesses are %v and %v", i, b.Excess("greedy"), b.Excess("modest"))
+		for i, end := range ends {
+			if want, judged := map[int]bool{0: false, 300: true, 800: false}[i]; judged && lags("greedy", 0) != want {
+				t.Errorf("after %d decisions it should lag: %v", i, want)
 			}
+			if lags("modest", 0) || lags("greedy", 6*time.Second) {
+				t.Fatalf("after %d decisions, a modest token lags, or one whose lender is far away", i)
+			}
+			<-time.After(2 * time.Millisecond)
+			end(true)
 		}
 	})
 }

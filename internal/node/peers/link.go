@@ -125,7 +125,7 @@ func (l *link) hear(echo *wire.Echo) {
 	if p.detector.State(now, l.to.Nation) == health.Down && p.cutOff() {
 		p.detector.Reconnecting(now)
 	}
-	l.partner.halted = echo.Halted
+	l.partner.halted, l.partner.unwitnessed = echo.Halted, echo.Unwitnessed
 	p.detector.Heard(now, l.to.Nation, 0)
 	p.detector.Measured(l.to.Nation, roundTrip)
 }

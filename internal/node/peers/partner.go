@@ -22,11 +22,11 @@ type partner struct {
 	inflow wire.Inflow // of its detours
 
 	// These are guarded by the mu of Peers.
-	route   *link         // the one that calls take, or nil
-	routed  chan struct{} // closed when that changes
-	halted  bool          // by the last echo on the route
-	detour  detour
-	detours int // how many have been tried since the last direct route, so that go-betweens take turns
+	route               *link         // the one that calls take, or nil
+	routed              chan struct{} // closed when that changes
+	halted, unwitnessed bool          // by the last echo on the route
+	detour              detour
+	detours             int // how many have been tried since the last direct route, so that go-betweens take turns
 }
 
 // A detour is a link through a go-between. The zero value is none.

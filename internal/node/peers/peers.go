@@ -11,6 +11,7 @@ package peers
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -28,14 +29,17 @@ type Config struct {
 	Leader   func() int    // the replica that leads this nation, or -1. It is called often
 	Halted   func() bool   // whether the ledger is; may be nil. It is called as often
 	Term     func() uint64 // Raft's; likewise
+	// Witnessed reports whether the nation hears enough witnesses to lend. It may be nil, and may call Partners.
+	Witnessed func() bool
 }
 
 // Peers is one replica's routes to the others.
 type Peers struct {
-	config  Config
-	self    wire.Identity
-	began   time.Time
-	running sync.WaitGroup
+	config      Config
+	self        wire.Identity
+	began       time.Time
+	running     sync.WaitGroup
+	unwitnessed atomic.Bool // at the last tick
 
 	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
 	detector *health.Detector
@@ -80,6 +84,7 @@ func (p *Peers) Run(ctx context.Context) {
 			partner.tick(ctx)
 		}
 		p.mu.Unlock()
+		p.unwitnessed.Store(p.config.Witnessed != nil && !p.config.Witnessed())
 	}
 }
 
@@ -90,7 +95,7 @@ func (p *Peers) Partners() []health.Partner {
 	defer p.mu.Unlock()
 	all, now := make([]health.Partner, len(p.nations)), p.now()
 	for nation := range all {
-		all[nation] = health.Partner{State: p.detector.State(now, nation), RoundTrip: p.detector.RoundTrip(nation)}
+		all[nation] = health.Partner{State: p.detector.State(now, nation), RoundTrip: p.detector.RoundTrip(nation), Unwitnessed: p.nations[nation].unwitnessed}
 		if p.nations[nation].halted {
 			all[nation].State = health.Down
 		}

@@ -66,6 +66,7 @@ func (s *service) Beat(stream wire.Route_BeatServer) error {
 		defer sending.Unlock()
 		c := &s.peers.config
 		echo.Leader, echo.Hears, echo.Halted = int32(c.Leader()), s.peers.leadersHeard(), c.Halted != nil && c.Halted()
+		echo.Unwitnessed = s.peers.unwitnessed.Load()
 		if c.Term != nil {
 			echo.Term = c.Term()
 		}

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// silenceTimes the longest recent gap between a leader's messages is a silence.
-	silenceTimes = 2.2
-	// gapDecay, at every tick, halves that gap in 5 s.
+	// A leader is silent after so many heartbeats, and so many times the most by which one has lately been late.
+	silentBeats, lateTimes = 2.2, 5
+	// gapDecay, at every tick, halves the longest gap in 5 s.
 	gapDecay = 0.996
 	// rivalTicks is how long a replica that has lost its leader stands before those with a weaker claim.
 	rivalTicks = 3
@@ -39,8 +39,9 @@ func (w *leaderWatch) hear(tick int, timeout time.Duration) {
 
 // silent is called at each tick. It goes by ticks, so a pause of this process is not the leader's silence.
 func (w *leaderWatch) silent(tick int, every time.Duration) bool {
-	w.longestGap = max(time.Duration(gapDecay*float64(w.longestGap)), heartbeatTicks*every)
-	return float64(tick-w.heardTick)*float64(every) > silenceTimes*float64(w.longestGap)
+	beat := heartbeatTicks * every
+	w.longestGap = max(time.Duration(gapDecay*float64(w.longestGap)), beat)
+	return float64(tick-w.heardTick)*float64(every) > silentBeats*float64(beat)+lateTimes*float64(w.longestGap-beat)
 }
 
 func (l *loop) tickElection() {

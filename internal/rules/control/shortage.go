@@ -2,6 +2,7 @@ package control
 
 import (
 	"iter"
+	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -11,6 +12,9 @@ import (
 
 // After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
 const fewAsks = 2
+
+// farAway is a round trip in which a nearer lender could be asked several times. An order goes so far only if it must.
+const farAway = 500 * time.Millisecond
 
 // borrowing is what has come of an order's asks.
 type borrowing struct {
@@ -44,11 +48,11 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 	for nation, partner := range p.Partners {
 		var least tier
 		switch calls := &p.broker.asks.lenders[nation]; {
-		case nation == p.Ledger.Nation() || partner.State == health.Down || p.givenUp(w, nation):
+		case nation == p.Ledger.Nation() || partner.State == health.Down || partner.Unwitnessed || p.givenUp(w, nation):
 			continue
 		case partner.State == health.Unknown:
 			least = expected
-		case calls.failures > 0 || calls.unwitnessed || calls.late || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
+		case calls.failures > 0 || calls.unwitnessed || calls.late || partner.Mirror != health.Up || w.asked[nation] >= fewAsks || partner.RoundTrip > farAway:
 			least = askable
 		default:
 			least = likely
@@ -123,7 +127,7 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 	for nation, partner := range p.Partners {
 		switch calls := &p.broker.asks.lenders[nation]; {
 		case !others.Has(nation):
-		case w.unwitnessed[b.Satellite].Plus(w.unwitnessed[allSatellites]).Has(nation):
+		case partner.Unwitnessed && partner.State == health.Up, w.unwitnessed[b.Satellite].Plus(w.unwitnessed[allSatellites]).Has(nation):
 			missing.Unwitnessed = append(missing.Unwitnessed, int32(nation))
 		case partner.State != health.Up:
 			missing.Partners = append(missing.Partners, int32(nation))

@@ -30,6 +30,8 @@ type Partner struct {
 	// Mirror is Up while this replica's copy of the partner's logs is current. It is Unknown while the copy
 	// is catching up, or this replica's own disk holds it back, and Down while no news is coming in.
 	Mirror State
+	// Unwitnessed says that too many of the partner's witnesses are Down for it to lend, both by its word and as this replica sees them.
+	Unwitnessed bool
 }
 
 // A Detector judges some peers, which are numbered from 0, by how long they have been silent.
