@@ -32,7 +32,7 @@ func (r *Report) verdict() string {
 func (r *Report) waitRows() []waitRow {
 	row := func(name string, w audit.Waits) waitRow {
 		if w.N == 0 {
-			return waitRow{name, 0, "-", "-", "-"}
+			return waitRow{name, 0, "-", "-", "-", "-"}
 		}
 		return waitRow{name, w.N, milliseconds(w.P50), milliseconds(w.P99), milliseconds(w.P999), milliseconds(w.Max)}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
@@ -60,7 +61,8 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	n.sightings[id] = sightings
 	serve := func(answer func(ledger.Result)) {
-		n.submit(&ledger.Admit{Request: r, Sightings: sightings[:min(len(sightings), ledger.FewSightings)]}, answer)
+		first := control.Sight{Request: r, Within: r.Range(n.mission()+n.charter.CutoffS, n.charter.HorizonS), Limit: ledger.FewSightings}
+		n.submit(&ledger.Admit{Request: r, Sightings: n.sight(first).Sightings}, answer)
 	}
 	n.call(submit, serve)
 
@@ -99,6 +101,10 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 		}
 	}
 	r.NotAfter = min(r.NotBefore+n.number(0, pick(n.world, escrow.HourS/2, reachS, reachS, reachS)), n.mission()+reachS) + r.DurationS
+	if n.physical() {
+		n.makePhysical(r, n.chance(0.2+h.aimed))
+		return r, nil
+	}
 	if !n.chance(h.aimed) {
 		return r, nil
 	}
@@ -207,8 +213,12 @@ func requestOf(r *ledger.Request) *record.Request {
 	}
 	if r.Target != nil {
 		request.Target = &[2]float64{r.Target.LonDeg, r.Target.LatDeg}
-	} else {
+	}
+	if r.Target == nil || r.OnSatellite {
 		request.Satellite = new(int(r.Satellite))
+	}
+	if i := r.Image; i != nil {
+		request.Image = record.Image{Sensor: charter.Sensor(i.Sensor).Word(), MinSunDeg: i.MinSunDeg, MaxOffNadirDeg: i.MaxOffNadirDeg}
 	}
 	if r.Acknowledge != ledger.Request_UNSTATED {
 		request.Acknowledge = strings.ToLower(r.Acknowledge.String())
@@ -224,6 +234,11 @@ func (n *nation) orderOf(o *ledger.Order) *record.Order {
 		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(),
 		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
+	}
+	if d := o.DataStanding(); o.State.Ended() {
+		if order.Data = (record.Data{State: d.State, Reason: d.Reason}); o.Data.GetFate() == msg.Data_DOWN {
+			order.Data.Station, order.Data.At = int(o.Data.Station), o.Data.At
+		}
 	}
 	order.Retryable, order.Missing = o.Retryable(), missingOf(o.Missing)
 	if r := o.Request; o.Start != 0 {
@@ -244,6 +259,6 @@ func missingOf(m *ledger.Missing) record.Missing {
 	}
 	return record.Missing{
 		Stations: ints(m.GetStations()), Partners: ints(m.GetPartners()), Unwitnessed: ints(m.GetUnwitnessed()),
-		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()),
+		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()), Holders: ints(m.GetHolders()),
 	}
 }

@@ -51,11 +51,13 @@ type (
 	Pleaded struct {
 		ID         ID
 		Signatures [][]byte // by deed of the plea; nil if there is no good one
+		Holders    []int32  // likewise, if there are any: the nation whose earmark bars the deed, or escrow.Nobody. It may be hostile
 	}
 	// Sighted ends a Sight.
 	Sighted struct {
 		ID        ID
 		Sightings []*ledger.Sighting
+		Darkness  *ledger.Darkness // if there is none for want of light
 	}
 	// Failed ends any action. It may have taken effect all the same.
 	Failed struct{ ID ID }
@@ -106,6 +108,7 @@ type (
 		Request *ledger.Request
 		Within  escrow.Run
 		Limit   int
+		Horizon int64 // how far to look for the next light; 0 if darkness is of no interest
 	}
 )
 
