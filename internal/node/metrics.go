@@ -64,6 +64,11 @@ func newMetrics(n *Node) *metrics {
 		}, func() float64 { return float64(n.driver.asksSent.Load()) }))
 	m.registry.MustRegister(buildInfo())
 	m.stationDetours = prometheus.NewGauge(prometheus.GaugeOpts{Name: "boreal_station_detours", Help: "Stations that this leader reaches through a sibling."})
+	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "boreal_admission_limit", Help: "How many orders this replica lets be at work at once. It falls under overload.",
+	}, func() float64 { return float64(n.admission.State().Limit) }), prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "boreal_admission_turned_away_total", Help: "Requests that got 429 because their token's line was too long.",
+	}, func() float64 { return float64(n.admission.State().TurnedAway) }))
 	m.registry.MustRegister(m.stationDetours, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "boreal_partner_detours", Help: "Partners that this replica reaches only through another.",
 	}, func() float64 { return float64(n.peers.Detours()) }))
