@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -14,9 +13,6 @@ import (
 
 // After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
 const fewAsks = 2
-
-// farAway is a round trip in which a nearer lender could be asked several times. An order goes so far only if it must.
-const farAway = 500 * time.Millisecond
 
 // borrowing is what has come of an order's asks.
 type borrowing struct {
@@ -52,7 +48,7 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 			continue
 		case partner.State == health.Unknown:
 			least = expected
-		case calls.failures > 0 || calls.unwitnessed || calls.late || partner.Mirror != health.Up || w.asked[nation] >= fewAsks || partner.RoundTrip > farAway:
+		case calls.failures > 0 || calls.unwitnessed || calls.late || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
 			least = askable
 		default:
 			least = likely
