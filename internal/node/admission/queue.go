@@ -52,6 +52,7 @@ type Request struct {
 	number int
 	arrival
 	pendingOrders int
+	alone         bool // it is one order, and was its token's only request. So it is no part of a flood, and waits in no line
 	begun         bool
 
 	// While it waits.
@@ -77,7 +78,7 @@ func (q *Queue) Open(token string, orders int) (*Request, error) {
 	}
 	q.arrivals++
 	l.open, l.pendingOrders = l.open+1, l.pendingOrders+orders
-	return &Request{queue: q, token: token, line: l, number: q.arrivals, arrival: arrival{now, l.served}, pendingOrders: orders}, nil
+	return &Request{queue: q, token: token, line: l, number: q.arrivals, arrival: arrival{now, l.served}, pendingOrders: orders, alone: l.open == 1 && orders == 1}, nil
 }
 
 // Do does the work for some of the request's orders in their turn, unless that is too long in coming
@@ -96,7 +97,7 @@ func (r *Request) Do(ctx context.Context, orders int, work func() (taken int)) e
 func (r *Request) await(ctx context.Context, orders int) (err error) {
 	q, l := r.queue, r.line
 	q.mu.Lock()
-	if r.part = orders; !q.full() {
+	if r.part = orders; !q.full() || r.alone {
 		q.start(r)
 		q.mu.Unlock()
 		return nil
@@ -175,14 +176,14 @@ func (r *Request) Close() {
 	}
 }
 
-// Do is Open, Do and Close for a single order.
-func (q *Queue) Do(ctx context.Context, token string, work func()) error {
+// Do is Open, Do and Close for a single order. work is told whether that is its token's only request.
+func (q *Queue) Do(ctx context.Context, token string, work func(alone bool)) error {
 	r, err := q.Open(token, 1)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	return r.Do(ctx, 1, func() int { work(); return 1 })
+	return r.Do(ctx, 1, func() int { work(r.alone); return 1 })
 }
 
 // Committed records how long one of the replica's commits took, whether or not it had orders.

@@ -49,7 +49,7 @@ func (m *machine) send(token string, perSecond int, length time.Duration) (o out
 	for range perSecond * int(length.Seconds()) {
 		orders.Go(func() {
 			began := time.Now()
-			err := m.Do(context.Background(), token, func() { m.work(1) })
+			err := m.Do(context.Background(), token, func(bool) { m.work(1) })
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {

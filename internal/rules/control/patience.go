@@ -55,12 +55,22 @@ func (p *pass) givenUp(w *waiter, lender int) bool {
 	if w.turn == 0 || now <= w.deadline || !p.past.faltered(lender, w.came-patience) {
 		return false
 	}
-	for from, quote := range p.broker.asks.quotedSince(w.came) {
-		if from.Lender == lender && p.rules.Standing(from, quote) == lending.Early && !p.broker.asks.awaitsDeed(from) {
-			return false
+	asked, promised := p.promises()[lender]
+	return !promised || asked < w.came
+}
+
+// promises returns, by lender, the time of the last ask that it has answered with a deed that is on its way.
+// A pass works them out once, since under overload a thousand orders each ask after every lender.
+func (p *pass) promises() map[int]time.Duration {
+	if a := &p.broker.asks; p.promised == nil {
+		p.promised = map[int]time.Duration{}
+		for from, quote := range a.quotedSince(0) {
+			if p.rules.Standing(from, quote) == lending.Early && !a.awaitsDeed(from) {
+				p.promised[from.Lender] = max(p.promised[from.Lender], a.quotedAt[from].asked)
+			}
 		}
 	}
-	return true
+	return p.promised
 }
 
 // past is what a replica has seen lately. Followers keep it too, so that a change of leader starts no wait afresh.
