@@ -29,7 +29,7 @@ func (w *world) judge() {
 	w.record.Run.InventedSky = !w.physical()
 	w.record.Run.Simulated = true
 	for _, n := range w.nations {
-		for _, c := range n.contacts {
+		for _, c := range n.plannedContacts() {
 			w.record.Contacts = append(w.record.Contacts, record.Contact{Station: c.Station, Satellite: c.Satellite, Start: c.Start, End: c.End})
 		}
 	}
@@ -39,6 +39,7 @@ func (w *world) judge() {
 		n.readOrders()
 		n.readDeeds()
 		n.readMirrors()
+		n.checkNoEarmarks()
 		if why := n.ledger.Halted(); why != "" && w.whole(n.index) {
 			w.fail("honest_is_believed", "nation %d has halted: %s", n.index, why)
 		} else if why != "" {
