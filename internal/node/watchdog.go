@@ -71,6 +71,9 @@ func (w *watchdog) stuck() (_ duty, stuck bool) {
 
 // watchLock returns for how long the ledger has been found locked. When that gets too long it logs all stacks, since nothing else shows who holds it.
 func (n *Node) watchLock(locked time.Duration) time.Duration {
+	if n.replica.Status().Ready { // a busy ledger can be locked at every look, and still apply its log
+		return 0
+	}
 	if n.machine.mu.TryRLock() {
 		n.machine.mu.RUnlock()
 		return 0

@@ -122,6 +122,9 @@ func (l *link) roundTripTo(nation int) time.Duration {
 func (r *partner) startDetour(ctx context.Context, through *link) {
 	const handshakeTrips = 4
 	leader := through.hears(r.nation)
+	if leader == nil {
+		return // the go-between has become overdue since it was chosen
+	}
 	l, err := r.newLink(through.tunnel(identityOf(leader)), identityOf(leader), &r.inflow)
 	if err != nil {
 		return // the go-between has named a replica that the charter lacks

@@ -71,7 +71,6 @@ func (p *Peers) now() time.Duration { return time.Since(p.began) }
 
 // Run sends heartbeats and keeps routes until ctx ends, and then closes every connection.
 func (p *Peers) Run(ctx context.Context) {
-	defer p.running.Wait()
 	for _, partner := range p.nations {
 		for _, l := range partner.direct {
 			p.running.Go(func() { l.run(ctx) })
@@ -86,6 +85,7 @@ func (p *Peers) Run(ctx context.Context) {
 		p.mu.Unlock()
 		p.unwitnessed.Store(p.config.Witnessed != nil && !p.config.Witnessed())
 	}
+	p.running.Wait() // not deferred, or a panic would hang here with mu held
 }
 
 // Partners judges every nation's leader. It leaves Mirror for the caller to fill in. Our own nation is Up.

@@ -132,6 +132,19 @@ func TestAPartnerThatCallsAfterACutIsExpectedForAMoment(t *testing.T) {
 	})
 }
 
+func TestAGoBetweenMayFallSilentJustAfterItIsChosen(t *testing.T) {
+	simulate(t, 3, nil, func(r *rig) {
+		ours := r.replicas[0][0].Peers
+		ours.mu.Lock()
+		defer ours.mu.Unlock()
+		chosen := ours.nations[1].goBetweens()[0]
+		chosen.detector.GiveUp(0)
+		if ours.nations[1].startDetour(r.Context(), chosen); ours.nations[1].detour.link != nil {
+			r.Error("a detour goes through it")
+		}
+	})
+}
+
 func TestAPartnerThatNamesNoReplicaAsItsLeaderIsDown(t *testing.T) {
 	simulate(t, 3, nil, func(r *rig) {
 		for _, leader := range []int32{math.MaxInt32, math.MinInt32} {

@@ -27,17 +27,12 @@ const (
 type Admit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-<<<<<<< HEAD
 	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`                             // the first FewSightings of its target, or all if there are fewer
 	Follows       bool                   `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`                                // it is in one desk's batch with the Admit before it, and is decided after that
 	MustNotWait   bool                   `protobuf:"varint,580,opt,name=must_not_wait,json=mustNotWait,proto3" json:"must_not_wait,omitempty"` // its token has too many orders waiting, so it is turned away unless it can be answered at once
-=======
-	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"` // the first FewSightings of its target, or all if there are fewer
-	Follows       bool                   `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`    // it is in one desk's batch with the Admit before it, and is decided after that
-	Searched      *Bounds                `protobuf:"bytes,600,opt,name=searched,proto3" json:"searched,omitempty"` // if the sightings are all that there are in this span
+	Searched      *Bounds                `protobuf:"bytes,600,opt,name=searched,proto3" json:"searched,omitempty"`                             // if the sightings are all that there are in this span
 	Darkness      *Darkness              `protobuf:"bytes,601,opt,name=darkness,proto3" json:"darkness,omitempty"`
 	Sky           uint64                 `protobuf:"fixed64,602,opt,name=sky,proto3" json:"sky,omitempty"` // the Digest of the orbits that were searched
->>>>>>> origin/main
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,13 +88,13 @@ func (x *Admit) GetFollows() bool {
 	return false
 }
 
-<<<<<<< HEAD
 func (x *Admit) GetMustNotWait() bool {
 	if x != nil {
 		return x.MustNotWait
 	}
 	return false
-=======
+}
+
 func (x *Admit) GetSearched() *Bounds {
 	if x != nil {
 		return x.Searched
@@ -119,7 +114,6 @@ func (x *Admit) GetSky() uint64 {
 		return x.Sky
 	}
 	return 0
->>>>>>> origin/main
 }
 
 // Waiting is an order that has no answer yet. It is not saved, and has no serial.
@@ -424,23 +418,15 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-<<<<<<< HEAD
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\xaf\x01\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\xac\x02\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
 	"\afollows\x18\x03 \x01(\bR\afollows\x12#\n" +
-	"\rmust_not_wait\x18\xc4\x04 \x01(\bR\vmustNotWait\"\xc2\x01\n" +
-=======
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\x87\x02\n" +
-	"\x05Admit\x120\n" +
-	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
-	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
-	"\afollows\x18\x03 \x01(\bR\afollows\x122\n" +
+	"\rmust_not_wait\x18\xc4\x04 \x01(\bR\vmustNotWait\x122\n" +
 	"\bsearched\x18\xd8\x04 \x01(\v2\x15.boreal.ledger.BoundsR\bsearched\x124\n" +
 	"\bdarkness\x18\xd9\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12\x11\n" +
 	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\"\xe8\x01\n" +
->>>>>>> origin/main
 	"\aWaiting\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +

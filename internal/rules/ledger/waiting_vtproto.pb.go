@@ -49,19 +49,6 @@ func (m *Admit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< HEAD
-	if m.MustNotWait {
-		i--
-		if m.MustNotWait {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x24
-		i--
-		dAtA[i] = 0xa0
-=======
 	if m.Sky != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sky))
@@ -93,7 +80,18 @@ func (m *Admit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x25
 		i--
 		dAtA[i] = 0xc2
->>>>>>> origin/main
+	}
+	if m.MustNotWait {
+		i--
+		if m.MustNotWait {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Follows {
 		i--
@@ -438,10 +436,9 @@ func (m *Admit) SizeVT() (n int) {
 	if m.Follows {
 		n += 2
 	}
-<<<<<<< HEAD
 	if m.MustNotWait {
 		n += 3
-=======
+	}
 	if m.Searched != nil {
 		l = m.Searched.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -452,7 +449,6 @@ func (m *Admit) SizeVT() (n int) {
 	}
 	if m.Sky != 0 {
 		n += 10
->>>>>>> origin/main
 	}
 	n += len(m.unknownFields)
 	return n
@@ -684,19 +680,11 @@ func (m *Admit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Follows = bool(v != 0)
-<<<<<<< HEAD
 		case 580:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MustNotWait", wireType)
 			}
 			var v int
-=======
-		case 600:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Searched", wireType)
-			}
-			var msglen int
->>>>>>> origin/main
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -706,18 +694,31 @@ func (m *Admit) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-<<<<<<< HEAD
 				v |= int(b&0x7F) << shift
-=======
-				msglen |= int(b&0x7F) << shift
->>>>>>> origin/main
 				if b < 0x80 {
 					break
 				}
 			}
-<<<<<<< HEAD
 			m.MustNotWait = bool(v != 0)
-=======
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Searched", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
@@ -781,7 +782,6 @@ func (m *Admit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sky = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
->>>>>>> origin/main
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
