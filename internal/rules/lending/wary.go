@@ -49,9 +49,13 @@ func (v View) likelyHeadroom(from Source) *ledger.Headroom {
 }
 
 // FindLikely is Find, but passes over the windows that a lender's floor would probably withhold. It may miss some others too.
+// An order that moves no lane also leaves an hour's last crumbs, which others race for, if a later hour has plenty.
 func (m *Market) FindLikely(d ledger.Demand, lenders Nations) (Booking, bool) {
 	for rest := d; ; {
-		b, ok := m.Find(rest, lenders)
+		b, ok := m.find(rest, lenders, d.Packs)
+		if !ok && !d.Packs {
+			b, ok = m.Find(rest, lenders)
+		}
 		if !ok {
 			return b, false
 		}
