@@ -39,3 +39,6 @@ With real witnesses and earmarks:
 ## Still open
 In `random` 108, ten nations want the same two imagers. The last crumbs of each hour go round and round, and the ledger turns down more and more of the windows that were borrowed, we think because their proofs no longer fit a contact.
 Over a third of borrowed grants are slow in its first ten minutes, we saw an order 3.4 s old, and the model needs minutes for the next ten. Parked orders are planned again at each change, and each plan works out proofs.
+
+## One partner
+`TestAFloodOfOrdersThatMustAskMakesNoStorm` saw 121 asks in 1.9 s between two nations, where it allows 107. That is just what the one pace for all lenders lets through. An ask now costs two tokens if the nation has one partner.

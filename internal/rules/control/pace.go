@@ -40,6 +40,11 @@ func (p pace) next(lastAskAt time.Duration, kind loanKind) time.Duration {
 	return min(p.fullAt-(burstAsks-1)*askEvery, lastAskAt+widestGap)
 }
 
-func (p *pace) asked(now time.Duration) {
-	p.fullAt = min(max(p.fullAt, now)+askEvery, now+burstAsks*askEvery)
+// asked takes an ask's token. It takes two if the nation has one partner, which would otherwise bear a whole flood alone.
+func (p *pace) asked(now time.Duration, partners int) {
+	cost := askEvery
+	if partners == 1 {
+		cost *= 2
+	}
+	p.fullAt = min(max(p.fullAt, now)+cost, now+burstAsks*askEvery)
 }
