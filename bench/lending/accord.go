@@ -36,7 +36,6 @@ type accord struct {
 	replies  []reply
 	asks     []ask
 	deeds    int
-	races    races
 }
 
 func newAccord(h workload.Header) *accord {
@@ -144,7 +143,10 @@ func (a *accord) order(o *workload.Order) {
 		r.Satellite = int32(*o.Satellite)
 	} else {
 		r.Target = &msg.Point{LonDeg: o.Target[0], LatDeg: o.Target[1]}
-		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.charter, a.sky).Sightings
+		if o.Image != (workload.Image{}) {
+			r.Image = &ledger.Image{Sensor: int32(must(charter.ParseSensor(o.Sensor))), MinSunDeg: o.MinSunDeg, MaxOffNadirDeg: o.MaxOffNadirDeg, BestAngle: o.Prefer == "best_angle"}
+		}
+		submit = control.Admit(a.charter, a.sky, r, a.now())
 	}
 	sentMs, held := a.nowMs, a.nations[o.Nation].ledger.Place(r, submit.Sightings)
 	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {
@@ -156,9 +158,6 @@ func (a *accord) order(o *workload.Order) {
 			class = "borrowed"
 		}
 		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
-		if a.nowMs-sentMs > a.oneWayMs() && class == "borrowed" {
-			a.races.grants = append(a.races.grants, waitedGrant{o.Nation, int(answer.Satellite), answer.Window(), sentMs, a.nowMs})
-		}
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
 			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}
 		}
