@@ -113,6 +113,9 @@ func (e *evidence) spoiled(s *story) bool {
 	if s.ran != nil {
 		return false
 	}
+	if e.Run.InventedSky && s.aimedRequest() != nil && cmp.Or(s.last.Spoiled, s.last.Reason) == "new_orbit" {
+		return true // no true orbit bears out a sighting that was made up
+	}
 	return e.closed(g, start) || s.last.Reason == "station_outage" || s.last.Spoiled == "station_outage" || e.astray(s.nation, g.Satellite, span{s.sent, start})
 }
 
