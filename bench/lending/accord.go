@@ -66,13 +66,6 @@ func (a *accord) wallMs(s float64) int64     { return int64(s * 1000 / a.header.
 func (a *accord) oneWayMs() int64            { return int64(a.header.RTTMs / 2) }
 func (a *accord) linked(one, other int) bool { return a.cut[one] == a.cut[other] }
 
-func (a *accord) toWitnessMs() int64 {
-	if *instant {
-		return 0
-	}
-	return a.oneWayMs()
-}
-
 func (a *accord) after(ms int64, do func()) {
 	others, _ := a.due.Get(a.nowMs + ms)
 	a.due.Set(a.nowMs+ms, append(others, do))
