@@ -141,6 +141,7 @@ func (ss *searches) begin(p *pass) {
 	}
 	ss.active = slices.DeleteFunc(ss.active, func(s *search) bool { return !s.waits(p.Ledger) })
 	for len(ss.waiting) > 0 && len(ss.active) < searchesAtOnce {
+		ss.favourIdleToken()
 		start(&ss.waiting)
 	}
 	if len(ss.queued) > 0 && len(ss.active) == 0 && p.due(ss.restUntil) {
@@ -165,6 +166,17 @@ func (ss *searches) finish(p *pass, s *search) *waiter {
 		w.came += p.now - w.searchedFrom
 	}
 	return w
+}
+
+// favourIdleToken puts first the earliest order whose token has no search under way, so that it waits behind no other's flood.
+func (ss *searches) favourIdleToken() {
+	idle := func(w *waiter) bool {
+		return !slices.ContainsFunc(ss.active, func(s *search) bool { return s.by == w.by })
+	}
+	if i := slices.IndexFunc(ss.waiting, idle); i > 0 {
+		w := ss.waiting[i]
+		ss.waiting = slices.Insert(slices.Delete(ss.waiting, i, i+1), 0, w)
+	}
 }
 
 // advance judges some more sightings, or has more found. It reports whether the search is over.
