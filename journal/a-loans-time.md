@@ -36,3 +36,13 @@ That used up the burst, so the last orders waited 150 ms for the pace. Now, once
 | after | 286 | 286 | 187 / 306 |
 
 A plan's last order still waits for the 249 requests before it to be read, and for their answers to be written. The controller also books all of them again whenever one of their loans comes, which is 7 to 30 ms for a plan.
+
+## Why a grant takes more than one round trip
+With earmarks, each waiting order's state was logged at every tick of `bench/lending`, seed 12.
+
+| | borrowed grants over 100 ms | the main causes |
+|---|---|---|
+| `exact` | 0.16% | |
+| `crisis-many` | 0.9 to 1.0% | Nearly half lost the earmark to another borrower. A quarter asked twice, mostly since the lender no longer had what the mirror showed. |
+| `region` | 0.87% | Most found their lender's 8 earmarks taken. With 24, 0.21% were slow. |
+| `random` | 15% | Likewise: with 24, 6.5%. |
