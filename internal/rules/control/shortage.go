@@ -48,7 +48,7 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 	for nation, partner := range p.Partners {
 		var least tier
 		switch calls := &p.broker.asks.lenders[nation]; {
-		case nation == p.Ledger.Nation() || partner.State == health.Down || p.givenUp(w, nation):
+		case nation == p.Ledger.Nation() || partner.State == health.Down || partner.Unwitnessed || p.givenUp(w, nation):
 			continue
 		case partner.State == health.Unknown:
 			least = expected
@@ -147,7 +147,7 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 			missing.Holders, missing.Partners = append(missing.Holders, int32(holder)), append(missing.Partners, int32(holder))
 		case barred:
 			missing.Holders, missing.Search = append(missing.Holders, int32(holder)), true
-		case unwitnessed.Has(nation):
+		case unwitnessed.Has(nation), partner.Unwitnessed && partner.State == health.Up:
 			missing.Unwitnessed = append(missing.Unwitnessed, int32(nation))
 		case partner.State != health.Up:
 			missing.Partners = append(missing.Partners, int32(nation))
