@@ -168,3 +168,11 @@ func TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed(t *testing.T) {
 		t.Errorf("after %v, an order for the next hour is %v", d.waited, d.Order)
 	}
 }
+
+func TestTheNoteOfAnAskSharesTheGrantsCommit(t *testing.T) {
+	a := newEarmarking(t, 7)
+	a.order(0, a.fromLender(1))
+	if last := a.leaders[0].commits[len(a.leaders[0].commits)-1]; len(last) != 2 || last[0].GetAsked() == nil || last[1].GetDecide() == nil {
+		t.Errorf("the grant's commit is %v", last)
+	}
+}
