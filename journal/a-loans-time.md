@@ -21,6 +21,8 @@ We had expected signing on the controller's thread, or long ticks. There is neit
 | change | gains, by itself |
 |---|---|
 | A leader lends without first asking its siblings whether it is current. The debit's commit shows that. An answer that needs no commit still asks. | One round trip between replicas in each loan. Not timed. |
+| The ask leaves while its order is still being committed (`control/foresee.go`). That is only for a lone order that names a satellite and is sent to the leader, within 10 s of another that borrowed. | One of three commits in a row, in virtual time. It costs the leader one more placing of each such order. |
+| The ledger's note of an ask shares the commit of its grant. | 692 commits for 838 asks on `exact`. |
 | One plea is signed once for all six witnesses. | Five signatures in a row, or about 0.1 ms. Not timed. |
 | Booking an order no longer copies its lenders' seconds, or works out a margin that it doesn't ask for. | In `bench/lending plans:11`, from 8.3 to 3.2 ms of processor time for each plan. |
 | The grants of one commit share their promised deeds, which each used to carry, parse and try by itself (`ledger/offer.go`). | In the same run, from 38 to 7.5 ms of applying for each plan. Most of the rest works out the free seconds again for each order. |

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
@@ -27,6 +28,7 @@ type driver struct {
 
 	terms, term atomic.Uint64 // how often the replica has led, and the same while it does
 	asksSent    atomic.Uint64
+	borrowedAt  atomic.Pointer[time.Time] // when it last asked for an order that waited
 	calls       atomic.Uint64
 	answers     sync.Map // by call: a chan control.Answer, with room for one
 }
@@ -73,6 +75,23 @@ func (d *driver) run(ctx context.Context) {
 			}
 		}
 		d.node.watchdog.cameRound(deciding)
+	}
+}
+
+// announce tells the controller of an order that has just been proposed, if that is new and lacks quota. To find out costs
+// a placing, so it is done only while orders are borrowing.
+func (d *driver) announce(r *ledger.Request) {
+	const lately = 10 * time.Second
+	if at := d.borrowedAt.Load(); r.Target != nil || d.term.Load() == 0 || at == nil || time.Since(*at) > lately {
+		return
+	}
+	short := false
+	if d.node.look(func(l *ledger.Ledger) { short = l.Place(r, nil).Short() }); short {
+		d.node.machine.view(func(disk store.Reader) {
+			if (ledger.Archive{Reader: disk}).Find(r.Id) == nil {
+				d.events.put(control.Coming{Request: r})
+			}
+		})
 	}
 }
 
@@ -136,7 +155,9 @@ func (d *driver) ask(ctx context.Context, a control.Ask) control.Event {
 	n := d.node
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
-	d.asksSent.Add(1)
+	if d.asksSent.Add(1); !a.Ask.Wants[0].Ahead {
+		d.borrowedAt.Store(new(time.Now()))
+	}
 	taken, err := wire.NewPartnerClient(n.peers.Leader(a.Lender)).Borrow(ctx, a.Ask)
 	var mandates *escrow.Mandates
 	if n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() }); err != nil || mandates == nil {

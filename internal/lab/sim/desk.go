@@ -125,6 +125,9 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 
 // submit answers an order at once, or when the leader has decided it.
 func (n *nation) submit(admit *ledger.Admit, answer func(ledger.Result)) {
+	if r := admit.Request; r.Target == nil && r.Check(n.ledger.Charter()) == nil && n.archive().Find(r.Id) == nil {
+		n.replicas[0].step(control.Coming{Request: r})
+	}
 	n.propose(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}, func(r ledger.Result) {
 		if r.Waits != 0 {
 			n.released[r.Waits] = append(n.released[r.Waits], answer)

@@ -7,6 +7,7 @@
 // ledger. But for holder.go it can break no promise, since it only proposes, and the ledger checks each proposal.
 //
 // An order that waits passes through these files:
+//   - foresee.go may ask for its loans while it is still being committed.
 //   - broker.go reads it from the ledger. If it names a place, search.go picks its sightings.
 //   - plan.go books it against all that the nation and its partners have free, and shortage.go judges it if that fails.
 //   - patience.go says how long it waits for a lender.

@@ -40,8 +40,8 @@ const (
 	anybody
 )
 
-// lenders returns a tier of lenders for an order on a satellite.
-func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nations) {
+// lenders returns a tier of lenders for an order.
+func (p *pass) lenders(w *waiter, t tier) (lenders lending.Nations) {
 	if t == anybody {
 		return lending.Everyone
 	}
@@ -138,7 +138,7 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 			}
 		}
 	}
-	missing, others := new(ledger.Missing), hoped.Witnessed().Others(b, p.lenders(w, b.Satellite, askable).Minus(unwitnessed))
+	missing, others := new(ledger.Missing), hoped.Witnessed().Others(b, p.lenders(w, askable).Minus(unwitnessed))
 	for nation, partner := range p.Partners {
 		holder, barred := holders[nation]
 		switch calls := &p.broker.asks.lenders[nation]; {
@@ -207,7 +207,7 @@ func (p *pass) survey(w *waiter, chances []ledger.Demand, all bool) {
 func (p *pass) sources(w *waiter, chances []ledger.Demand) iter.Seq[lending.Source] {
 	return func(yield func(lending.Source) bool) {
 		for _, d := range chances {
-			lenders := p.lenders(w, d.Satellite, askable)
+			lenders := p.lenders(w, askable)
 			for hour := d.Range.Start / escrow.HourS; hour*escrow.HourS < d.Range.End; hour++ {
 				for lender := range p.Partners {
 					from := lending.Source{Lender: lender, Slot: escrow.Slot{Satellite: d.Satellite, Hour: hour}}
