@@ -40,7 +40,7 @@ type line struct {
 	heardAt    time.Time // its last whole message
 	away       bool      // it has been silent for so long that its owner counts as absent
 	echoedAt   time.Time // when its heartbeat was last answered
-	turnedDown bool      // a message, which may have been too far ahead only by the station's own clock
+	turnedDown bool      // a message, which may have been too far ahead only by the station's own clock, or for a satellite that it had yet to hear of
 }
 
 // Attach serves one owner until its line fails or is replaced.
@@ -121,6 +121,7 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 	}
 	defer func() { l.turnedDown = l.turnedDown || errors.Is(err, ErrMalformed) }()
 	l.heardAt, l.away = time.Now(), false
+	s.followFleet()
 	now := s.clock.Now()
 	switch about := message.About.(type) {
 	case *wire.ToStation_Heartbeat:

@@ -42,7 +42,7 @@ func (v *Voices) Ever(nation int) []ed25519.PublicKey {
 func (m *Mandates) Voices() *Voices { return m.voices }
 
 func (m *Mandates) givesVoice(motion *msg.Motion) bool {
-	return motion.Kind == msg.Motion_GRANT && (len(motion.Satellites) == 0 || len(motion.Satellites) == len(m.charter.Satellites))
+	return motion.Kind == msg.Motion_GRANT && (len(motion.Satellites) == 0 || len(motion.Satellites) == m.charter.Founders())
 }
 
 func (m *Mandates) findVoices() *Voices {

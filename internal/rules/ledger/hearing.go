@@ -55,14 +55,14 @@ func (l *Ledger) notePasses(passes []*PassOutcome) {
 func (l *Ledger) listSilent() {
 	l.silent = nil
 	for satellite := range l.hearings {
-		if l.Silent(satellite) {
+		if l.Silent(satellite) && l.Now() < l.charter.Satellites[satellite].ServesUntil() {
 			l.silent = append(l.silent, satellite)
 		}
 	}
 	slices.Sort(l.silent)
 }
 
-// SilentSatellites lists all that are Silent, in order. The caller may keep the list, but not change it.
+// SilentSatellites lists all in service that are Silent, in order. The caller may keep the list, but not change it.
 func (l *Ledger) SilentSatellites() []int { return l.silent }
 
 // LastHeard returns when a station last said that a satellite had answered, or 0, and how many contacts it has missed since.

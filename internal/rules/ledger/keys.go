@@ -10,7 +10,7 @@ import (
 )
 
 // The layout of the store. A key is a prefix and big-endian numbers, or a
-// prefix and a name. Package chain has the prefix 'f', and package sequence 'r' and 'B'.
+// prefix and a name. Package chain has the prefix 'f', package sequence 'r' and 'B', and package fleet '8'.
 const (
 	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix           = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
@@ -48,7 +48,7 @@ const (
 	waitingPrefix        = 'q' // turn: Waiting
 	lastTurnPrefix       = 'O' // the last turn that an order has had
 	nearMissPrefix       = 'A' // motion: a Certificate with too few votes, until a renewal has voided them
-	rosterPrefix         = 'Y' // nation: its whole RosterChain
+	rosterPrefix         = 'Y' // nation: its whole RosterChain. Alone: the fleet's
 	recorderPrefix       = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix           = 'C' // nothing: CopyProgress
 	lifePrefix           = 'X' // nothing: LifeState

@@ -184,6 +184,7 @@ type Command struct {
 	//	*Command_Assent
 	//	*Command_Roster
 	//	*Command_OwnRosterChange
+	//	*Command_FleetVote
 	//	*Command_SetTime
 	//	*Command_Say
 	//	*Command_Recover
@@ -430,6 +431,15 @@ func (x *Command) GetOwnRosterChange() *msg.SignedRosterChange {
 	return nil
 }
 
+func (x *Command) GetFleetVote() *msg.FleetChange {
+	if x != nil {
+		if x, ok := x.Does.(*Command_FleetVote); ok {
+			return x.FleetVote
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetTime() *SetTime {
 	if x != nil {
 		if x, ok := x.Does.(*Command_SetTime); ok {
@@ -669,6 +679,10 @@ type Command_OwnRosterChange struct {
 	OwnRosterChange *msg.SignedRosterChange `protobuf:"bytes,411,opt,name=own_roster_change,json=ownRosterChange,proto3,oneof"` // which the replicas have just signed
 }
 
+type Command_FleetVote struct {
+	FleetVote *msg.FleetChange `protobuf:"bytes,640,opt,name=fleet_vote,json=fleetVote,proto3,oneof"` // the nation's own
+}
+
 type Command_SetTime struct {
 	SetTime *SetTime `protobuf:"bytes,40,opt,name=set_time,json=setTime,proto3,oneof"`
 }
@@ -776,6 +790,8 @@ func (*Command_Assent) isCommand_Does() {}
 func (*Command_Roster) isCommand_Does() {}
 
 func (*Command_OwnRosterChange) isCommand_Does() {}
+
+func (*Command_FleetVote) isCommand_Does() {}
 
 func (*Command_SetTime) isCommand_Does() {}
 
@@ -1286,7 +1302,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1299,7 +1315,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
 	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xb3\x0e\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xea\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1322,7 +1338,9 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x0fpartner_assents\x18\xe9\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x0epartnerAssents\x12*\n" +
 	"\x06assent\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x06assent\x12.\n" +
 	"\x06roster\x18\x9a\x03 \x01(\v2\x13.boreal.RosterChainH\x00R\x06roster\x12I\n" +
-	"\x11own_roster_change\x18\x9b\x03 \x01(\v2\x1a.boreal.SignedRosterChangeH\x00R\x0fownRosterChange\x123\n" +
+	"\x11own_roster_change\x18\x9b\x03 \x01(\v2\x1a.boreal.SignedRosterChangeH\x00R\x0fownRosterChange\x125\n" +
+	"\n" +
+	"fleet_vote\x18\x80\x05 \x01(\v2\x13.boreal.FleetChangeH\x00R\tfleetVote\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
 	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
@@ -1419,25 +1437,26 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*msg.Assents)(nil),            // 18: boreal.Assents
 	(*msg.RosterChain)(nil),        // 19: boreal.RosterChain
 	(*msg.SignedRosterChange)(nil), // 20: boreal.SignedRosterChange
-	(*Recover)(nil),                // 21: boreal.ledger.Recover
-	(*Resight)(nil),                // 22: boreal.ledger.Resight
-	(*Close)(nil),                  // 23: boreal.ledger.Close
-	(*Reopen)(nil),                 // 24: boreal.ledger.Reopen
-	(*LoadOrbits)(nil),             // 25: boreal.ledger.LoadOrbits
-	(*msg.Replans)(nil),            // 26: boreal.Replans
-	(*Rechecks)(nil),               // 27: boreal.ledger.Rechecks
-	(*Witness)(nil),                // 28: boreal.ledger.Witness
-	(*msg.Word)(nil),               // 29: boreal.Word
-	(*Fetched)(nil),                // 30: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 31: boreal.ledger.Asked
-	(*Admit)(nil),                  // 32: boreal.ledger.Admit
-	(*Decide)(nil),                 // 33: boreal.ledger.Decide
-	(*Restate)(nil),                // 34: boreal.ledger.Restate
-	(*PassOutcome)(nil),            // 35: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 36: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 37: boreal.Report
-	(*Pass)(nil),                   // 38: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 39: boreal.Chunk
+	(*msg.FleetChange)(nil),        // 21: boreal.FleetChange
+	(*Recover)(nil),                // 22: boreal.ledger.Recover
+	(*Resight)(nil),                // 23: boreal.ledger.Resight
+	(*Close)(nil),                  // 24: boreal.ledger.Close
+	(*Reopen)(nil),                 // 25: boreal.ledger.Reopen
+	(*LoadOrbits)(nil),             // 26: boreal.ledger.LoadOrbits
+	(*msg.Replans)(nil),            // 27: boreal.Replans
+	(*Rechecks)(nil),               // 28: boreal.ledger.Rechecks
+	(*Witness)(nil),                // 29: boreal.ledger.Witness
+	(*msg.Word)(nil),               // 30: boreal.Word
+	(*Fetched)(nil),                // 31: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 32: boreal.ledger.Asked
+	(*Admit)(nil),                  // 33: boreal.ledger.Admit
+	(*Decide)(nil),                 // 34: boreal.ledger.Decide
+	(*Restate)(nil),                // 35: boreal.ledger.Restate
+	(*PassOutcome)(nil),            // 36: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 37: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 38: boreal.Report
+	(*Pass)(nil),                   // 39: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 40: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1461,34 +1480,35 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	18, // 18: boreal.ledger.Command.assent:type_name -> boreal.Assents
 	19, // 19: boreal.ledger.Command.roster:type_name -> boreal.RosterChain
 	20, // 20: boreal.ledger.Command.own_roster_change:type_name -> boreal.SignedRosterChange
-	3,  // 21: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	2,  // 22: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	21, // 23: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
-	22, // 24: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	23, // 25: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
-	24, // 26: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
-	25, // 27: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
-	26, // 28: boreal.ledger.Command.replans:type_name -> boreal.Replans
-	27, // 29: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
-	28, // 30: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	29, // 31: boreal.ledger.Command.word:type_name -> boreal.Word
-	30, // 32: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	31, // 33: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	32, // 34: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	33, // 35: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	34, // 36: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 37: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 38: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	35, // 39: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	36, // 40: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	37, // 41: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	38, // 42: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	39, // 43: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	21, // 21: boreal.ledger.Command.fleet_vote:type_name -> boreal.FleetChange
+	3,  // 22: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 23: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	22, // 24: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
+	23, // 25: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	24, // 26: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
+	25, // 27: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
+	26, // 28: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
+	27, // 29: boreal.ledger.Command.replans:type_name -> boreal.Replans
+	28, // 30: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
+	29, // 31: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	30, // 32: boreal.ledger.Command.word:type_name -> boreal.Word
+	31, // 33: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	32, // 34: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	33, // 35: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	34, // 36: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	35, // 37: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 38: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 39: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	36, // 40: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	37, // 41: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	38, // 42: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	39, // 43: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	40, // 44: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1525,6 +1545,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Assent)(nil),
 		(*Command_Roster)(nil),
 		(*Command_OwnRosterChange)(nil),
+		(*Command_FleetVote)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),
 		(*Command_Recover)(nil),

@@ -257,7 +257,7 @@ func (l *Ledger) tendLife() {
 	}
 	before := life.Unfenced()
 	for satellite, hour := range life.FencedFromHour {
-		if hour == unfenced && hasRuling(l.lanes[satellite].CertificatesHeld, ruling.ID[:]) {
+		if hour == unfenced && (hasRuling(l.lanes[satellite].CertificatesHeld, ruling.ID[:]) || l.charter.Satellites[satellite].Gone(l.Settled())) {
 			life.FencedFromHour[satellite] = firstFencedHour(l.latest())
 			l.stir(satellite)
 		}
@@ -279,8 +279,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	t.Orders = max(t.Orders, life.formerSerials())
 	for i := range l.lanes {
 		ln := &l.lanes[i]
-		ln.ReinstatedAs, ln.SuspectToHour = max(ln.ReinstatedAs, mandate), maxTime/escrow.HourS
-		l.saveLane(ln)
+		l.suspectFormerLife(ln)
 		unsent := func(b booking) bool { return b.unsealed() || b.state == msg.State_ON_BOARD }
 		for _, serial := range ln.serials(escrow.Run{End: maxTime}, math.MaxInt, unsent) {
 			l.inherit(l.order(serial))
@@ -291,4 +290,10 @@ func (l *Ledger) beginLife(mandate uint32) {
 	l.testifyAgain()
 	l.copier.changes() // so that every keeper is sent a piece, after which an old site can add none
 	l.note("", "life", "a new life began, under mandate %d", mandate)
+}
+
+// suspectFormerLife leaves a lane's hours unused until the witnesses have cleared them.
+func (l *Ledger) suspectFormerLife(ln *lane) {
+	ln.ReinstatedAs, ln.SuspectToHour = max(ln.ReinstatedAs, l.life.Mandate), maxTime/escrow.HourS
+	l.saveLane(ln)
 }

@@ -232,6 +232,7 @@ func (l *Ledger) turnHour(was int64) {
 	l.findOpposition()
 	l.countAgain()
 	if was/24 != l.hour()/24 {
+		l.republishFleet()
 		l.republishMotions()
 		l.republishTerms()
 		l.testifyAgain()

@@ -46,6 +46,7 @@ type Charter struct {
 	Rosters []byte
 
 	grownBy     int // how many of Stations an Edition has added
+	launched    int // likewise, of Satellites
 	deal        atomic.Pointer[deal]
 	fingerprint atomic.Pointer[[32]byte]
 }
@@ -97,6 +98,8 @@ type Satellite struct {
 	Address string
 	Key     ed25519.PublicKey
 	SealKey []byte // the X25519 public key to which targets are encrypted
+
+	RetiredAt int64 // only in an Edition: no window is granted that ends later. 0 if it is not retired
 }
 
 // Pilot is the nation that publishes a satellite's orbit, and may close it.

@@ -16,14 +16,13 @@ import (
 // The limits keep every product of a budget, a share and a count of hours far
 // inside an int64.
 const (
-	maxNations    = 128
-	maxStations   = 10_000
-	maxSatellites = 50_000
-	maxAntennas   = 1_000
-	maxShare      = 10_000
-	maxAmount     = 1_000_000_000_000
-	maxSlewS      = 120
-	maxSpanS      = 30 * 24 * 3600
+	maxNations  = 128
+	maxStations = 10_000
+	maxAntennas = 1_000
+	maxShare    = 10_000
+	maxAmount   = 1_000_000_000_000
+	maxSlewS    = 120
+	maxSpanS    = 30 * 24 * 3600
 )
 
 // Validate reports what would stop an Accord from running on this charter. It
@@ -48,7 +47,7 @@ func (c *Charter) validate(p *problems) error {
 	p.within(where, "horizon_s", c.HorizonS, 3600, maxSpanS)
 	p.within(where, "the number of nations", int64(len(c.Nations)), 1, maxNations)
 	p.within(where, "the number of stations", int64(len(c.Stations)), 1, maxStations)
-	p.within(where, "the number of satellites", int64(len(c.Satellites)), 1, maxSatellites)
+	p.within(where, "the number of satellites", int64(len(c.Satellites)), 1, MaxSatellites)
 	for i, nation := range c.Nations {
 		p.nation(fmt.Sprintf("nation %d (%s)", i, nation.Name), nation)
 	}

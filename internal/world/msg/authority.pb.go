@@ -871,6 +871,7 @@ type Subject struct {
 	// Types that are valid to be assigned to Is:
 	//
 	//	*Subject_Motion
+	//	*Subject_Fleet
 	Is            isSubject_Is `protobuf_oneof:"is"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -922,6 +923,15 @@ func (x *Subject) GetMotion() *Motion {
 	return nil
 }
 
+func (x *Subject) GetFleet() *FleetChange {
+	if x != nil {
+		if x, ok := x.Is.(*Subject_Fleet); ok {
+			return x.Fleet
+		}
+	}
+	return nil
+}
+
 type isSubject_Is interface {
 	isSubject_Is()
 }
@@ -930,7 +940,13 @@ type Subject_Motion struct {
 	Motion *Motion `protobuf:"bytes,1,opt,name=motion,proto3,oneof"`
 }
 
+type Subject_Fleet struct {
+	Fleet *FleetChange `protobuf:"bytes,640,opt,name=fleet,proto3,oneof"`
+}
+
 func (*Subject_Motion) isSubject_Is() {}
+
+func (*Subject_Fleet) isSubject_Is() {}
 
 // A Vote is one nation's yes, signed with that nation's charter key.
 type Vote struct {
@@ -1797,6 +1813,8 @@ type Notice struct {
 	//	*Notice_Closures
 	//	*Notice_Orbits
 	//	*Notice_Replans
+	//	*Notice_FleetVote
+	//	*Notice_FleetRuling
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1965,6 +1983,24 @@ func (x *Notice) GetReplans() *Replans {
 	return nil
 }
 
+func (x *Notice) GetFleetVote() *FleetVote {
+	if x != nil {
+		if x, ok := x.About.(*Notice_FleetVote); ok {
+			return x.FleetVote
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetFleetRuling() *Assents {
+	if x != nil {
+		if x, ok := x.About.(*Notice_FleetRuling); ok {
+			return x.FleetRuling
+		}
+	}
+	return nil
+}
+
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -2025,6 +2061,14 @@ type Notice_Replans struct {
 	Replans *Replans `protobuf:"bytes,622,opt,name=replans,proto3,oneof"`
 }
 
+type Notice_FleetVote struct {
+	FleetVote *FleetVote `protobuf:"bytes,640,opt,name=fleet_vote,json=fleetVote,proto3,oneof"`
+}
+
+type Notice_FleetRuling struct {
+	FleetRuling *Assents `protobuf:"bytes,641,opt,name=fleet_ruling,json=fleetRuling,proto3,oneof"`
+}
+
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -2053,6 +2097,10 @@ func (*Notice_Orbits) isNotice_About() {}
 
 func (*Notice_Replans) isNotice_About() {}
 
+func (*Notice_FleetVote) isNotice_About() {}
+
+func (*Notice_FleetRuling) isNotice_About() {}
+
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state or doubt changes.
 type Claim struct {
@@ -2067,6 +2115,7 @@ type Claim struct {
 	Was           State                  `protobuf:"varint,8,opt,name=was,proto3,enum=boreal.State" json:"was,omitempty"`     // its state as last published; STATE_UNKNOWN the first time
 	Doubt         Doubt                  `protobuf:"varint,9,opt,name=doubt,proto3,enum=boreal.Doubt" json:"doubt,omitempty"` // only if it has expired
 	Stranded      bool                   `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"`            // it has ended, and keeps no quota since the time was set back far before it
+	Added         bool                   `protobuf:"varint,640,opt,name=added,proto3" json:"added,omitempty"`                 // a ruling has added its satellite, of which the reader may hear only later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2167,6 +2216,13 @@ func (x *Claim) GetDoubt() Doubt {
 func (x *Claim) GetStranded() bool {
 	if x != nil {
 		return x.Stranded
+	}
+	return false
+}
+
+func (x *Claim) GetAdded() bool {
+	if x != nil {
+		return x.Added
 	}
 	return false
 }
@@ -2707,7 +2763,7 @@ var File_internal_world_msg_authority_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/world/msg/authority.proto\x12\x06boreal\x1a\x1finternal/world/msg/flight.proto\x1a!internal/world/msg/sequence.proto\"h\n" +
+	"\"internal/world/msg/authority.proto\x12\x06boreal\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/flight.proto\x1a!internal/world/msg/sequence.proto\"h\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
@@ -2766,9 +2822,10 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x06REVOKE\x10\x00\x12\t\n" +
 	"\x05GRANT\x10\x01\x12\n" +
 	"\n" +
-	"\x05RENEW\x10\xe8\x02\"9\n" +
+	"\x05RENEW\x10\xe8\x02\"g\n" +
 	"\aSubject\x12(\n" +
-	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionH\x00R\x06motionB\x04\n" +
+	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionH\x00R\x06motion\x12,\n" +
+	"\x05fleet\x18\x80\x05 \x01(\v2\x13.boreal.FleetChangeH\x00R\x05fleetB\x04\n" +
 	"\x02is\"\xf5\x01\n" +
 	"\x04Vote\x12&\n" +
 	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionR\x06motion\x12\x14\n" +
@@ -2826,7 +2883,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xf3\x04\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xdf\x05\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
@@ -2841,8 +2898,11 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x04wire\x18\xac\x02 \x01(\rH\x00R\x04wire\x12/\n" +
 	"\bclosures\x18\xec\x04 \x01(\v2\x10.boreal.ClosuresH\x00R\bclosures\x12)\n" +
 	"\x06orbits\x18\xed\x04 \x01(\v2\x0e.boreal.OrbitsH\x00R\x06orbits\x12,\n" +
-	"\areplans\x18\xee\x04 \x01(\v2\x0f.boreal.ReplansH\x00R\areplansB\a\n" +
-	"\x05about\"\xb1\x02\n" +
+	"\areplans\x18\xee\x04 \x01(\v2\x0f.boreal.ReplansH\x00R\areplans\x123\n" +
+	"\n" +
+	"fleet_vote\x18\x80\x05 \x01(\v2\x11.boreal.FleetVoteH\x00R\tfleetVote\x125\n" +
+	"\ffleet_ruling\x18\x81\x05 \x01(\v2\x0f.boreal.AssentsH\x00R\vfleetRulingB\a\n" +
+	"\x05about\"\xc8\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -2856,7 +2916,8 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x03was\x18\b \x01(\x0e2\r.boreal.StateR\x03was\x12#\n" +
 	"\x05doubt\x18\t \x01(\x0e2\r.boreal.DoubtR\x05doubt\x12\x1a\n" +
 	"\bstranded\x18\n" +
-	" \x01(\bR\bstranded\"/\n" +
+	" \x01(\bR\bstranded\x12\x15\n" +
+	"\x05added\x18\x80\x05 \x01(\bR\x05added\"/\n" +
 	"\x06Claims\x12%\n" +
 	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\xf5\x01\n" +
 	"\x04Head\x12\x16\n" +
@@ -2977,10 +3038,12 @@ var file_internal_world_msg_authority_proto_goTypes = []any{
 	(*Ask)(nil),           // 33: boreal.Ask
 	(*Want)(nil),          // 34: boreal.Want
 	(*Span)(nil),          // 35: boreal.Span
-	(*Possession)(nil),    // 36: boreal.Possession
-	(*Assents)(nil),       // 37: boreal.Assents
-	(*Closures)(nil),      // 38: boreal.Closures
-	(*Orbits)(nil),        // 39: boreal.Orbits
+	(*FleetChange)(nil),   // 36: boreal.FleetChange
+	(*Possession)(nil),    // 37: boreal.Possession
+	(*Assents)(nil),       // 38: boreal.Assents
+	(*Closures)(nil),      // 39: boreal.Closures
+	(*Orbits)(nil),        // 40: boreal.Orbits
+	(*FleetVote)(nil),     // 41: boreal.FleetVote
 }
 var file_internal_world_msg_authority_proto_depIdxs = []int32{
 	9,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
@@ -2989,48 +3052,51 @@ var file_internal_world_msg_authority_proto_depIdxs = []int32{
 	9,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
 	3,  // 4: boreal.Motion.kind:type_name -> boreal.Motion.Kind
 	11, // 5: boreal.Subject.motion:type_name -> boreal.Motion
-	11, // 6: boreal.Vote.motion:type_name -> boreal.Motion
-	14, // 7: boreal.Vote.voices:type_name -> boreal.Voice
-	15, // 8: boreal.Vote.endorsements:type_name -> boreal.Endorsement
-	36, // 9: boreal.Vote.possession:type_name -> boreal.Possession
-	4,  // 10: boreal.Certificate.votes:type_name -> boreal.Signed
-	37, // 11: boreal.Certificate.ruling:type_name -> boreal.Assents
-	17, // 12: boreal.Timetable.contacts:type_name -> boreal.Contact
-	17, // 13: boreal.Replan.contacts:type_name -> boreal.Contact
-	19, // 14: boreal.Replans.replans:type_name -> boreal.Replan
-	22, // 15: boreal.Heard.arrivals:type_name -> boreal.Arrival
-	24, // 16: boreal.Testimony.newest:type_name -> boreal.Recorded
-	23, // 17: boreal.Testimonies.testimonies:type_name -> boreal.Testimony
-	4,  // 18: boreal.Notice.deed:type_name -> boreal.Signed
-	4,  // 19: boreal.Notice.vote:type_name -> boreal.Signed
-	16, // 20: boreal.Notice.certificate:type_name -> boreal.Certificate
-	18, // 21: boreal.Notice.timetable:type_name -> boreal.Timetable
-	21, // 22: boreal.Notice.heard:type_name -> boreal.Heard
-	26, // 23: boreal.Notice.terms:type_name -> boreal.Terms
-	25, // 24: boreal.Notice.testimonies:type_name -> boreal.Testimonies
-	37, // 25: boreal.Notice.assents:type_name -> boreal.Assents
-	16, // 26: boreal.Notice.near_miss:type_name -> boreal.Certificate
-	38, // 27: boreal.Notice.closures:type_name -> boreal.Closures
-	39, // 28: boreal.Notice.orbits:type_name -> boreal.Orbits
-	20, // 29: boreal.Notice.replans:type_name -> boreal.Replans
-	0,  // 30: boreal.Claim.state:type_name -> boreal.State
-	0,  // 31: boreal.Claim.was:type_name -> boreal.State
-	1,  // 32: boreal.Claim.doubt:type_name -> boreal.Doubt
-	28, // 33: boreal.Claims.claims:type_name -> boreal.Claim
-	2,  // 34: boreal.Head.log:type_name -> boreal.Log
-	15, // 35: boreal.Head.endorsements:type_name -> boreal.Endorsement
-	15, // 36: boreal.Pulse.endorsements:type_name -> boreal.Endorsement
-	4,  // 37: boreal.Chunk.head:type_name -> boreal.Signed
-	4,  // 38: boreal.Chunk.checkpoint:type_name -> boreal.Signed
-	34, // 39: boreal.Ask.wants:type_name -> boreal.Want
-	35, // 40: boreal.Want.time:type_name -> boreal.Span
-	35, // 41: boreal.Want.margin:type_name -> boreal.Span
-	9,  // 42: boreal.Want.held:type_name -> boreal.DeedID
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	36, // 6: boreal.Subject.fleet:type_name -> boreal.FleetChange
+	11, // 7: boreal.Vote.motion:type_name -> boreal.Motion
+	14, // 8: boreal.Vote.voices:type_name -> boreal.Voice
+	15, // 9: boreal.Vote.endorsements:type_name -> boreal.Endorsement
+	37, // 10: boreal.Vote.possession:type_name -> boreal.Possession
+	4,  // 11: boreal.Certificate.votes:type_name -> boreal.Signed
+	38, // 12: boreal.Certificate.ruling:type_name -> boreal.Assents
+	17, // 13: boreal.Timetable.contacts:type_name -> boreal.Contact
+	17, // 14: boreal.Replan.contacts:type_name -> boreal.Contact
+	19, // 15: boreal.Replans.replans:type_name -> boreal.Replan
+	22, // 16: boreal.Heard.arrivals:type_name -> boreal.Arrival
+	24, // 17: boreal.Testimony.newest:type_name -> boreal.Recorded
+	23, // 18: boreal.Testimonies.testimonies:type_name -> boreal.Testimony
+	4,  // 19: boreal.Notice.deed:type_name -> boreal.Signed
+	4,  // 20: boreal.Notice.vote:type_name -> boreal.Signed
+	16, // 21: boreal.Notice.certificate:type_name -> boreal.Certificate
+	18, // 22: boreal.Notice.timetable:type_name -> boreal.Timetable
+	21, // 23: boreal.Notice.heard:type_name -> boreal.Heard
+	26, // 24: boreal.Notice.terms:type_name -> boreal.Terms
+	25, // 25: boreal.Notice.testimonies:type_name -> boreal.Testimonies
+	38, // 26: boreal.Notice.assents:type_name -> boreal.Assents
+	16, // 27: boreal.Notice.near_miss:type_name -> boreal.Certificate
+	39, // 28: boreal.Notice.closures:type_name -> boreal.Closures
+	40, // 29: boreal.Notice.orbits:type_name -> boreal.Orbits
+	20, // 30: boreal.Notice.replans:type_name -> boreal.Replans
+	41, // 31: boreal.Notice.fleet_vote:type_name -> boreal.FleetVote
+	38, // 32: boreal.Notice.fleet_ruling:type_name -> boreal.Assents
+	0,  // 33: boreal.Claim.state:type_name -> boreal.State
+	0,  // 34: boreal.Claim.was:type_name -> boreal.State
+	1,  // 35: boreal.Claim.doubt:type_name -> boreal.Doubt
+	28, // 36: boreal.Claims.claims:type_name -> boreal.Claim
+	2,  // 37: boreal.Head.log:type_name -> boreal.Log
+	15, // 38: boreal.Head.endorsements:type_name -> boreal.Endorsement
+	15, // 39: boreal.Pulse.endorsements:type_name -> boreal.Endorsement
+	4,  // 40: boreal.Chunk.head:type_name -> boreal.Signed
+	4,  // 41: boreal.Chunk.checkpoint:type_name -> boreal.Signed
+	34, // 42: boreal.Ask.wants:type_name -> boreal.Want
+	35, // 43: boreal.Want.time:type_name -> boreal.Span
+	35, // 44: boreal.Want.margin:type_name -> boreal.Span
+	9,  // 45: boreal.Want.held:type_name -> boreal.DeedID
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_authority_proto_init() }
@@ -3038,10 +3104,12 @@ func file_internal_world_msg_authority_proto_init() {
 	if File_internal_world_msg_authority_proto != nil {
 		return
 	}
+	file_internal_world_msg_fleet_proto_init()
 	file_internal_world_msg_flight_proto_init()
 	file_internal_world_msg_sequence_proto_init()
 	file_internal_world_msg_authority_proto_msgTypes[8].OneofWrappers = []any{
 		(*Subject_Motion)(nil),
+		(*Subject_Fleet)(nil),
 	}
 	file_internal_world_msg_authority_proto_msgTypes[23].OneofWrappers = []any{
 		(*Notice_Deed)(nil),
@@ -3058,6 +3126,8 @@ func file_internal_world_msg_authority_proto_init() {
 		(*Notice_Closures)(nil),
 		(*Notice_Orbits)(nil),
 		(*Notice_Replans)(nil),
+		(*Notice_FleetVote)(nil),
+		(*Notice_FleetRuling)(nil),
 	}
 	file_internal_world_msg_authority_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}

@@ -54,6 +54,7 @@ const (
 	Reason_BLACKOUT       Reason = 620 // its pilot has closed the satellite
 	Reason_STATION_OUTAGE Reason = 621 // the stations that could send it up are closed
 	Reason_NEW_ORBIT      Reason = 622 // by fresh elements its target is out of view, or no contact is left before its window
+	Reason_RETIRED        Reason = 640 // from the ledger: the partners have retired the satellite by then
 	// From the satellite.
 	Reason_STALE_EPOCH     Reason = 9
 	Reason_NOT_HOLDER      Reason = 10
@@ -100,6 +101,7 @@ var (
 		620: "BLACKOUT",
 		621: "STATION_OUTAGE",
 		622: "NEW_ORBIT",
+		640: "RETIRED",
 		9:   "STALE_EPOCH",
 		10:  "NOT_HOLDER",
 		11:  "OVER_BUDGET",
@@ -141,6 +143,7 @@ var (
 		"BLACKOUT":              620,
 		"STATION_OUTAGE":        621,
 		"NEW_ORBIT":             622,
+		"RETIRED":               640,
 		"STALE_EPOCH":           9,
 		"NOT_HOLDER":            10,
 		"OVER_BUDGET":           11,
@@ -1646,7 +1649,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
 	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
-	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xa5\x05\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xb3\x05\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1674,7 +1677,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x06MISSED\x10\x10\x12\r\n" +
 	"\bBLACKOUT\x10\xec\x04\x12\x13\n" +
 	"\x0eSTATION_OUTAGE\x10\xed\x04\x12\x0e\n" +
-	"\tNEW_ORBIT\x10\xee\x04\x12\x0f\n" +
+	"\tNEW_ORBIT\x10\xee\x04\x12\f\n" +
+	"\aRETIRED\x10\x80\x05\x12\x0f\n" +
 	"\vSTALE_EPOCH\x10\t\x12\x0e\n" +
 	"\n" +
 	"NOT_HOLDER\x10\n" +

@@ -1,0 +1,117 @@
+package ledger
+
+// A change of the fleet comes from the sequence, a partner's log or a handshake. The nation publishes it before anything that
+// names a new satellite, so a reader of its log always has the satellite first.
+
+import (
+	"math"
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/fleet"
+	"accord.example/boreal/internal/rules/roster"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// fleetWire is the first wire version that knows of changes of the fleet.
+const fleetWire = 12
+
+// FleetProposals returns the next changes of the fleet that have votes.
+func (l *Ledger) FleetProposals() []fleet.Proposal {
+	return l.fleetVotes.Open(l.rosters.Fleet(), l.hour())
+}
+
+// voteOnFleet records and publishes the nation's own vote. To repeat it once its change has carried does nothing.
+func (l *Ledger) voteOnFleet(change *msg.FleetChange, by string) error {
+	f, id := l.rosters.Fleet(), fleet.ID(change)
+	switch {
+	case slices.ContainsFunc(f.Rulings(), func(r fleet.Ruling) bool { return fleet.ID(r.Change) == id }):
+		return nil
+	case l.halted():
+		return l.Ready()
+	case !l.timed:
+		return errUntimed
+	case change.Number != f.Next():
+		return invalid("change", "another change of the fleet has carried since this one was proposed: propose it again")
+	}
+	for nation := range l.charter.Nations {
+		if nation != l.self && WireOf(l.store, nation) < fleetWire {
+			return invalid("change", "%s has not said that it runs a release which can change the fleet: every nation must upgrade first", l.charter.Nations[nation].Name)
+		}
+	}
+	vote := &msg.FleetVote{Change: change, Hour: l.hour()}
+	if err := l.fleetVotes.Take(l.store, f, l.self, vote); err != nil {
+		return invalid("change", "%v", err)
+	}
+	l.publish(&msg.Notice{About: &msg.Notice_FleetVote{FleetVote: vote}})
+	l.note(by, "vote", "for %s", fleet.Describe(change))
+	return nil
+}
+
+// changeFleet takes in the rulings that are next, from any source.
+func (l *Ledger) changeFleet(rulings ...*msg.Assents) error {
+	had := len(l.rosters.Fleet().Rulings())
+	after, err := l.rosters.Merge(roster.FleetChain(rulings...))
+	if after == l.rosters {
+		return err
+	}
+	l.rosters, l.charter = after, after.Charter()
+	l.book.Follow(l.charter)
+	saved := roster.FleetChain()
+	for i, r := range after.Fleet().Rulings() {
+		if saved.Fleet = append(saved.Fleet, r.Assents); i >= had {
+			l.sequence.Decide(l.store, r.Assents)
+			l.publish(&msg.Notice{About: &msg.Notice_FleetRuling{FleetRuling: r.Assents}})
+			l.note("", "ruling", "the nations signed ruling %d: %s", r.Assents.Place, fleet.Describe(r.Change))
+		}
+	}
+	l.store.Set(key(rosterPrefix), msg.Encode(saved))
+	l.store.DeleteRange(key(floorPrefix), key(floorPrefix+1))
+	l.addLanes()
+	for i := range l.lanes {
+		l.withdrawFromRetired(&l.lanes[i])
+	}
+	return err
+}
+
+// addLanes follows a ruling that has added satellites. A thief or a former life may have heard of them first, so each begins
+// as the others did after the nation's last reinstatement or new life.
+func (l *Ledger) addLanes() {
+	first := len(l.lanes)
+	if l.lanes = append(l.lanes, newLanes(l.charter.Satellites)[first:]...); first == len(l.lanes) {
+		return
+	}
+	for i := first; i < len(l.lanes); i++ {
+		ln := &l.lanes[i]
+		if l.noteReinstatement(ln); l.life.Mandate != 0 {
+			l.life.FencedFromHour = append(l.life.FencedFromHour, unfenced)
+			l.life.save(l.store)
+			l.suspectFormerLife(ln)
+		}
+		l.touch(ln)
+	}
+	l.contactsRevision = l.totals.Revision
+	l.testifyAgain()
+}
+
+// withdrawFromRetired spoils the orders whose windows end after their satellite's retirement.
+func (l *Ledger) withdrawFromRetired(ln *lane) {
+	at := l.charter.Satellites[ln.satellite].RetiredAt
+	if at == 0 || l.halted() {
+		return
+	}
+	late := func(b booking) bool { return b.End > at && !b.state.Ended() }
+	for _, serial := range slices.Backward(ln.serials(escrow.Run{Start: max(at-MaxDurationS, 0), End: maxTime}, math.MaxInt, late)) {
+		l.spoil(l.order(serial), msg.Reason_RETIRED)
+	}
+}
+
+// republishFleet keeps the rulings and the nation's vote within the part of the log that is retained.
+func (l *Ledger) republishFleet() {
+	for _, r := range l.rosters.Fleet().Rulings() {
+		l.publish(&msg.Notice{About: &msg.Notice_FleetRuling{FleetRuling: r.Assents}})
+	}
+	if vote := l.fleetVotes.Of(l.rosters.Fleet(), l.self, l.hour()); vote != nil {
+		l.publish(&msg.Notice{About: &msg.Notice_FleetVote{FleetVote: vote}})
+	}
+}
