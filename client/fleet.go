@@ -19,6 +19,8 @@ type Satellite struct {
 	LastHeard    time.Time `json:"last_heard,omitzero" doc:"When a station within reach last said that it had answered. Left out: never"`
 	MissedPasses int       `json:"missed_passes,omitzero" doc:"In how many contacts it has not answered since"`
 	Silent       bool      `json:"silent,omitzero" doc:"It has stopped answering, so it is the last choice for a target"`
+
+	RetiredAt time.Time `json:"retired_at,omitzero" doc:"If the partners have retired it: no window ends later"`
 }
 
 // A Station is a ground station.

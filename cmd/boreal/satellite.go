@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -76,7 +77,11 @@ to it, or five of seven.`,
 }
 
 func runSatellite(ctx context.Context, config satellite.Config, name, keyPath, keysDir string) (err error) {
-	if config.Satellite, err = config.Charter.FindSatellite(name); err != nil {
+	rosters, err := roster.InFile(config.Charter)
+	if err != nil {
+		return err
+	}
+	if config.Satellite, err = rosters.Charter().FindSatellite(name); err != nil {
 		return err
 	}
 	if keyPath == "" {

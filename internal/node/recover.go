@@ -39,11 +39,15 @@ func (n *Node) newCopy() *offsite.Copy {
 			return wants
 		},
 		Commit: func(ctx context.Context, command *ledger.Command) error {
-			results, err := n.proposeUnchecked(ctx, command)
+			commands := []*ledger.Command{command}
+			if command.GetRecover() != nil { // its orders may be on satellites of which only the keeper's handshake has told
+				commands = append(rosterKeeper{node: n}.heard(), command)
+			}
+			results, err := n.proposeUnchecked(ctx, commands...)
 			if err != nil {
 				return err
 			}
-			return results[0].Err
+			return results[len(results)-1].Err
 		},
 	})
 }

@@ -37,7 +37,7 @@ func (s *server) listSatellites(ctx context.Context, _ *struct{}) (page client.P
 		page.Items = append(page.Items, client.Satellite{
 			Satellite: i, Name: satellite.Name, Kind: satellite.Kind.String(),
 			EnergyJ: satellite.Budget.EnergyJ, StorageMB: satellite.Budget.StorageMB,
-			Position: client.Point{at.LonDeg, at.LatDeg}, AltitudeKm: at.AltitudeKm,
+			Position: client.Point{at.LonDeg, at.LatDeg}, AltitudeKm: at.AltitudeKm, RetiredAt: moment(satellite.RetiredAt),
 		})
 	}
 	return page, s.peek(func(l *ledger.Ledger) {

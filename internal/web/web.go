@@ -111,6 +111,7 @@ func (s *server) newHandler() (http.Handler, error) {
 	s.mountOrders(r)
 	s.mountWatch(r)
 	s.mountFleet(r)
+	s.mountFleetChanges(r)
 	s.mountPartners(r)
 	s.mountLending(r)
 	s.mountMandates(r)

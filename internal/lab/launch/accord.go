@@ -224,7 +224,7 @@ func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	}
 	go a.folder.keepAlive(a.stopping)
 	a.clock.Set(setting)
-	for _, p := range slices.Concat(a.processes, a.rosters.stations(false)) {
+	for _, p := range slices.Concat(a.processes, a.rosters.processes(false)) {
 		err = errors.Join(err, p.change(p.retime))
 	}
 	time.Sleep(time.Until(setting.Wall))
@@ -242,7 +242,7 @@ func (a *Accord) Advance(by time.Duration) error {
 		return err
 	}
 	a.clock.Set(setting)
-	for _, p := range slices.Concat(a.processes, a.rosters.stations(false)) {
+	for _, p := range slices.Concat(a.processes, a.rosters.processes(false)) {
 		err = errors.Join(err, p.change(p.retime))
 	}
 	return err
@@ -255,7 +255,7 @@ func (a *Accord) Stop() error { return a.stop() }
 func (a *Accord) shutDown() error {
 	close(a.stopping)
 	var ending sync.WaitGroup
-	for _, p := range slices.Concat(a.processes, a.rosters.stations(true)) {
+	for _, p := range slices.Concat(a.processes, a.rosters.processes(true)) {
 		ending.Go(p.retire)
 	}
 	ending.Wait()

@@ -22,6 +22,9 @@ import (
 // MaxChangeBytes is room for about 150 new satellites.
 const MaxChangeBytes = 32 << 10
 
+// Wire is the first wire version that knows of changes of the fleet.
+const Wire = 12
+
 // A Fleet is the founding satellites and the changes so far. It never changes.
 type Fleet struct {
 	edition *charter.Charter
@@ -80,9 +83,16 @@ func (f *Fleet) Check(change *msg.FleetChange) error {
 	}
 	for _, s := range change.Add {
 		if kind := charter.Kind(s.GetKind()); kind != charter.Imaging && kind != charter.Relay || s.GetElements() == nil ||
-			s.Pilot < 0 || int(s.Pilot) >= len(f.edition.Nations) || len(s.Key) != ed25519.PublicKeySize ||
+			s.Pilot < 0 || int(s.Pilot) >= len(f.edition.Nations) ||
 			len(s.Amounts) != len(new(charter.Satellite).Amounts()) {
 			return errors.New("a new satellite is malformed")
+		}
+	}
+	for _, s := range Added(change) {
+		if len(s.Key) != ed25519.PublicKeySize {
+			return fmt.Errorf("the key of %.64q must be an Ed25519 public key, of %d bytes", s.Name, ed25519.PublicKeySize)
+		} else if err := s.Orbit.CheckRanges(); err != nil {
+			return fmt.Errorf("the orbit of %.64q: %w", s.Name, err)
 		}
 	}
 	return nil

@@ -13,9 +13,6 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// fleetWire is the first wire version that knows of changes of the fleet.
-const fleetWire = 12
-
 // FleetProposals returns the next changes of the fleet that have votes.
 func (l *Ledger) FleetProposals() []fleet.Proposal {
 	return l.fleetVotes.Open(l.rosters.Fleet(), l.hour())
@@ -35,7 +32,7 @@ func (l *Ledger) voteOnFleet(change *msg.FleetChange, by string) error {
 		return invalid("change", "another change of the fleet has carried since this one was proposed: propose it again")
 	}
 	for nation := range l.charter.Nations {
-		if nation != l.self && WireOf(l.store, nation) < fleetWire {
+		if nation != l.self && WireOf(l.store, nation) < fleet.Wire {
 			return invalid("change", "%s has not said that it runs a release which can change the fleet: every nation must upgrade first", l.charter.Nations[nation].Name)
 		}
 	}

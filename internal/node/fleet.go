@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"accord.example/boreal/internal/rules/fleet"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Edition returns the charter as this replica's ledger has it now. Whatever looks up a satellite needs this one. It takes no lock.
+func (n *Node) Edition() *charter.Charter { return n.Rosters().Charter() }
+
+// VoteOnFleet makes the checks of a change that a ledger can't, and casts the nation's vote for it.
+func (n *Node) VoteOnFleet(ctx context.Context, change *msg.FleetChange, by string) error {
+	now, err := n.AwaitNow(ctx)
+	if err != nil {
+		return err
+	}
+	if rosters := n.Rosters(); change.Number == rosters.Fleet().Next() {
+		if err = rosters.Fleet().Check(change); err == nil {
+			err = rosters.Charter().CheckAdded(fleet.Added(change), now)
+		}
+		if err != nil {
+			return &ledger.InvalidError{Field: "change", Why: err.Error()}
+		}
+		if slices.ContainsFunc(change.Add, func(s *msg.AddedSatellite) bool { return rosters.HasListed(s.Key) }) {
+			return &ledger.InvalidError{Field: "key", Why: "another process has or had that key; each needs its own"}
+		}
+	}
+	_, err = n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_FleetVote{FleetVote: change}})
+	return err
+}
+
+// flies reports whether a line's station can be told of a contact. One of wire 11 would turn down the
+// whole timetable for a satellite that was added.
+func (ln *line) flies(c *msg.Contact) bool {
+	n := ln.node
+	return int(c.Station) == ln.station &&
+		(int(c.Satellite) < n.charter.Founders() || n.endpoint.WireWith(wire.Identity{Role: wire.Station, Nation: n.Nation(), Index: ln.station}) >= fleet.Wire)
+}
