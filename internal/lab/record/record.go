@@ -29,6 +29,7 @@ type Record struct {
 	Faults       []Fault
 	Votes        []Vote
 	Certificates []Certificate
+	Retirements  []Retirement
 	Sightings    []Sighting
 	Pulses       []Pulse
 	Mishaps      []Mishap
