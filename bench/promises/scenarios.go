@@ -95,6 +95,8 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 2, Drain: 28, Script: rosters},
 	{Name: "new-station", About: "a nation that is cut off removes a station and adds another",
 		Accord: three, Cores: 2, Drain: 28, Script: newStation},
+	{Name: "retire", About: "a busy satellite is retired while a nation is cut off",
+		Accord: five, Cores: 3, Drain: 28, Script: retire},
 	{Name: "change-key", About: "two nations change their keys with orders open, one of them while too few are in touch to sign that",
 		Accord: five, Cores: 2, Drain: 28, Script: changeKey},
 	{Name: "full-room", About: "a nation gives one partner scraps until there is no room for more",

@@ -19,6 +19,11 @@ func retire(r *Play) {
 	r.note(Fault{Do: "retired", Proc: satellite(retired), From: proposed, To: r.now()})
 }
 
+// retirement gives a satellite's, if that had been proposed by some moment.
+func (f *Facts) retirement(s int, by float64) *Fault {
+	return f.fault(0, by, func(x *Fault) bool { return x.Do == "retired" && x.Proc == satellite(s) })
+}
+
 // checkRetired: ten undisturbed seconds after a retirement has its votes, nobody grants on that satellite. No other order is blamed on one.
 func checkRetired(f *Facts, v *Finding) {
 	for _, l := range f.whole() {
@@ -26,7 +31,7 @@ func checkRetired(f *Facts, v *Finding) {
 		if o == nil || o.Satellite == nil {
 			continue
 		}
-		x := f.fault(0, forever, func(x *Fault) bool { return x.Do == "retired" && x.Proc == satellite(*o.Satellite) })
+		x := f.retirement(*o.Satellite, forever)
 		if x == nil {
 			v.expect(o.Reason != "retired", "%v is blamed on a retirement that nobody proposed", l)
 		} else if f.fault(l.sent()-10, l.sent(), func(*Fault) bool { return true }) == nil && l.sent() > x.To {

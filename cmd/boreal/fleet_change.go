@@ -76,7 +76,7 @@ that has heard grants a window there that ends later. Orders that have one are w
 		if p.Retire, err = parseNumberList(args[0]); err != nil {
 			return err
 		}
-		if p.RetireAt, err = d.moment(ctx, "at", *at); err != nil {
+		if p.RetireAt, err = d.when(ctx, *at); err != nil {
 			return err
 		}
 		return d.proposeFleetChange(ctx, p)

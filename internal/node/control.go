@@ -136,7 +136,7 @@ func (d *driver) ask(ctx context.Context, a control.Ask) control.Event {
 	if n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() }); err != nil || mandates == nil {
 		return control.Failed{ID: a.ID}
 	}
-	return a.Open(n.charter, mandates, taken.Answer)
+	return a.Open(n.Edition(), mandates, taken.Answer)
 }
 
 func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) control.Event {

@@ -67,9 +67,9 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 
 	var free, claimed amounts
 	var short int64
-	for satellite := range n.charter.Satellites {
+	for satellite := range n.Edition().Satellites {
 		n.look(func(l *ledger.Ledger) {
-			left, share := l.Free(satellite, hour), n.charter.Share(satellite, n.Nation())
+			left, share := l.Free(satellite, hour), n.Edition().Share(satellite, n.Nation())
 			free.add(left)
 			claimed.add(l.Claimed(satellite, hour))
 			if 100*left.Budget.EnergyJ < shortPercent*share.EnergyJ || 100*left.Budget.StorageMB < shortPercent*share.StorageMB {

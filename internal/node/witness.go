@@ -47,7 +47,7 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err := n.Peek(func(l *ledger.Ledger) error { mandates = l.Mandates().Clone(); return nil }); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	witness, bodies, err := ledger.OpenPlea(n.charter, mandates, plea)
+	witness, bodies, err := ledger.OpenPlea(n.Edition(), mandates, plea)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}

@@ -49,7 +49,7 @@ func (s *server) findOpportunities(ctx context.Context, wanted client.Request, d
 		return page, nil, wrong
 	}
 	wanted.ID = "trial"
-	request, wrong := checkRequest(s.charter, &wanted)
+	request, wrong := checkRequest(s.node.Edition(), &wanted)
 	if wrong != nil {
 		return page, nil, wrong
 	}

@@ -15,7 +15,7 @@ var dataWhys = map[string]string{
 }
 
 func (s *server) viewData(o *ledger.Order) *client.Data {
-	return viewData(o, s.charter, s.node.Now(), o.Serial <= s.node.DoubtfulSerials(), s.node.Downlinks)
+	return viewData(o, s.node.Edition(), s.node.Now(), o.Serial <= s.node.DoubtfulSerials(), s.node.Downlinks)
 }
 
 // viewData shows an order's data, if it has any. With inherited, a lost ledger may have had the satellite's last word on that.

@@ -191,7 +191,7 @@ func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, wrong := checkRequest(s.charter, &in)
+	request, wrong := checkRequest(s.node.Edition(), &in)
 	if wrong != nil {
 		return nil, wrong
 	}

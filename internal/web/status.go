@@ -98,7 +98,7 @@ func (s *server) viewStatus() client.Status {
 				status.StationsDown = append(status.StationsDown, i)
 			}
 		}
-		for satellite := range s.charter.Satellites {
+		for satellite := range s.node.Edition().Satellites {
 			if l.Silent(satellite) {
 				status.SilentSatellites = append(status.SilentSatellites, satellite)
 			}
@@ -146,7 +146,7 @@ func (s *server) listClaims(ctx context.Context, q *claimQuery) (page client.Cla
 	const serialBits = 63 // a partner chooses its own serials, and may choose huge ones
 	var nation, serial uint64
 	_, _, wrong := q.span(0, endOfTime)
-	if wrong := cmp.Or(wrong, q.Nation.check("nation", len(s.charter.Nations)), q.Satellite.check("satellite", len(s.charter.Satellites)),
+	if wrong := cmp.Or(wrong, q.Nation.check("nation", len(s.charter.Nations)), q.Satellite.check("satellite", len(s.node.Edition().Satellites)),
 		q.placeWithBits(serialBits, &nation, &serial)); wrong != nil {
 		return page, wrong
 	}

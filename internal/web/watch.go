@@ -60,7 +60,7 @@ func (s *server) parseWatchFilter(query url.Values) (f watchFilter, _ *problem) 
 			f.satellite = pick{index, true}
 		}
 	}
-	return f, f.satellite.check("satellite", len(s.charter.Satellites))
+	return f, f.satellite.check("satellite", len(s.node.Edition().Satellites))
 }
 
 func (s *server) watch(w http.ResponseWriter, r *http.Request) {

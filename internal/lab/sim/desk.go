@@ -85,7 +85,7 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 }
 
 func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sighting) {
-	satellite := pick(n.world, 0, n.random.IntN(len(n.satellites)))
+	satellite := pick(n.world, 0, n.random.IntN(len(n.known())))
 	budget, reachS := n.charter.Satellites[satellite].Budget, n.charter.HorizonS-escrow.HourS/2
 	r := &ledger.Request{
 		Id: id, Satellite: int32(satellite), DurationS: n.number(1, pick(n.world, 15, h.longestS)), Queue: n.chance(h.queue),
@@ -107,7 +107,7 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 	r.Satellite, r.Target = 0, &msg.Point{LonDeg: float64(n.number(-180, 180)), LatDeg: float64(n.number(-90, 90))}
 	var sightings []*ledger.Sighting
 	for start := r.NotBefore; start < r.NotAfter; start += n.number(300, 2400) {
-		if imager := n.random.IntN(len(n.satellites)); n.charter.Satellites[imager].Kind == charter.Imaging {
+		if imager := n.random.IntN(len(n.known())); n.charter.Satellites[imager].Kind == charter.Imaging {
 			sightings = append(sightings, &ledger.Sighting{Satellite: int32(imager), Start: start, End: start + n.number(60, 600)})
 		}
 	}
@@ -187,7 +187,7 @@ func (n *nation) answerOf(r ledger.Result) (status int, order *record.Order) {
 func (n *nation) giveByHand(receiver int) {
 	gift := &ledger.Give{
 		Id: n.newID(), Receiver: int32(receiver),
-		Satellite: int32(pick(n.world, 0, n.random.IntN(len(n.satellites)))), Hour: n.hour() + n.number(0, 2),
+		Satellite: int32(pick(n.world, 0, n.random.IntN(len(n.known())))), Hour: n.hour() + n.number(0, 2),
 	}
 	free := n.twin.Free(int(gift.Satellite), gift.Hour)
 	part := func(whole int64) int64 { return pick(n.world, 0, n.number(0, whole), whole) }

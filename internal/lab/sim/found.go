@@ -42,6 +42,7 @@ func (w *world) found() {
 		c.Satellites[i].Key, c.Satellites[i].SealKey = public(key), charter.SealKey(key).PublicKey().Bytes()
 	}
 	must(keys.SignAll(c))
+	w.founding, c = c, w.withSpare(c, keys)
 
 	// Another part of the orbits gives other passes, and some runs cross midnight.
 	began := c.Start.Unix() + w.number(0, 48*escrow.HourS)

@@ -70,6 +70,9 @@ func (n *nation) readOrders() {
 		if data := o.DataStanding(); data.State != "" && o.State == msg.State_EXECUTED {
 			n.Tally["executed orders with data "+data.State]++
 		}
+		if int(o.Satellite) >= n.charter.Founders() && o.State == msg.State_EXECUTED {
+			n.Tally["orders executed on an added satellite"]++
+		}
 		if o.Borrowed && o.State == msg.State_EXECUTED {
 			n.Tally["orders executed on borrowed quota"]++
 		}

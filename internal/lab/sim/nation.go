@@ -76,14 +76,14 @@ func (w *world) newNation(index int, key ed25519.PrivateKey) *nation {
 }
 
 func (n *nation) load(disk *store.Memory) *ledger.Ledger {
-	l, err := ledger.Load(n.charter, n.index, disk)
+	l, err := ledger.Load(n.founding, n.index, disk)
 	must(err)
 	return l
 }
 
 func (n *nation) start() {
 	n.ledger = n.load(n.disk)
-	n.mirror = mirror.New(n.charter, n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
+	n.mirror = mirror.New(n.ledger.Charter(), n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
 	n.down, n.proposals, n.atNextWork = false, nil, nil
 	n.lacked = map[ledger.Lack]bool{}
 	n.lines = n.newLines()
@@ -158,6 +158,7 @@ func (n *nation) apply(entry []byte) *ledger.Outcome {
 	}
 	outcome := n.ledger.Apply(n.disk, decode())
 	n.twin.Apply(n.twinDisk, decode())
+	n.followFleet()
 	n.witness(outcome)
 	return outcome
 }

@@ -77,7 +77,8 @@ type world struct {
 	planned uint64
 	closing time.Duration // when desks fall silent, and the last fault is mended
 
-	charter    *charter.Charter
+	founding   *charter.Charter
+	charter    *charter.Charter // with any satellite that is to be added
 	accord     msg.Accord
 	links      [][]link // from one nation to another
 	nations    []*nation
@@ -130,6 +131,7 @@ func (w *world) run() (result *Result) {
 	w.closing = w.between(2*hour, 4*hour)
 	w.planDesks()
 	w.planFaults()
+	w.planFleet()
 	w.runUntil(w.closing + settling)
 	w.readHoldings()
 	w.compareBooks()

@@ -77,6 +77,9 @@ func (w *world) checkConserved(slot escrow.Slot) {
 		if slot.Hour < n.twin.Now()/escrow.HourS-1 {
 			return // it has forgotten that hour's deeds
 		}
+		if slot.Satellite >= len(n.known()) {
+			continue
+		}
 		book := n.twin.Book()
 		total = escrow.Plus(total, book.Balance(slot.Satellite, slot.Hour, n.index))
 		own := book.Held(slot.Satellite, slot.Hour, n.index)
@@ -108,6 +111,9 @@ func (w *world) readHoldings() {
 		for hour := w.hour(); hour <= w.hour()+w.charter.HorizonS/escrow.HourS; hour++ {
 			w.checkConserved(escrow.Slot{Satellite: satellite, Hour: hour})
 			for _, n := range w.nations {
+				if satellite >= len(n.known()) {
+					continue
+				}
 				book := n.ledger.Book()
 				balance := book.Balance(satellite, hour, n.index)
 				for _, d := range book.Deeds(satellite, hour) {

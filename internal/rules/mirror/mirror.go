@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
@@ -35,6 +36,7 @@ const (
 // A Mirror holds the claims of every partner.
 type Mirror struct {
 	charter *charter.Charter
+	edition atomic.Pointer[charter.Charter] // with the satellites that have been added
 	saved   store.Reader
 	save    func(func(store.Store))
 	shelves []*shelf // by nation
@@ -74,6 +76,7 @@ func (c Counts) Total() (total int64) {
 // argument's writes all or not at all; it is never asked to read.
 func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *Mirror {
 	m := &Mirror{charter: c, saved: saved, save: save}
+	m.Follow(c)
 	for n := range nation(len(c.Nations)) {
 		m.shelves = append(m.shelves, &shelf{nation: n, summary: n.summary(saved), hours: map[int64]*hour{}})
 		if _, cutShort := saved.Get(n.key(partUnfinished)); cutShort {
@@ -82,6 +85,9 @@ func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *
 	}
 	return m
 }
+
+// Follow has claims judged by a later edition of the charter.
+func (m *Mirror) Follow(c *charter.Charter) { m.edition.Store(c) }
 
 // Accept takes in a chunk of a nation's claims log. If err is set, nothing has
 // changed. A claim that makes no sense is left out, since refusing its chunk
