@@ -10,7 +10,7 @@ func retire(r *Play) {
 	r.until(8)
 	proposed := r.now()
 	fleet := func(nation int, args ...string) []byte {
-		return r.administer(nation, append(append([]string{"fleet"}, args...), "--json")...)
+		return r.command(nation, append(append([]string{"fleet"}, args...), "--json")...)
 	}
 	change := as[struct{ ID string }](fleet(0, "retire", fmt.Sprint(retired), "--at", "now"), nil)
 	r.until(10)

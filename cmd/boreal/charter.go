@@ -142,13 +142,18 @@ of their kind, which you can then edit under "models".`,
 	return cmd
 }
 
-func readOrbits(path string) ([]orbit.Entry, error) {
+// readOrbitFile reads a little more than the longest that orbit.Parse takes.
+func readOrbitFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, orbit.MaxFileBytes+1))
+	return io.ReadAll(io.LimitReader(file, orbit.MaxFileBytes+1))
+}
+
+func readOrbits(path string) ([]orbit.Entry, error) {
+	text, err := readOrbitFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -89,6 +89,7 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 	if c.memory == nil {
 		c.memory = lending.NewMemory(view.Ledger.Charter())
 	}
+	c.memory.Follow(view.Ledger.Charter())
 	if view.Term != c.term {
 		if c.term, c.broker, c.pleader = view.Term, nil, nil; view.Term != 0 {
 			c.broker, c.pleader = newBroker(len(view.Partners), view.Ledger.Waitlist().LastTurn()), newPleader(len(view.Partners))

@@ -53,6 +53,13 @@ func NewMemory(c *charter.Charter) *Memory {
 	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}}
 }
 
+// Follow makes room for the satellites that a later edition of the charter has added.
+func (m *Memory) Follow(c *charter.Charter) {
+	if added := len(c.Satellites) - len(m.recent); added > 0 {
+		m.charter, m.recent = c, append(m.recent, make([][]seen, added)...)
+	}
+}
+
 // Observe notes the nation's orders, granted or not.
 func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 	if now < m.now { // the time has been set back

@@ -68,11 +68,12 @@ func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 		}
 		for i := range claims {
 			c := &claims[i]
-			if why := fault(m.charter, c); why != "" && n.refused == nil {
+			model := m.modelOf(c)
+			if why := fault(model, c); why != "" && n.refused == nil {
 				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, c.Order, why)
 			} else if why == "" && sh.summary.keeps(c.Order, c.Start, m.charter.HorizonS) {
 				was := sh.pages.set(m.saved, sh.nation, c.Order, standingOf(c))
-				if n.add(c, was, m.charter.Satellites[c.Satellite].SlewS); was == lacked {
+				if n.add(c, was, model.SlewS); was == lacked {
 					n.lacked = append(n.lacked, glance{c.Order, c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb})
 				}
 			}
@@ -105,20 +106,35 @@ func openEntry(claims []msg.Claim, entry []byte) ([]msg.Claim, error) {
 	return claims, nil
 }
 
+// unheardOf stands in for an added satellite whose claims have overtaken its ruling. They never come again, so they must not be left out.
+var unheardOf = charter.Satellite{Budget: charter.Budget{EnergyJ: 1 << 40, StorageMB: 1 << 40}}
+
+// modelOf returns a claim's satellite, or nil.
+func (m *Mirror) modelOf(claim *msg.Claim) *charter.Satellite {
+	const mostUnheardOf = 1000
+	switch known, i := m.edition.Load().Satellites, int(claim.Satellite); {
+	case i >= 0 && i < len(known):
+		return &known[i]
+	case i >= 0 && i < len(known)+mostUnheardOf && claim.Added:
+		return &unheardOf
+	}
+	return nil
+}
+
 // fault says what is wrong with a claim, or is empty.
-func fault(c *charter.Charter, claim *msg.Claim) string {
+func fault(model *charter.Satellite, claim *msg.Claim) string {
 	published := func(s msg.State) bool { return s >= msg.State_HELD && s <= msg.State_CANCELLED }
-	if claim.Satellite < 0 || int(claim.Satellite) >= len(c.Satellites) {
+	if model == nil {
 		return "is for no satellite of the charter"
 	}
-	switch budget := c.Satellites[claim.Satellite].Budget; {
+	switch budget := model.Budget; {
 	case claim.Order > lastSerial:
 		return "has an impossible serial"
 	case !published(claim.State), claim.Was != msg.State_STATE_UNKNOWN && !published(claim.Was):
 		return "is in no state that a granted order can have"
 	case claim.Doubt != msg.Doubt_NO_DOUBT && (claim.State != msg.State_EXPIRED || msg.Doubt_name[int32(claim.Doubt)] == ""):
 		return "has a doubt that no order in its state can have"
-	case claim.Start < c.Satellites[claim.Satellite].SlewS || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
+	case claim.Start < model.SlewS || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
 		return "has an impossible window"
 	case claim.EnergyJ < 0 || claim.EnergyJ > budget.EnergyJ || claim.StorageMb < 0 || claim.StorageMb > budget.StorageMB:
 		return "claims less than nothing, or more than the satellite has"

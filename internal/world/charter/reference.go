@@ -48,7 +48,7 @@ func Draft(size Size) (*Charter, error) {
 	var p problems
 	p.within("the Accord", "the number of nations", int64(nations), 1, maxNations)
 	p.within("the Accord", "the number of stations", int64(stations), 1, maxStations)
-	p.within("the Accord", "the number of satellites", int64(satellites), 1, maxSatellites)
+	p.within("the Accord", "the number of satellites", int64(satellites), 1, MaxSatellites)
 	p.replicas("each nation", replicas)
 	if len(size.Shares) != 0 && len(size.Shares) != nations {
 		p.add("the Accord", "there are %d shares for %d nations; give one each", len(size.Shares), nations)
