@@ -11,6 +11,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [rosters](rosters.md): most replicas sign each change of a nation's keys, and handshakes carry it. [The tests that this changed](replaced-tests-rosters.md).
 - [one-sequence-of-rulings](one-sequence-of-rulings.md): a majority decides on a grant, and over two thirds give it its place. [The tests that this changed](replaced-tests-rulings.md).
 - [orders-through-a-change-of-key](orders-through-a-change-of-key.md): the new key sends the open orders again, and the old one loads no more.
+- [a-fleet-that-changes](a-fleet-that-changes.md): a ruling appends or retires satellites, and travels with the rosters.
 - [charter-file](charter-file.md): the charter is YAML, and its meaning is signed, not its text.
 
 ## Lending

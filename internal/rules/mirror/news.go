@@ -59,6 +59,9 @@ func (c *change) satellites() []int32 {
 // digest sets the claims' states in the shelf's pages, and returns all else that they do.
 func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 	n := &news{hours: map[int64]*change{}}
+	m.following.Lock()
+	fleet := m.fleet
+	m.following.Unlock()
 	var claims []msg.Claim
 	for _, entry := range entries {
 		var err error
@@ -68,7 +71,7 @@ func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 		}
 		for i := range claims {
 			c := &claims[i]
-			model := m.modelOf(c)
+			model := modelOf(fleet, c)
 			if why := fault(model, c); why != "" && n.refused == nil {
 				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, c.Order, why)
 			} else if why == "" && sh.summary.keeps(c.Order, c.Start, m.charter.HorizonS) {
@@ -110,9 +113,9 @@ func openEntry(claims []msg.Claim, entry []byte) ([]msg.Claim, error) {
 var unheardOf = charter.Satellite{Budget: charter.Budget{EnergyJ: 1 << 40, StorageMB: 1 << 40}}
 
 // modelOf returns a claim's satellite, or nil.
-func (m *Mirror) modelOf(claim *msg.Claim) *charter.Satellite {
+func modelOf(known []charter.Satellite, claim *msg.Claim) *charter.Satellite {
 	const mostUnheardOf = 1000
-	switch known, i := m.edition.Load().Satellites, int(claim.Satellite); {
+	switch i := int(claim.Satellite); {
 	case i >= 0 && i < len(known):
 		return &known[i]
 	case i >= 0 && i < len(known)+mostUnheardOf && claim.Added:

@@ -15,7 +15,7 @@ import * as satellite from './satellite.js';
 import { nationName, sentence, tint } from './words.js';
 
 // Each has a title, and an open(root, parameters, signal) that lasts until signal aborts.
-const pages = { map, satellite, orders, passes, accord, fleet, roster };
+const pages = { map, satellite, orders, passes, accord, roster, fleet };
 const part = id => document.getElementById(id);
 
 let session = new AbortController();
