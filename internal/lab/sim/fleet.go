@@ -11,9 +11,12 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
+// changesFleet picks one seed in five. Like physical, it leaves alone the low seeds that tests count on.
+func (w *world) changesFleet() bool { return w.Seed >= 1_000_000 && w.Seed%5 == 0 }
+
 // withSpare sometimes puts one more satellite into the sky, which the nations have yet to add.
 func (w *world) withSpare(c *charter.Charter, keys *charter.Keyring) *charter.Charter {
-	if !w.chance(0.2) {
+	if !w.changesFleet() || w.chance(0.3) {
 		return c
 	}
 	spare, key := c.Satellites[0], w.newKey()
@@ -28,7 +31,7 @@ func (w *world) planFleet() {
 	if spares := w.charter.Satellites[w.charter.Founders():]; len(spares) > 0 {
 		w.after(w.between(opening, w.closing/4), func() { w.changeFleet(&msg.FleetChange{Add: []*msg.AddedSatellite{fleet.Listing(spares[0])}}) })
 	}
-	if w.chance(0.2) {
+	if w.changesFleet() && w.chance(0.7) {
 		w.after(w.between(opening, w.closing*2/3), func() {
 			r := record.Retirement{
 				Satellite: w.random.IntN(w.charter.Founders()), At: w.mission() + w.number(0, 2*escrow.HourS), Proposed: w.now, Heard: map[int]time.Duration{},

@@ -28,6 +28,7 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // Every time.Duration here is wall time, as the auditor counts it, and every
@@ -80,6 +81,7 @@ type world struct {
 	founding   *charter.Charter
 	charter    *charter.Charter // with any satellite that is to be added
 	accord     msg.Accord
+	sky        *orbit.Sky
 	links      [][]link // from one nation to another
 	nations    []*nation
 	stations   []*groundStation

@@ -8,6 +8,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
+	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/ports/portstest"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -39,7 +40,7 @@ func TestTheFleetChangesWhileANationIsCutOff(t *testing.T) {
 	long(t)
 	tr := start(t, launch.Config{Speed: passSpeed, Size: charter.Size{Nations: 4, Replicas: 1, Stations: 8}})
 	tr.awaitPartners()
-	heal := tr.fault(tr.accord.Cut(3))
+	heal := tr.fault(tr.accord.Cut([]int{3}, links.Reset))
 	tr.changeFleet(client.FleetProposal{Add: []client.NewSatellite{tr.newSatellite()}, Retire: []int{0}, RetireAt: tr.now()})
 	tr.saveRosters(0, tr.accord.CharterPath())
 	tr.denied(0, during("too-late", tr.hour(40), 1), client.Refused, "retired")

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/escrow"
-	"accord.example/boreal/internal/rules/fleet"
+	changes "accord.example/boreal/internal/rules/fleet"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/rules/sequence"
@@ -17,7 +17,7 @@ import (
 func (w *world) addition(name string) *msg.FleetChange {
 	s := w.charter.Satellites[0]
 	s.Name, s.Pilot, s.Key = name, new(0), make([]byte, ed25519.PublicKeySize)
-	return &msg.FleetChange{Number: w.nations[0].Rosters().Fleet().Next(), Add: []*msg.AddedSatellite{fleet.Listing(s)}}
+	return &msg.FleetChange{Number: w.nations[0].Rosters().Fleet().Next(), Add: []*msg.AddedSatellite{changes.Listing(s)}}
 }
 
 func (w *world) voteOnFleet(n int, change *msg.FleetChange) error {
@@ -100,7 +100,7 @@ func TestTheFleetChangesOnlyOnceEveryNationHasUpgraded(t *testing.T) {
 
 func TestTooFewSignaturesChangeNoFleet(t *testing.T) {
 	w := acquainted(t)
-	ruling := &msg.Assents{Place: 1, Ballot: 1, Step: msg.Assents_COMMIT, Subject: fleet.Subject(w.addition("new")), Voices: make([][]byte, 4)}
+	ruling := &msg.Assents{Place: 1, Ballot: 1, Step: msg.Assents_COMMIT, Subject: changes.Subject(w.addition("new")), Voices: make([][]byte, 4)}
 	for signer, want := range []string{"", "", "new"} {
 		sequence.Sign(w.accord, ruling, signer, w.keys.Nations[signer])
 		w.do(3, &ledger.Command{Does: &ledger.Command_Roster{Roster: roster.FleetChain(ruling)}})
