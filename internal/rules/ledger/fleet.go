@@ -91,6 +91,11 @@ func (l *Ledger) addLanes() {
 	l.testifyAgain()
 }
 
+// retiredBefore reports whether a satellite retires before a request could end, if that started as soon as a range allows.
+func (l *Ledger) retiredBefore(satellite int, r *Request, allowed escrow.Run) bool {
+	return max(allowed.Start, l.Now())+r.DurationS > l.charter.Satellites[satellite].ServesUntil()
+}
+
 // withdrawFromRetired spoils the orders whose windows end after their satellite's retirement.
 func (l *Ledger) withdrawFromRetired(ln *lane) {
 	at := l.charter.Satellites[ln.satellite].RetiredAt

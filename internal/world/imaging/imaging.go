@@ -102,7 +102,7 @@ func (s Search) Sightings(from, to int64) iter.Seq[orbit.Opportunity] {
 		// The range is widened so that the margin is taken from a sighting's own ends, and not from the range's.
 		for whole := range s.Sky.SightingsBy(wanted, s.LonDeg, s.LatDeg, from-MarginS, to+MarginS) {
 			o := s.trim(whole)
-			if o.Start, o.End = max(o.Start, from), min(o.End, to); o.Start < o.End {
+			if o.Start, o.End = max(o.Start, from), min(o.End, to, s.Charter.Satellites[o.Satellite].ServesUntil()); o.Start < o.End {
 				place, _ := slices.BinarySearchFunc(held, o, Compare)
 				held = slices.Insert(held, place, o)
 			}
