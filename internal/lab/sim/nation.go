@@ -199,7 +199,7 @@ func (n *nation) schedule() {
 	now := n.clock() / escrow.HourS
 	for hour := max(n.ledger.ScheduledTo(), now); hour <= now+n.charter.HorizonS/escrow.HourS+3; hour++ {
 		n.contacts = slices.DeleteFunc(n.contacts, func(c antenna.Contact) bool { return c.Start/escrow.HourS >= hour })
-		contacts := n.antennas.Hour(hour, n.contacts)
+		contacts := antenna.NewPlanner(n.twin.Charter(), n.index).Hour(hour, n.contacts)
 		n.contacts = append(n.contacts, contacts...)
 		timetable := antenna.Timetable(hour, contacts)
 		n.propose(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}, nil)
