@@ -143,6 +143,8 @@ func continues(grant record.Motion, satellite int) uint32 {
 		return grant.Mandate
 	case len(grant.Continues) == 1:
 		return grant.Continues[0]
+	case len(grant.Satellites) == 0 && satellite >= len(grant.Continues): // it was added
+		return slices.Min(grant.Continues)
 	case len(grant.Satellites) == 0:
 		return grant.Continues[satellite]
 	}

@@ -22,6 +22,9 @@ func (w *world) someSatellites() (satellites []int32) {
 			}
 		}
 	}
+	if len(satellites) == w.charter.Founders() && len(satellites) < len(w.satellites) {
+		return nil // which is what that means, and the auditor knows of no founders
+	}
 	return satellites
 }
 
