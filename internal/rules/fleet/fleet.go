@@ -11,12 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
+	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
-	"accord.example/boreal/internal/world/orbit"
 )
 
 // MaxChangeBytes is room for about 150 new satellites.
@@ -117,10 +116,9 @@ func ChangeIn(encoded []byte) *msg.FleetChange {
 
 // Listing describes a satellite for a change. It must name its pilot.
 func Listing(s charter.Satellite) *msg.AddedSatellite {
-	e := s.Orbit
 	listing := &msg.AddedSatellite{
 		Name: s.Name, Kind: int32(s.Kind), Sensor: int32(s.Sensor), Pilot: int32(*s.Pilot), Address: s.Address, Key: s.Key, SealKey: s.SealKey,
-		Elements: &msg.Elements{EpochUs: e.Epoch.UnixMicro(), InclinationDeg: e.InclinationDeg, NodeDeg: e.NodeDeg, Eccentricity: e.Eccentricity, PerigeeDeg: e.PerigeeDeg, AnomalyDeg: e.AnomalyDeg, MotionRevDay: e.MotionRevDay, Drag: e.Drag},
+		Elements: pilot.Pack(s.Orbit),
 	}
 	for _, amount := range s.Amounts() {
 		listing.Amounts = append(listing.Amounts, *amount.Value)
@@ -132,10 +130,9 @@ func Listing(s charter.Satellite) *msg.AddedSatellite {
 func Added(change *msg.FleetChange) []charter.Satellite {
 	added := make([]charter.Satellite, len(change.Add))
 	for i, l := range change.Add {
-		e := l.Elements
 		added[i] = charter.Satellite{
 			Name: l.Name, Kind: charter.Kind(l.Kind), Sensor: charter.Sensor(l.Sensor), Pilot: new(int(l.Pilot)), Address: l.Address, Key: l.Key, SealKey: l.SealKey,
-			Orbit: orbit.Elements{Epoch: time.UnixMicro(e.EpochUs).UTC(), InclinationDeg: e.InclinationDeg, NodeDeg: e.NodeDeg, Eccentricity: e.Eccentricity, PerigeeDeg: e.PerigeeDeg, AnomalyDeg: e.AnomalyDeg, MotionRevDay: e.MotionRevDay, Drag: e.Drag},
+			Orbit: pilot.Unpack(l.Elements),
 		}
 		for j, amount := range added[i].Amounts() {
 			*amount.Value = l.Amounts[j]

@@ -4,7 +4,6 @@ package ledger
 // names a new satellite, so a reader of its log always has the satellite first.
 
 import (
-	"math"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -65,8 +64,10 @@ func (l *Ledger) changeFleet(rulings ...*msg.Assents) error {
 	l.store.Set(key(rosterPrefix), msg.Encode(saved))
 	l.store.DeleteRange(key(floorPrefix), key(floorPrefix+1))
 	l.addLanes()
-	for i := range l.lanes {
-		l.withdrawFromRetired(&l.lanes[i])
+	for i, satellite := range l.charter.Satellites {
+		if satellite.RetiredAt != 0 {
+			l.spoilage.suspect(l.store, &l.lanes[i], maxTime)
+		}
 	}
 	return err
 }
@@ -86,6 +87,7 @@ func (l *Ledger) addLanes() {
 			l.suspectFormerLife(ln)
 		}
 		l.touch(ln)
+		l.doubt(i) // so that the leader fits it into the hours that are planned already
 	}
 	l.contactsRevision = l.totals.Revision
 	l.testifyAgain()
@@ -94,18 +96,6 @@ func (l *Ledger) addLanes() {
 // retiredBefore reports whether a satellite retires before a request could end, if that started as soon as a range allows.
 func (l *Ledger) retiredBefore(satellite int, r *Request, allowed escrow.Run) bool {
 	return max(allowed.Start, l.Now())+r.DurationS > l.charter.Satellites[satellite].ServesUntil()
-}
-
-// withdrawFromRetired spoils the orders whose windows end after their satellite's retirement.
-func (l *Ledger) withdrawFromRetired(ln *lane) {
-	at := l.charter.Satellites[ln.satellite].RetiredAt
-	if at == 0 || l.halted() {
-		return
-	}
-	late := func(b booking) bool { return b.End > at && !b.state.Ended() }
-	for _, serial := range slices.Backward(ln.serials(escrow.Run{Start: max(at-MaxDurationS, 0), End: maxTime}, math.MaxInt, late)) {
-		l.spoil(l.order(serial), msg.Reason_RETIRED)
-	}
 }
 
 // republishFleet keeps the rulings and the nation's vote within the part of the log that is retained.
