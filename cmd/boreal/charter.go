@@ -152,18 +152,13 @@ of their kind, which you can then edit under "models".`,
 	return cmd
 }
 
-// readOrbitFile reads a little more than the longest that orbit.Parse takes.
-func readOrbitFile(path string) ([]byte, error) {
+func readOrbits(path string) ([]orbit.Entry, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, orbit.MaxFileBytes+1))
-}
-
-func readOrbits(path string) ([]orbit.Entry, error) {
-	text, err := readOrbitFile(path)
+	text, err := io.ReadAll(io.LimitReader(file, orbit.MaxFileBytes+1))
 	if err != nil {
 		return nil, err
 	}

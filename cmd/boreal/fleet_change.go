@@ -51,7 +51,7 @@ number, and each nation its usual share. "boreal keys show" prints both its keys
 	flags.StringVar(&reason, "reason", "", "why, for the partners to read")
 	needFlags(cmd, "address", "key", "seal-key")
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
-		text, err := readOrbitFile(args[0])
+		text, err := readElements(args[0], cmd.InOrStdin())
 		if s.Elements = string(text); err == nil && pilot != "" {
 			s.Pilot = new(int)
 			*s.Pilot, err = d.needNation(ctx, pilot)

@@ -67,7 +67,7 @@ func (d *driver) run(ctx context.Context) {
 			case control.Ask:
 				d.work(func() control.Event { return d.ask(ctx, a) })
 			case control.Sight:
-				d.work(func() control.Event { return a.Find(d.node.charter, d.node.Sky()) })
+				d.work(func() control.Event { return a.Find(d.node.Fleet()) })
 			case control.Plead, control.Publish:
 				d.signing.put(a)
 			}

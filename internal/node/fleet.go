@@ -9,10 +9,23 @@ import (
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
+// A flownFleet is an edition of the charter, and a sky with just its satellites.
+type flownFleet struct {
+	edition *charter.Charter
+	sky     *orbit.Sky
+}
+
+// Fleet returns Edition and Sky as of one moment.
+func (n *Node) Fleet() (*charter.Charter, *orbit.Sky) {
+	f := n.machine.fleet.Load()
+	return f.edition, f.sky
+}
+
 // Edition returns the charter as this replica's ledger has it now. Whatever looks up a satellite needs this one. It takes no lock.
-func (n *Node) Edition() *charter.Charter { return n.Rosters().Charter() }
+func (n *Node) Edition() *charter.Charter { return n.machine.fleet.Load().edition }
 
 // VoteOnFleet makes the checks of a change that a ledger can't, and casts the nation's vote for it.
 func (n *Node) VoteOnFleet(ctx context.Context, change *msg.FleetChange, by string) error {

@@ -59,7 +59,7 @@ func (s *server) findOpportunities(ctx context.Context, wanted client.Request, d
 	}
 
 	// No opportunity lasts an hour, so an old cursor costs little.
-	search := request.Search(s.charter, s.node.Sky())
+	search := request.Search(s.node.Fleet())
 	within := escrow.Run{Start: max(int64(origin), from-escrow.HourS), End: min(to, now+s.charter.HorizonS)}
 	ranked := byStart(search, within, rank)
 	if request.Image.GetBestAngle() {

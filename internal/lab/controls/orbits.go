@@ -16,7 +16,7 @@ func (p *Panel) burn(_ context.Context, r Request) (string, error) {
 	if r.Satellite == "" || r.MS == 0 {
 		return "", errors.New("give a satellite, and a change of speed in m/s")
 	}
-	c := p.accord.Charter
+	c := p.accord.Edition()
 	satellite, err := c.FindSatellite(string(r.Satellite))
 	if err != nil {
 		return "", err
@@ -27,7 +27,7 @@ func (p *Panel) burn(_ context.Context, r Request) (string, error) {
 // track returns where each satellite truly is now.
 func (p *Panel) track() (entries []orbit.Entry, _ error) {
 	fleet, err := p.accord.Truth()
-	c, now := p.accord.Charter, p.accord.Clock().Now()
+	c, now := p.accord.Edition(), p.accord.Clock().Now()
 	for satellite := range c.Satellites {
 		entries = append(entries, fleet.Fit(c, satellite, now))
 	}
@@ -50,7 +50,7 @@ func (p *Panel) trackDaily(report func(done string)) {
 	for clock := p.accord.Clock(); fleet.Drifts && clock.SleepUntil(p.serving, (clock.Now()/dayS+1)*dayS) == nil; {
 		entries, err := p.track()
 		published := 0
-		for nation := 0; err == nil && nation < len(p.accord.Charter.Nations); nation++ {
+		for nation := 0; err == nil && nation < len(p.accord.Edition().Nations); nation++ {
 			published += p.publish(nation, entries)
 		}
 		report(fmt.Sprintf("had the pilots load the day's elements, for %d of %d satellites", published, len(entries)))

@@ -283,7 +283,7 @@ func (a *Accord) Clock() *clock.Clock { return a.clock }
 // APIs returns the base URL of each of a nation's replicas.
 func (a *Accord) APIs(nation int) []string {
 	var urls []string
-	for _, replica := range a.edition().Nations[nation].Replicas {
+	for _, replica := range a.Edition().Nations[nation].Replicas {
 		urls = append(urls, "http://"+replica.API)
 	}
 	return urls

@@ -35,8 +35,8 @@ type rosterFollower struct {
 	added map[wire.Identity]*process
 }
 
-// edition returns the charter as the rosters in its file have changed it.
-func (a *Accord) edition() *charter.Charter { return cmp.Or(a.rosters.edition.Load(), a.Charter) }
+// Edition returns the charter as the rosters in its file have changed it.
+func (a *Accord) Edition() *charter.Charter { return cmp.Or(a.rosters.edition.Load(), a.Charter) }
 
 func (a *Accord) followRosters() error {
 	if a.config.Spread != nil {
@@ -104,7 +104,7 @@ func (f *rosterFollower) follow() error {
 		id, satellite := Satellite(i).Identity(), now.Satellites[i]
 		if f.added[id] == nil {
 			f.added[id] = a.newProcess(fmt.Sprintf("satellite-%d", i), 1, []wire.Identity{id}, []string{satellite.Address},
-				"satellite", "--satellite", strconv.Itoa(i), "--key", "", "--log-dir", a.LogDir())
+				a.folder.withTruth("satellite", "--satellite", strconv.Itoa(i), "--key", "", "--log-dir", a.LogDir())...)
 		}
 		err = errors.Join(err, f.relist(f.added[id], satellite.Key, satellite.Address))
 	}

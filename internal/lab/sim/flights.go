@@ -30,7 +30,7 @@ func (w *world) planFlights() {
 	// A pilot that was down or has lost its ledger publishes nothing, so in the end each nation loads the true orbits itself.
 	w.after(w.closing+time.Second, func() {
 		for _, n := range w.nations {
-			for satellite := range w.satellites {
+			for satellite := range n.known() {
 				n.loadOrbit(satellite, w.trueOrbit(satellite), false)
 			}
 		}
@@ -47,7 +47,7 @@ func (w *world) pilotOf(satellite int) *nation {
 }
 
 func (w *world) blackOut(length time.Duration) {
-	satellite := w.someSatellite().index
+	satellite := w.someSatellite().index % w.charter.Founders()
 	w.pilotOf(satellite).close(record.Blackout, msg.Closures_BLACKOUTS, satellite, length)
 }
 
@@ -98,7 +98,7 @@ func (n *nation) loadOrbit(satellite int, elements orbit.Elements, lie bool) {
 
 // burn changes a satellite's speed, and has its pilot publish the new orbit some time later.
 func (w *world) burn(untold time.Duration) {
-	satellite, fleet := w.someSatellite().index, &w.record.Run.Truth
+	satellite, fleet := w.someSatellite().index%w.charter.Founders(), &w.record.Run.Truth
 	fleet.Burns = append(fleet.Burns, truth.Burn{Satellite: satellite, At: w.mission(), MS: pick(w, -10, -0.5, 3, 20)})
 	w.tell("satellite %d burns %v m/s", satellite, fleet.Burns[len(fleet.Burns)-1].MS)
 	w.after(untold, func() { w.pilotOf(satellite).loadOrbit(satellite, w.trueOrbit(satellite), false) })
@@ -106,7 +106,7 @@ func (w *world) burn(untold time.Duration) {
 
 // mislead has a pilot publish one false orbit after another, often faster than partners will follow.
 func (w *world) mislead() {
-	satellite := w.someSatellite().index
+	satellite := w.someSatellite().index % w.charter.Founders()
 	liar := w.pilotOf(satellite)
 	for i := range pick(w, 1, 3, 12) {
 		w.after(time.Duration(i)*time.Second, func() {

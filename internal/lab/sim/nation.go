@@ -37,7 +37,6 @@ type nation struct {
 
 	mirrorDisk *store.Memory
 	mirror     *mirror.Mirror
-	antennas   *antenna.Planner
 	contacts   []antenna.Contact
 
 	// A crash loses these.
@@ -67,7 +66,7 @@ func (w *world) newNation(index int, key ed25519.PrivateKey) *nation {
 	n := &nation{
 		process: process{world: w, index: index}, key: key, keys: map[string]ed25519.PrivateKey{string(public(key)): key},
 		disk: store.NewMemory(), twinDisk: store.NewMemory(), mirrorDisk: store.NewMemory(),
-		antennas: antenna.NewPlanner(w.charter, index), rulingsSeen: map[msg.Digest]bool{},
+		rulingsSeen: map[msg.Digest]bool{},
 	}
 	n.twin = n.load(n.twinDisk)
 	n.start()
@@ -205,7 +204,7 @@ func (n *nation) schedule() (due bool) {
 	now := n.clock() / escrow.HourS
 	for hour := max(n.ledger.ScheduledTo(), now); hour <= now+n.charter.HorizonS/escrow.HourS+3; hour++ {
 		n.contacts = slices.DeleteFunc(n.contacts, func(c antenna.Contact) bool { return c.Start/escrow.HourS >= hour })
-		contacts := n.antennas.Flying(n.ledger.Sky()).Hour(hour, n.contacts)
+		contacts := antenna.NewPlanner(n.ledger.Charter(), n.index).Flying(n.ledger.Sky()).Hour(hour, n.contacts)
 		n.contacts = append(n.contacts, contacts...)
 		timetable := antenna.Timetable(hour, contacts)
 		due, timetable.Refitted = true, n.ledger.FliesFresh()

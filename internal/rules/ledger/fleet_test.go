@@ -32,8 +32,8 @@ func (w *world) changeFleet(change *msg.FleetChange, voters ...int) {
 	w.meet(voters...)
 }
 
-// acquainted returns four nations that know each other's releases.
-func acquainted(t *testing.T) *world {
+// fourUpgraded returns four nations that know each other's releases.
+func fourUpgraded(t *testing.T) *world {
 	w := newLargerWorld(t, 4)
 	w.meet(0, 1, 2, 3)
 	return w
@@ -51,7 +51,7 @@ func (w *world) expectFleet(n int, names string) {
 
 // The cut-off nation finds the ruling in the giver's log before the deed that needs it.
 func TestASatelliteIsAddedWhileANationIsCutOff(t *testing.T) {
-	w := acquainted(t)
+	w := fourUpgraded(t)
 	added, hour := len(w.charter.Satellites), w.now/hourS+2
 	w.changeFleet(w.addition("new"), 0, 1, 2)
 	w.expectFleet(0, "new")
@@ -65,7 +65,7 @@ func TestASatelliteIsAddedWhileANationIsCutOff(t *testing.T) {
 }
 
 func TestOfTwoChangesOfTheFleetThatCrossOneCarries(t *testing.T) {
-	w := acquainted(t)
+	w := fourUpgraded(t)
 	a, b := w.addition("a"), w.addition("b")
 	w.changeFleet(a, 0, 1)
 	w.changeFleet(b, 2, 3)
@@ -99,7 +99,7 @@ func TestTheFleetChangesOnlyOnceEveryNationHasUpgraded(t *testing.T) {
 }
 
 func TestTooFewSignaturesChangeNoFleet(t *testing.T) {
-	w := acquainted(t)
+	w := fourUpgraded(t)
 	ruling := &msg.Assents{Place: 1, Ballot: 1, Step: msg.Assents_COMMIT, Subject: changes.Subject(w.addition("new")), Voices: make([][]byte, 4)}
 	for signer, want := range []string{"", "", "new"} {
 		sequence.Sign(w.accord, ruling, signer, w.keys.Nations[signer])
@@ -110,7 +110,7 @@ func TestTooFewSignaturesChangeNoFleet(t *testing.T) {
 
 // A grant comes after the change in the same sequence. The nation that it reinstates then hears of both.
 func TestRulingsOnAllSatellitesCoverAnAddedOne(t *testing.T) {
-	w := acquainted(t)
+	w := fourUpgraded(t)
 	added := len(w.charter.Satellites)
 	w.revokeAmong(0, 1, 2, 3)
 	w.changeFleet(w.addition("new"), 1, 2, 3)
@@ -134,7 +134,7 @@ func TestRulingsOnAllSatellitesCoverAnAddedOne(t *testing.T) {
 
 // The nation is cut off when the others retire the satellite, and goes on granting. It hears only after one of those windows.
 func TestACutOffNationsOrdersOnARetiredSatelliteEndTruly(t *testing.T) {
-	w := acquainted(t)
+	w := fourUpgraded(t)
 	w.changeFleet(&msg.FleetChange{Number: 1, Retire: []int32{0}, RetireAt: w.start + hourS}, 1, 2, 3)
 	runs, unheard, onBoard, unsealed := w.runs(), w.orderIn(1), w.orderIn(3), w.orderIn(11)
 	w.wait(w.start + hourS/2)
@@ -153,7 +153,7 @@ func TestACutOffNationsOrdersOnARetiredSatelliteEndTruly(t *testing.T) {
 }
 
 func TestARetirementLeavesEarlierWindowsAlone(t *testing.T) {
-	w := acquainted(t)
+	w := fourUpgraded(t)
 	before := w.orderIn(5)
 	w.changeFleet(&msg.FleetChange{Number: 1, Retire: []int32{0}, RetireAt: before.Window().End}, 0, 1, 2)
 	w.expectStanding(before, msg.State_HELD, 0)

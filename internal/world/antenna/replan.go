@@ -100,7 +100,7 @@ func (d *diary) bookNear(wanted Contact) bool {
 	var best Contact
 	cost := func(c Contact) int64 { return max(c.Start-wanted.Start, wanted.Start-c.Start) - 2*(c.End-c.Start) }
 	hour := wanted.visit().hour
-	for _, pass := range d.satellites[wanted.Satellite].Passes(d.sites, hour*3600-2*longestS, (hour+1)*3600) {
+	for _, pass := range d.passes(wanted.Satellite, hour*3600-2*longestS, (hour+1)*3600) {
 		for antenna := range d.antennas[pass.Site] {
 			station, open := d.stations[pass.Site], []span{{antenna, max(pass.Start, d.from, hour*3600), pass.End}}
 			for near := hour - 1; near <= hour+1; near++ {
