@@ -76,7 +76,8 @@ func darknessIsTrue(e *evidence, f *Finding) {
 		const soonS, briefS = 900, 60
 		from, to := max(r.NotBefore, e.Run.Mission(s.exchanges[i].Answered)+soonS), min(r.NotAfter, e.Run.Mission(s.sent)+e.Charter.HorizonS-soonS)
 		for seen := range e.usefulSightings(sky, r, from, to) {
-			if seen.End-seen.Start >= r.DurationS+briefS && !e.astray(s.nation, seen.Satellite, span{-never, s.exchanges[i].Answered}) {
+			if seen.End-seen.Start >= r.DurationS+briefS && e.surelyServes(s.nation, seen.Satellite, seen.End, s.sent, s.exchanges[i].Answered) &&
+				!e.astray(s.nation, seen.Satellite, span{-never, s.exchanges[i].Answered}) {
 				f.violate("%v was refused for want of light, though satellite %d could image it at t=%d", e.tell(s), seen.Satellite, seen.Start-e.Run.Began)
 				break
 			}

@@ -20,7 +20,7 @@ func retirementsHold(e *evidence, f *Finding) {
 				f.violate("%v was granted, though its nation had heard of the retirement at %s", e.tell(s), moment(heard))
 			}
 		}
-		if o.Reason == "retired" && !e.Run.Shared && (len(e.Retirements) == 0 || s.granted() && !e.mayBeRetired(o.Satellite, o.End(), never)) {
+		if (o.Reason == "retired" || o.Spoiled == "retired") && !e.Run.Shared && (len(e.Retirements) == 0 || s.granted() && !e.mayBeRetired(o.Satellite, o.End(), never)) {
 			f.violate("%v is blamed on a retirement that nobody proposed", e.tell(s))
 		}
 	}
@@ -29,4 +29,10 @@ func retirementsHold(e *evidence, f *Finding) {
 // mayBeRetired reports whether, by some moment, it had been proposed to retire a satellite before a window's end.
 func (e *evidence) mayBeRetired(satellite int, end int64, by time.Duration) bool {
 	return slices.ContainsFunc(e.Retirements, func(r record.Retirement) bool { return r.Satellite == satellite && r.At < end && r.Proposed <= by })
+}
+
+// surelyServes reports whether a nation, from one moment to another, must have taken a satellite to be in service until a window's end.
+func (e *evidence) surelyServes(nation, satellite int, end int64, from, to time.Duration) bool {
+	heard, added := e.AdditionHeard[nation]
+	return (satellite < e.Charter.Founders() || added && heard < from && !e.lostLedger[nation]) && !e.mayBeRetired(satellite, end, to)
 }

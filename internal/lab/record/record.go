@@ -26,17 +26,18 @@ type Record struct {
 	Script []Scripted
 
 	// While the workload played.
-	Exchanges    []Exchange
-	Faults       []Fault
-	Votes        []Vote
-	Certificates []Certificate
-	Retirements  []Retirement
-	Sightings    []Sighting
-	Pulses       []Pulse
-	Mishaps      []Mishap
-	Notices      []Notice
-	LateKeys     []LateKey
-	KeysAway     []LateKey // from when any new key was proposed until its nation had it, if that was later
+	Exchanges     []Exchange
+	Faults        []Fault
+	Votes         []Vote
+	Certificates  []Certificate
+	Retirements   []Retirement
+	AdditionHeard map[int]time.Duration // by nation: when its ledger had the satellite that the simulator adds
+	Sightings     []Sighting
+	Pulses        []Pulse
+	Mishaps       []Mishap
+	Notices       []Notice
+	LateKeys      []LateKey
+	KeysAway      []LateKey // from when any new key was proposed until its nation had it, if that was later
 
 	// Read through the API from Run.Read on.
 	Orders   []Order // every order of every nation

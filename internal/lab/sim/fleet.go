@@ -29,6 +29,7 @@ func (w *world) withSpare(c *charter.Charter, keys *charter.Keyring) *charter.Ch
 // planFleet has the spare added early on, and sometimes a satellite retired. The two proposals may cross.
 func (w *world) planFleet() {
 	if spares := w.charter.Satellites[w.charter.Founders():]; len(spares) > 0 {
+		w.record.AdditionHeard = map[int]time.Duration{}
 		w.after(w.between(opening, w.closing/4), func() { w.changeFleet(&msg.FleetChange{Add: []*msg.AddedSatellite{fleet.Listing(spares[0])}}) })
 	}
 	if w.changesFleet() && w.chance(0.7) {
@@ -58,6 +59,9 @@ func (n *nation) known() []charter.Satellite { return n.twin.Charter().Satellite
 // followFleet comes after each batch.
 func (n *nation) followFleet() {
 	n.mirror.Follow(n.ledger.Charter())
+	if _, heard := n.record.AdditionHeard[n.index]; !heard && len(n.known()) > n.charter.Founders() {
+		n.record.AdditionHeard[n.index] = n.now
+	}
 	for _, r := range n.record.Retirements {
 		if _, heard := r.Heard[n.index]; !heard && n.known()[r.Satellite].RetiredAt != 0 {
 			r.Heard[n.index] = n.now

@@ -125,6 +125,9 @@ func (n *nation) sign(draft ledger.Draft) *msg.Signed {
 func (n *nation) takeReport(s *groundStation, contact *msg.Contact, signed *msg.Signed) {
 	report := new(msg.Report)
 	must(n.accord.Open(signed, report, func() (ed25519.PublicKey, error) { return n.charter.Satellites[report.Satellite].Key, nil }))
+	if int(report.Satellite) >= len(n.known()) {
+		return // a node would lack its key
+	}
 	downlink := &ledger.Downlink{Report: report, Pass: &ledger.Pass{Station: contact.Station, Start: contact.Start}}
 	n.propose(&ledger.Command{Does: &ledger.Command_Downlink{Downlink: downlink}}, func(r ledger.Result) {
 		if !r.Reply {

@@ -50,7 +50,7 @@ func TestTheFleetChangesWhileANationIsCutOff(t *testing.T) {
 
 	// A minute in a row takes a loan. Three hours let every nation reach the new satellite first.
 	tr.awaitPartners()
-	order := tr.granted(3, client.Request{ID: "first", Satellite: new(1), NotBefore: tr.now().Add(3 * time.Hour), DurationS: 60})
+	order := tr.granted(3, client.Request{ID: "first", Satellite: new(1), NotBefore: tr.now().Add(3 * time.Hour), DurationS: 60, StorageMB: 100})
 	for now, err := range tr.desks[3].Watch(tr.within(passPatience), client.WatchFilter{ID: order.ID, Data: true}) {
 		tr.must(err)
 		if order = now; !order.Data.Awaited() {

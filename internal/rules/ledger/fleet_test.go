@@ -141,6 +141,7 @@ func TestACutOffNationsOrdersOnARetiredSatelliteEndTruly(t *testing.T) {
 	w.passes(1, 2, 0)
 	w.wait(unheard.Start + 60)
 	w.meet(0, 1)
+	w.tick(0)
 	w.expectStanding(unsealed, msg.State_EXPIRED, msg.Reason_RETIRED)
 	w.expectStanding(onBoard, msg.State_ON_BOARD, 0)
 	w.pass(0)
