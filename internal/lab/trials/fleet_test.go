@@ -38,7 +38,7 @@ func (tr trial) newSatellite() client.NewSatellite {
 
 func TestTheFleetChangesWhileANationIsCutOff(t *testing.T) {
 	long(t)
-	tr := start(t, launch.Config{Speed: passSpeed, Size: charter.Size{Nations: 4, Replicas: 1, Stations: 8}})
+	tr := start(t, launch.Config{Speed: passSpeed, Upgradable: true, Size: charter.Size{Nations: 4, Replicas: 1, Stations: 8}})
 	tr.awaitPartners()
 	heal := tr.fault(tr.accord.Cut([]int{3}, links.Reset))
 	tr.changeFleet(client.FleetProposal{Add: []client.NewSatellite{tr.newSatellite()}, Retire: []int{0}, RetireAt: tr.now()})
