@@ -21,6 +21,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
 - [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
 - [Direct delivery](direct-delivery.md): witnesses answer the borrower too, so a loan takes three crossings.
+- [Where a loan's time goes](a-loans-time.md): commits in a row, and plans that made too many asks.
 - [earmarks](earmarks.md): borrowing in one round trip. The designs before it were [holds on quota](holds-on-quota.md) and [holds on a place](holds.md), with [its review](holds-review.md).
 
 ## A nation's ledger and its disks
@@ -51,6 +52,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 ## Stations and satellites
 - [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.
+- [what-slew-costs](what-slew-costs.md): every order claims the worst slew, and blocks grow by as much.
 - [antenna-scheduling](antenna-scheduling.md): antennas are planned by the hour, the longest unseen satellite first.
 - [flight-notices](flight-notices.md): blackouts, outages and elements go by the authority log, and a revocation changes the pilot.
 - [replanning-contacts](replanning-contacts.md): a fresh orbit moves only the contacts that it must, in a layer over the timetable.

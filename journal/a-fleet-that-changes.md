@@ -21,3 +21,8 @@ A new satellite needed a new Accord, with empty ledgers. About 100 places in the
 - **A station turns down a whole timetable** for one unknown satellite. Ours asks again once it has heard. One of wire 11 is sent only the founders' contacts.
 - **A restored ledger** would have dropped the copy's orders on satellites that its backup lacks. The rulings that the keeper's handshake brought now go first in the same commit.
 - **A lender that has not heard** answers "later", so that the borrower's refusal is not final.
+
+## How it is checked
+One simulator seed in five, from a million on, adds or retires a satellite among the usual faults. About 400 such seeds found no fault in the product, and four in the simulator and the auditor,
+which also took the fleet for a constant. The rehearsal under `boreal up` found that the launcher installed no program for a process that was added, which had broken the rehearsal of adding a station too.
+The drills change no fleet, and the check of promises only retires a satellite. So no addition has been tried under load, or at full size, where antennas have fewer gaps.

@@ -61,8 +61,11 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	n.sightings[id] = sightings
 	serve := func(answer func(ledger.Result)) {
-		first := control.Sight{Request: r, Within: r.Range(n.mission()+n.charter.CutoffS, n.charter.HorizonS), Limit: ledger.FewSightings}
-		n.submit(&ledger.Admit{Request: r, Sightings: n.sight(first).Sightings}, answer)
+		admit := &ledger.Admit{Request: r, Sightings: sightings[:min(len(sightings), ledger.FewSightings)]}
+		if n.physical() && r.Target != nil {
+			admit = control.Admit(n.charter, n.ledger.Sky(), r, n.mission())
+		}
+		n.submit(admit, answer)
 	}
 	n.call(submit, serve)
 
@@ -232,7 +235,7 @@ func requestOf(r *ledger.Request) *record.Request {
 func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	order := &record.Order{
 		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(), Spoiled: o.Spoiled.Word(),
-		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber, AwaitsLoansFrom: o.AwaitedLenders(),
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}
 	if d := o.DataStanding(); o.State.Ended() {
