@@ -63,7 +63,7 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	serve := func(answer func(ledger.Result)) {
 		admit := &ledger.Admit{Request: r, Sightings: sightings[:min(len(sightings), ledger.FewSightings)]}
 		if n.physical() && r.Target != nil {
-			admit = control.Admit(n.charter, n.ledger.Sky(), r, n.mission())
+			admit = control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
 		}
 		n.submit(admit, answer)
 	}
