@@ -168,6 +168,8 @@ A leader that searched faster therefore failed it, with 244. It now counts those
 
 ## The fleet
 No test was replaced. Only where a retirement was proposed, the auditor and the check of promises expect no grant beyond it, and the auditor counts an order that it withdrew as not due.
+The first run of the scenario `retire` broke `true_refusals` twice, because that check counted the retired imager's sightings against `not_visible`. It now leaves that imager out.
+`TestSignaturesCoverEverythingButAddresses` frees `RetiredAt`, which no charter's file can hold.
 `darkness_is_true` counts an added satellite only once the nation has heard of it.
 ## Earmarks
 | was | is | why |

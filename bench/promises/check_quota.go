@@ -248,7 +248,7 @@ func checkTrueRefusals(f *Facts, v *Finding) {
 			"no_pass": room.Contact && !f.overloaded(l.sent(), t.Call.Got), "behind_lane": room.NoLane}[reason]
 		for at := max(l.Request.NotBefore, f.mission(t.Call.Got+5)); (reason == "not_visible" || reason == "no_light") && at+60 < l.Request.NotAfter; at += 20 {
 			for s, o := range sky[:f.imagers()] {
-				untrue = untrue || l.Request.seenWell(f.Fleet[s], o, at, at+Stamp(l.Request.Duration))
+				untrue = untrue || f.retirement(s, t.Call.Got) == nil && l.Request.seenWell(f.Fleet[s], o, at, at+Stamp(l.Request.Duration))
 			}
 		}
 		v.expect(!untrue, "%v was turned down by %v for a reason that is not so: "+reason, l, t.Call)

@@ -53,7 +53,7 @@ func TestSignaturesCoverEverythingButAddresses(t *testing.T) {
 	eachField("", reflect.ValueOf(c).Elem(), func(path string) {
 		c.fingerprint.Store(nil)
 		free := strings.HasSuffix(path, ".Address") || strings.HasSuffix(path, ".API") ||
-			path == ".Rosters" || path == ".Stations.OutOfService" // rosters bear signatures of their own
+			path == ".Rosters" || path == ".Stations.OutOfService" || path == ".Satellites.RetiredAt" // rosters and rulings bear signatures of their own
 		if err := c.Verify(); (err == nil) != free {
 			t.Errorf("after a change to %s, Verify says %v", path, err)
 		}
