@@ -17,6 +17,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 ## Lending
 - [lending-ahead](lending-ahead.md): ask ahead from a forecast, and let an order wait only when that can help.
 - [the-reserve](the-reserve.md): what a reserve costs and buys; its 4% was later replaced by the cushion.
+- [delayed-orders](delayed-orders.md): an order borrows before its lane passes idle quota, loans are small, and what `random` still loses.
+- [second-trips](second-trips.md): refunds for asks that bring a loan, and floors that borrowers remember.
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
 - [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
@@ -52,6 +54,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 ## Stations and satellites
 - [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.
+- [light-and-angle](light-and-angle.md): sightings are cut down and ranked outside the ledger, and the leader serves many searches in a tick.
 - [what-slew-costs](what-slew-costs.md): every order claims the worst slew, and blocks grow by as much.
 - [antenna-scheduling](antenna-scheduling.md): antennas are planned by the hour, the longest unseen satellite first.
 - [flight-notices](flight-notices.md): blackouts, outages and elements go by the authority log, and a revocation changes the pilot.
@@ -352,6 +355,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bugs 272, 275 and 276](a-new-life.md): orders that the keepers held were not read back.
 - [Bug 280](a-copy-elsewhere.md): a nation that was rolled back while its stations were down granted a second twice.
 - [Bug 284](bugs/bug-284-two-branches.md): after a rollback that a start did not notice, lost orders were denied and dropped.
+- [Bug 320](bugs/bug-320-a-panic-that-hung.md): under overload a replica could hang for good.
 - [Bug 283](bugs/bug-283-a-lost-attempt.md): an old ledger said that a retryable refusal never ran, though its next attempt had.
 - [Bug 273](bugs/bug-273-two-lost-nations.md): two nations of four that lost their disks together could never come back.
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.
