@@ -36,7 +36,9 @@ var layers = [][]string{
 	{"rules/control"},
 	{"rules/lending", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
-	{"rules/roster", "rules/pilot"},
+	{"rules/roster"},
+	{"rules/fleet"},
+	{"rules/pilot"},
 	{"rules/escrow", "rules/chain", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"},
 	{"rules/sequence", "world/truth"},
 	{"world/charter"},
@@ -44,7 +46,7 @@ var layers = [][]string{
 	{"client"},
 }
 
-var pure = []string{"rules/roster", "rules/pilot", "rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"}
+var pure = []string{"rules/fleet", "rules/roster", "rules/pilot", "rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"}
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.

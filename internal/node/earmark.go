@@ -28,7 +28,7 @@ func (s *partnerService) Earmark(ctx context.Context, signed *msg.Signed) (*msg.
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	caller, _ := wire.Caller(ctx)
-	word, err := ledger.OpenWord(n.charter, mandates, caller.Nation, n.Nation(), signed)
+	word, err := ledger.OpenWord(n.Edition(), mandates, caller.Nation, n.Nation(), signed)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}

@@ -55,7 +55,7 @@ func (s *server) forecastView(view *client.Order) {
 	if view.Window == nil {
 		return
 	}
-	if view.SlewS = s.charter.Satellites[*view.Satellite].SlewS; view.Target != nil && view.View == nil {
+	if view.SlewS = s.node.Edition().Satellites[*view.Satellite].SlewS; view.Target != nil && view.View == nil {
 		at, middle := *view.Target, view.Window.Start.Unix()+view.DurationS/2
 		view.View = new(viewAt(at, middle, s.node.Sky().OffNadirDeg(*view.Satellite, at[0], at[1], middle)))
 	}

@@ -1,6 +1,6 @@
 package ledger
 
-// A granted order is spoiled if a blackout, an outage or a fresh orbit means that it can't run. One that is not sealed
+// A granted order is spoiled if a blackout, an outage, a fresh orbit or a retirement means that it can't run. One that is not sealed
 // then expires. A sealed one is withdrawn as a cancelled one is, and its satellite has the last word. Either way that is
 // final, so a pilot that keeps changing its mind changes each order only once.
 
@@ -73,6 +73,8 @@ func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
 		switch {
 		case b.state.Ended() || b.cancelling:
 			continue
+		case b.End > l.charter.Satellites[ln.satellite].ServesUntil():
+			reasons = append(reasons, msg.Reason_RETIRED)
 		case len(ln.closed.Within(ln.claim(b.Run))) > 0:
 			reasons = append(reasons, msg.Reason_BLACKOUT)
 		case stranded && calledOff < b.Start:

@@ -56,6 +56,7 @@ const (
 	Reason_NEW_ORBIT      Reason = 622 // by fresh elements its target is out of view, or no contact is left before its window
 	// From the ledger, for an order that was granted on a promised deed.
 	Reason_LOAN_UNCONFIRMED Reason = 520 // that did not count before the window came
+	Reason_RETIRED          Reason = 640 // from the ledger: the partners have retired the satellite by then
 	// From the satellite.
 	Reason_STALE_EPOCH     Reason = 9
 	Reason_NOT_HOLDER      Reason = 10
@@ -103,6 +104,7 @@ var (
 		621: "STATION_OUTAGE",
 		622: "NEW_ORBIT",
 		520: "LOAN_UNCONFIRMED",
+		640: "RETIRED",
 		9:   "STALE_EPOCH",
 		10:  "NOT_HOLDER",
 		11:  "OVER_BUDGET",
@@ -145,6 +147,7 @@ var (
 		"STATION_OUTAGE":        621,
 		"NEW_ORBIT":             622,
 		"LOAN_UNCONFIRMED":      520,
+		"RETIRED":               640,
 		"STALE_EPOCH":           9,
 		"NOT_HOLDER":            10,
 		"OVER_BUDGET":           11,
@@ -1650,7 +1653,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
 	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
-	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xbc\x05\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xca\x05\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1679,7 +1682,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\bBLACKOUT\x10\xec\x04\x12\x13\n" +
 	"\x0eSTATION_OUTAGE\x10\xed\x04\x12\x0e\n" +
 	"\tNEW_ORBIT\x10\xee\x04\x12\x15\n" +
-	"\x10LOAN_UNCONFIRMED\x10\x88\x04\x12\x0f\n" +
+	"\x10LOAN_UNCONFIRMED\x10\x88\x04\x12\f\n" +
+	"\aRETIRED\x10\x80\x05\x12\x0f\n" +
 	"\vSTALE_EPOCH\x10\t\x12\x0e\n" +
 	"\n" +
 	"NOT_HOLDER\x10\n" +
