@@ -20,6 +20,7 @@ A new satellite needed a new Accord, with empty ledgers. About 100 places in the
 - **Claims overtake authority** after a cut, on purpose, and a mirror drops a bad claim for good. To pause the log would mean decoding every chunk twice. So a claim says that its satellite was added, and is kept with no check of its budget or allowance for its slew.
 - **A station turns down a whole timetable** for one unknown satellite. Ours asks again once it has heard. One of wire 11 is sent only the founders' contacts.
 - **A restored ledger** would have dropped the copy's orders on satellites that its backup lacks. The rulings that the keeper's handshake brought now go first in the same commit.
+  A review found that too little, since a keeper of wire 11 never hears of one. So the copy has the rulings too, again each day.
 - **A lender that has not heard** answers "later", so that the borrower's refusal is not final.
 
 ## How it is checked

@@ -123,6 +123,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		changes := decode(entry, new(Changes))
 		piece.Votes, piece.Revoked = append(piece.Votes, changes.Votes...), append(piece.Revoked, changes.Revoked...)
 		piece.Closures, piece.Orbits = append(piece.Closures, changes.Closures...), append(piece.Orbits, changes.Orbits...)
+		piece.Fleet = append(piece.Fleet, changes.Fleet...)
 		enoughBytes -= len(entry)
 		for _, serial := range changes.Orders {
 			if has[serial] {
@@ -145,6 +146,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 
 // takeRecords adds what the ledger lacks of a piece. A new life takes only a former life's orders. Pieces may come in any order, and any number of times.
 func (l *Ledger) takeRecords(piece *Records) {
+	_ = l.changeFleet(piece.Fleet...) // it fails only for a thief's
 	orders := slices.DeleteFunc(slices.Clone(piece.Orders), func(o *Order) bool {
 		return !l.wellFormed(o) || !l.halted() && o.Serial > l.life.formerSerials()
 	})

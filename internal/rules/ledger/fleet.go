@@ -57,7 +57,7 @@ func (l *Ledger) changeFleet(rulings ...*msg.Assents) error {
 	for i, r := range after.Fleet().Rulings() {
 		if saved.Fleet = append(saved.Fleet, r.Assents); i >= had {
 			l.sequence.Decide(l.store, r.Assents)
-			l.publish(&msg.Notice{About: &msg.Notice_FleetRuling{FleetRuling: r.Assents}})
+			l.passOn(r)
 			l.note("", "ruling", "the nations signed ruling %d: %s", r.Assents.Place, fleet.Describe(r.Change))
 		}
 	}
@@ -98,10 +98,17 @@ func (l *Ledger) retiredBefore(satellite int, r *Request, allowed escrow.Run) bo
 	return max(allowed.Start, l.Now())+r.DurationS > l.charter.Satellites[satellite].ServesUntil()
 }
 
+// passOn gives a ruling to the partners, and to the nation's copy, whose keepers may hear of it in no other way.
+func (l *Ledger) passOn(r fleet.Ruling) {
+	l.publish(&msg.Notice{About: &msg.Notice_FleetRuling{FleetRuling: r.Assents}})
+	l.copier.changes().Fleet = []*msg.Assents{r.Assents}
+	l.copier.flush(l.store, l.totals, nil)
+}
+
 // republishFleet keeps the rulings and the nation's vote within the part of the log that is retained.
 func (l *Ledger) republishFleet() {
 	for _, r := range l.rosters.Fleet().Rulings() {
-		l.publish(&msg.Notice{About: &msg.Notice_FleetRuling{FleetRuling: r.Assents}})
+		l.passOn(r)
 	}
 	if vote := l.fleetVotes.Of(l.rosters.Fleet(), l.self, l.hour()); vote != nil {
 		l.publish(&msg.Notice{About: &msg.Notice_FleetVote{FleetVote: vote}})

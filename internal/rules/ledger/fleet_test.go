@@ -161,3 +161,33 @@ func TestARetirementLeavesEarlierWindowsAlone(t *testing.T) {
 	w.expectStanding(w.orderIn(4), msg.State_HELD, 0)
 	w.expectStanding(w.orderIn(6), msg.State_REFUSED, msg.Reason_RETIRED)
 }
+
+// No partner is in reach, and no handshake brings the ruling.
+func TestABackupFromBeforeAnAdditionGetsItsOrdersThereBackFromTheCopy(t *testing.T) {
+	w := fourUpgraded(t)
+	backup, added, start := w.nations[0].store.Clone(), int32(len(w.charter.Satellites)), w.start+hourS
+	w.changeFleet(w.addition("new"), 0, 1, 2)
+	w.tick(0)
+	replan := &msg.Replan{Hour: start / hourS, Satellite: added, Contacts: []*msg.Contact{{Satellite: added, Start: start, End: start + 200}}}
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Replans{Replans: &msg.Replans{Replans: []*msg.Replan{replan}}}}).Err)
+	o := w.order(0, &ledger.Request{Satellite: added, NotBefore: w.start + 9*hourS, DurationS: 1})
+	w.expectStanding(o, msg.State_HELD, 0)
+	elsewhere := w.copyOf(0)
+	w.restoreMarked(0, backup)
+	if w.readBack(0, elsewhere); w.findOrder(0, o.Request.Id).GetStart() != o.Start {
+		t.Errorf("it has only %v", w.orders(0))
+	}
+	w.compareTwins()
+}
+
+func TestANewLifeWaitsForTheReportOfASatelliteThatIsAddedLater(t *testing.T) {
+	w := newWorld(t)
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	w.wait(w.now + 24*hourS) // each says its release again
+	w.meet(0, 1, 2)
+	w.changeFleet(w.addition("new"), 0, 1, 2)
+	if w.expectFleet(0, "new"); !w.nations[0].Uncleared(len(w.charter.Satellites), w.now/hourS+8) {
+		t.Error("it would grant where its old site may have")
+	}
+}
