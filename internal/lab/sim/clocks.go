@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
@@ -20,12 +21,27 @@ func (w *world) skew(length time.Duration) {
 		p := &pick(w, w.stations...).process
 		w.setWrong(p, record.Fault{Stations: []int{p.index}}, byS, length)
 	default:
-		if s := pick(w, w.satellites...); byS < 0 && byS%2 == 0 && !s.down {
-			w.freeze(s, min(-byS, int64(length.Seconds()*speed/2)), length)
+		if s := pick(w, w.satellites...); (byS < 0 && byS%2 == 0 || byS%4 == 0) && byS != 0 && !s.down {
+			w.freeze(w.nextToRun(s), min(max(byS, -byS), int64(length.Seconds()*speed/2)), length)
 		} else {
 			w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}}, byS, length)
 		}
 	}
+}
+
+// nextToRun returns the satellite that has the soonest work, or the given one if none has any.
+// A freeze is hardest to notice if no contact comes between it and a run.
+func (w *world) nextToRun(chosen *satellite) *satellite {
+	soonest := int64(math.MaxInt64)
+	for _, s := range w.satellites {
+		if s.down {
+			continue
+		}
+		if at, ok := s.computer.Next(); ok && at < soonest {
+			chosen, soonest = s, at
+		}
+	}
+	return chosen
 }
 
 // freeze stops a satellite and all of its clocks, as a hypervisor can. Its uptime never makes that up.
