@@ -35,6 +35,7 @@ type Changes struct {
 	Revoked       []*Token               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
 	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
+	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +126,13 @@ func (x *Changes) GetOrbits() []*OrbitInUse {
 	return nil
 }
 
+func (x *Changes) GetFleet() []*msg.Assents {
+	if x != nil {
+		return x.Fleet
+	}
+	return nil
+}
+
 // Records are what a piece of the copy holds: all that some Changes name, as it stood when the piece was made.
 type Records struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -134,6 +142,7 @@ type Records struct {
 	Revoked       []*Token               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
 	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
+	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +215,13 @@ func (x *Records) GetClosures() []*msg.Closures {
 func (x *Records) GetOrbits() []*OrbitInUse {
 	if x != nil {
 		return x.Orbits
+	}
+	return nil
+}
+
+func (x *Records) GetFleet() []*msg.Assents {
+	if x != nil {
+		return x.Fleet
 	}
 	return nil
 }
@@ -484,7 +500,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xa6\x02\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xce\x02\n" +
 	"\aChanges\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
@@ -495,7 +511,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x05votes\x18\x05 \x03(\v2\x0e.boreal.SignedR\x05votes\x12.\n" +
 	"\arevoked\x18\x06 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\x12-\n" +
 	"\bclosures\x18\xec\x04 \x03(\v2\x10.boreal.ClosuresR\bclosures\x122\n" +
-	"\x06orbits\x18\xed\x04 \x03(\v2\x19.boreal.ledger.OrbitInUseR\x06orbits\"\xa3\x02\n" +
+	"\x06orbits\x18\xed\x04 \x03(\v2\x19.boreal.ledger.OrbitInUseR\x06orbits\x12&\n" +
+	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\"\xcb\x02\n" +
 	"\aRecords\x12,\n" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
 	"\n" +
@@ -504,7 +521,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x05votes\x18\x03 \x03(\v2\x0e.boreal.SignedR\x05votes\x12.\n" +
 	"\arevoked\x18\x04 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\x12-\n" +
 	"\bclosures\x18\xec\x04 \x03(\v2\x10.boreal.ClosuresR\bclosures\x122\n" +
-	"\x06orbits\x18\xed\x04 \x03(\v2\x19.boreal.ledger.OrbitInUseR\x06orbits\"D\n" +
+	"\x06orbits\x18\xed\x04 \x03(\v2\x19.boreal.ledger.OrbitInUseR\x06orbits\x12&\n" +
+	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\"D\n" +
 	"\fCopyProgress\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x05R\areached\"\x94\x01\n" +
@@ -547,26 +565,29 @@ var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*Token)(nil),         // 6: boreal.ledger.Token
 	(*msg.Closures)(nil),  // 7: boreal.Closures
 	(*OrbitInUse)(nil),    // 8: boreal.ledger.OrbitInUse
-	(*Order)(nil),         // 9: boreal.ledger.Order
-	(*msg.Timetable)(nil), // 10: boreal.Timetable
+	(*msg.Assents)(nil),   // 9: boreal.Assents
+	(*Order)(nil),         // 10: boreal.ledger.Order
+	(*msg.Timetable)(nil), // 11: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	5,  // 0: boreal.ledger.Changes.votes:type_name -> boreal.Signed
 	6,  // 1: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
 	7,  // 2: boreal.ledger.Changes.closures:type_name -> boreal.Closures
 	8,  // 3: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
-	9,  // 4: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
-	10, // 5: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
-	5,  // 6: boreal.ledger.Records.votes:type_name -> boreal.Signed
-	6,  // 7: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
-	7,  // 8: boreal.ledger.Records.closures:type_name -> boreal.Closures
-	8,  // 9: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
-	1,  // 10: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 4: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
+	10, // 5: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
+	11, // 6: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
+	5,  // 7: boreal.ledger.Records.votes:type_name -> boreal.Signed
+	6,  // 8: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
+	7,  // 9: boreal.ledger.Records.closures:type_name -> boreal.Closures
+	8,  // 10: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
+	9,  // 11: boreal.ledger.Records.fleet:type_name -> boreal.Assents
+	1,  // 12: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }
