@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
@@ -22,26 +21,31 @@ func (w *world) skew(length time.Duration) {
 		w.setWrong(p, record.Fault{Stations: []int{p.index}}, byS, length)
 	default:
 		if s := pick(w, w.satellites...); (byS < 0 && byS%2 == 0 || byS%4 == 0) && byS != 0 && !s.down {
-			w.freeze(w.nextToRun(s), min(max(byS, -byS), int64(length.Seconds()*speed/2)), length)
+			w.freezeBeforeRun(s, min(max(byS, -byS), int64(length.Seconds()*speed/2)), length)
 		} else {
 			w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}}, byS, length)
 		}
 	}
 }
 
-// nextToRun returns the satellite that has the soonest work, or the given one if none has any.
-// A freeze is hardest to notice if no contact comes between it and a run.
-func (w *world) nextToRun(chosen *satellite) *satellite {
-	soonest := int64(math.MaxInt64)
+// freezeBeforeRun freezes the satellite that has the soonest work, just before that is due, since a freeze is
+// hardest to notice if no contact comes between it and a run. If none has any in time, it freezes the given one now.
+func (w *world) freezeBeforeRun(chosen *satellite, forS int64, length time.Duration) {
+	soonest, delay := w.closing-length-w.now, time.Duration(0)
 	for _, s := range w.satellites {
 		if s.down {
 			continue
 		}
-		if at, ok := s.computer.Next(); ok && at < soonest {
-			chosen, soonest = s, at
+		if at, ok := s.computer.Next(); ok && w.wall(max(at-s.clock()-1, 0)) < soonest {
+			delay = w.wall(max(at-s.clock()-1, 0))
+			chosen, soonest = s, delay
 		}
 	}
-	return chosen
+	w.after(delay, func() {
+		if !chosen.down {
+			w.freeze(chosen, forS, length)
+		}
+	})
 }
 
 // freeze stops a satellite and all of its clocks, as a hypervisor can. Its uptime never makes that up.
