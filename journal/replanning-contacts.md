@@ -26,3 +26,13 @@ We don't, since grants count on their bytes, and a pilot could then harm satelli
 ## Judging a partner's contacts
 A timetable with a contact that the charter's orbits rule out is left out whole, with an incident. Now two honest nations may fly different elements, so a timetable says whether it was planned by the charter's.
 If not, a contact that our own elements rule out only has the leader recheck that satellite, and no grant counts on it meanwhile. Dropping it on arrival would be wrong, since a replan can come before its elements.
+
+## Cost
+`BenchmarkAWholeFleetsElements` loads every satellite's elements into one ledger, and does all the replans and rechecks. These are single runs on a busy machine.
+
+| satellites | moved by | in all | the longest that an order could wait |
+|---|---|---|---|
+| 240 | 10 ms | 0.25 s | 10 ms |
+| 240 | 9 minutes | 0.7 s | 1 ms |
+| 5,000 | 10 ms | 0.55 s | 9 ms |
+| 5,000 | 9 minutes | 23 s | 18 ms |
