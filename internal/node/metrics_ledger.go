@@ -22,6 +22,7 @@ var (
 	shortSatellites = prometheus.NewDesc("boreal_quota_short_satellites",
 		"On how many satellites the next mission hour has under a tenth of the nation's share of energy or storage free.", nil, nil)
 	rulings             = prometheus.NewDesc("boreal_rulings", "How far the nation has the Accord's sequence of rulings, with no gap.", nil, nil)
+	satellites          = prometheus.NewDesc("boreal_satellites", "The fleet, as far as the nation has heard of its changes.", []string{"state"}, nil)
 	rosterVersions      = prometheus.NewDesc("boreal_roster_version", "The version of each nation's roster by which this replica admits keys.", []string{"of"}, nil)
 	queuedOrders        = prometheus.NewDesc("boreal_queued_orders", "Orders that wait for quota.", nil, nil)
 	awaitingOrders      = prometheus.NewDesc("boreal_orders_awaiting_loans", "Granted orders that wait for a loan's countersignatures.", nil, nil)
@@ -77,10 +78,15 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	n.collectFlight(emit)
 
 	var free, claimed amounts
-	var short int64
-	for satellite := range n.charter.Satellites {
+	var short, retired int64
+	fleet := n.Edition().Satellites
+	for satellite := range fleet {
 		n.look(func(l *ledger.Ledger) {
-			left, share := l.Free(satellite, hour), n.charter.Share(satellite, n.Nation())
+			if l.Now() >= fleet[satellite].ServesUntil() {
+				retired++
+				return
+			}
+			left, share := l.Free(satellite, hour), n.Edition().Share(satellite, n.Nation())
 			free.add(left)
 			claimed.add(l.Claimed(satellite, hour))
 			if 100*left.Budget.EnergyJ < shortPercent*share.EnergyJ || 100*left.Budget.StorageMB < shortPercent*share.StorageMB {
@@ -89,6 +95,8 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 		})
 	}
 	emit(shortSatellites, short)
+	emit(satellites, int64(len(fleet))-retired, "in_service")
+	emit(satellites, retired, "retired")
 	for state, sum := range map[string]amounts{"free": free, "claimed": claimed} {
 		emit(quotaSeconds, sum.seconds, state)
 		emit(quotaJoules, sum.energyJ, state)

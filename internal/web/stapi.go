@@ -157,10 +157,10 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 	}
 	r := search.Request
 	r.ID, r.NotBefore, r.NotAfter = "trial", time.Time{}, time.Time{}
-	trial, wrong := checkRequest(s.charter, &r)
+	trial, wrong := checkRequest(s.node.Edition(), &r)
 	if wrong != nil && r.Satellite != nil { // a filter may name one that can't take the order, and then finds nothing
 		r.Satellite = nil
-		trial, wrong = checkRequest(s.charter, &r)
+		trial, wrong = checkRequest(s.node.Edition(), &r)
 	}
 	if wrong != nil {
 		return nil, wrong
@@ -200,7 +200,7 @@ func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, wrong := checkRequest(s.charter, &in)
+	request, wrong := checkRequest(s.node.Edition(), &in)
 	if wrong != nil {
 		return nil, wrong
 	}

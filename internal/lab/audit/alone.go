@@ -103,7 +103,8 @@ func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses
 	case o != nil && o.Reason == "uncleared" && e.awaitsTestimony(s.nation, *r.Satellite, s.sent, answer.Answered):
 		return 0, false
 	}
-	return e.plainRoom(lanes.of(e, s.nation, *r.Satellite), s.sent, answer)
+	start, fits = e.plainRoom(lanes.of(e, s.nation, *r.Satellite), s.sent, answer)
+	return start, fits && !e.mayBeRetired(*r.Satellite, start+r.DurationS, answer.Answered)
 }
 
 // keyAway reports whether the record shows a nation without a new key, at some time between two others.

@@ -47,6 +47,7 @@ var checks = []check{
 	{"transfers_are_whole", "A deed moves all or nothing, once, and quotas never sum above capacity.", false, transfersAreWhole},
 	{"stale_never_runs", "A satellite runs no stale epoch, and no mandate that it knows is revoked.", true, staleNeverRuns},
 	{"revocations_hold", "Only a majority revokes, and a nation that knows stops granting.", false, revocationsHold},
+	{"retirements_hold", "A nation that knows of a satellite's retirement grants nothing beyond it.", false, retirementsHold},
 	{"runs_once", "A satellite runs an order once, in its window, and one at a time.", true, runsOnce},
 	{"acknowledgment_order", "An owner's orders run in the order that its clients saw them acknowledged.", false, acknowledgmentOrder},
 	{"own_orders_at_once", "Every replica shows an owner its latest word on an order.", false, ownOrdersAtOnce},

@@ -226,7 +226,7 @@ func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	}
 	go a.folder.keepAlive(a.stopping)
 	a.clock.Set(setting)
-	for _, p := range slices.Concat(a.processes, a.rosters.stations(false)) {
+	for _, p := range slices.Concat(a.processes, a.rosters.processes(false)) {
 		err = errors.Join(err, p.change(p.retime))
 	}
 	time.Sleep(time.Until(setting.Wall))
@@ -244,7 +244,7 @@ func (a *Accord) Advance(by time.Duration) error {
 		return err
 	}
 	a.clock.Set(setting)
-	for _, p := range slices.Concat(a.processes, a.rosters.stations(false)) {
+	for _, p := range slices.Concat(a.processes, a.rosters.processes(false)) {
 		err = errors.Join(err, p.change(p.retime))
 	}
 	return err
@@ -257,7 +257,7 @@ func (a *Accord) Stop() error { return a.stop() }
 func (a *Accord) shutDown() error {
 	close(a.stopping)
 	var ending sync.WaitGroup
-	for _, p := range slices.Concat(a.processes, a.rosters.stations(true)) {
+	for _, p := range slices.Concat(a.processes, a.rosters.processes(true)) {
 		ending.Go(p.retire)
 	}
 	ending.Wait()
@@ -283,7 +283,7 @@ func (a *Accord) Clock() *clock.Clock { return a.clock }
 // APIs returns the base URL of each of a nation's replicas.
 func (a *Accord) APIs(nation int) []string {
 	var urls []string
-	for _, replica := range a.edition().Nations[nation].Replicas {
+	for _, replica := range a.Edition().Nations[nation].Replicas {
 		urls = append(urls, "http://"+replica.API)
 	}
 	return urls

@@ -27,7 +27,7 @@ func (w *world) found() {
 	must(err)
 	c.HorizonS = pick[int64](w, 3, 3, 4, 4, 8) * escrow.HourS
 	c.UplinkBitS = pick[int64](w, ampleBitS, ampleBitS, 2_000, 600)
-	if w.chance(0.25) { // so that data waits its turn, and some is erased
+	if w.Seed%4 == 1 { // so that data waits its turn, and some is erased
 		c.DownlinkBitS, c.Satellites[0].RetentionS = 40_000_000, 2*escrow.HourS
 	}
 
@@ -45,6 +45,7 @@ func (w *world) found() {
 		c.Satellites[i].Key, c.Satellites[i].SealKey = public(key), charter.SealKey(key).PublicKey().Bytes()
 	}
 	must(keys.SignAll(c))
+	w.founding, c = c, w.withSpare(c, keys)
 
 	// Another part of the orbits gives other passes, and some runs cross midnight.
 	began := c.Start.Unix() + w.number(0, 48*escrow.HourS)

@@ -75,6 +75,9 @@ func (l *loop) forgetTallies() {
 
 // receive takes an envelope, whose Raft message, if any, is m.
 func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Message) {
+	if l.view.Lead == raftID(from.member) {
+		l.leaderWatch.hear(l.now, l.config.ElectionTimeout)
+	}
 	if envelope.Session != from.session {
 		from.session = envelope.Session
 		l.forgetTallies()
@@ -99,7 +102,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 	case m == nil:
 	case envelope.Echo != l.challenge:
 		l.send(from, parcel{})
-	case l.node != nil && envelope.History == l.history && l.worksWith(from.member) && l.mayHear(m) && l.canTake(m):
+	case l.node != nil && envelope.History == l.history && l.worksWith(from.member) && l.mayHear(m) && l.canTake(m) && !l.passesOver(m):
 		_ = l.node.Step(m) // only proposals can fail
 	}
 }

@@ -81,6 +81,18 @@ func (m *Admit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.MustNotWait {
+		i--
+		if m.MustNotWait {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Follows {
 		i--
 		if m.Follows {
@@ -424,6 +436,9 @@ func (m *Admit) SizeVT() (n int) {
 	if m.Follows {
 		n += 2
 	}
+	if m.MustNotWait {
+		n += 3
+	}
 	if m.Searched != nil {
 		l = m.Searched.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -665,6 +680,26 @@ func (m *Admit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Follows = bool(v != 0)
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustNotWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustNotWait = bool(v != 0)
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Searched", wireType)
