@@ -34,3 +34,7 @@ Withdrawing also stops the order on a satellite that has not heard the pilot, or
 ## An outage calls contacts off, and moves none
 The earlier line moved them to other antennas, where only 9 of 69 found room. Now they stay in the timetable, and every ledger passes them over. That takes no floating point, so it holds from
 the commit on, and lifting the outage restores them exactly. A station used to drop a contact's bookings with the contact, and owners would have taken them for delivered. They now stay.
+
+## What we overlooked
+A lift reaches partners at once, but the satellite only at the pilot's next contact. In between, they grant orders that it refuses. We had thought only about the opposite direction.
+An owner's bare word can't lift a blackout, or any nation could image during a burn. The cure is a lift that the pilot signs and anyone carries, or a report that says which list is on board. Neither is built.
