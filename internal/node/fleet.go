@@ -51,7 +51,15 @@ func (n *Node) VoteOnFleet(ctx context.Context, change *msg.FleetChange, by stri
 // flies reports whether a line's station can be told of a contact. One of wire 11 would turn down the
 // whole timetable for a satellite that was added.
 func (ln *line) flies(c *msg.Contact) bool {
-	n := ln.node
-	return int(c.Station) == ln.station &&
-		(int(c.Satellite) < n.charter.Founders() || n.endpoint.WireWith(wire.Identity{Role: wire.Station, Nation: n.Nation(), Index: ln.station}) >= fleet.Wire)
+	return int(c.Station) == ln.station && (int(c.Satellite) < ln.node.charter.Founders() || ln.sharedWire() >= fleet.Wire)
+}
+
+// tooOld reports whether the fleet has satellites that a line's station is known not to fly.
+func (ln *line) tooOld() bool {
+	c := ln.node.Rosters().Charter()
+	return len(c.Satellites) > c.Founders() && ln.sharedWire() != 0 && ln.sharedWire() < fleet.Wire
+}
+
+func (ln *line) sharedWire() int {
+	return ln.node.endpoint.WireWith(wire.Identity{Role: wire.Station, Nation: ln.node.Rosters().Charter().Station(ln.station).Nation, Index: ln.station})
 }

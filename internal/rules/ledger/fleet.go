@@ -86,11 +86,26 @@ func (l *Ledger) addLanes() {
 			l.life.save(l.store)
 			l.suspectFormerLife(ln)
 		}
+		ln.FittedBy = l.Now() + fittingS
+		l.saveLane(ln)
 		l.touch(ln)
 		l.doubt(i) // so that the leader fits it into the hours that are planned already
 	}
 	l.contactsRevision = l.totals.Revision
 	l.testifyAgain()
+}
+
+// fittingS is how long contacts with an added satellite are awaited. A nation that finds no gap publishes nothing.
+const fittingS = escrow.HourS
+
+// fitting reports whether a nation may yet fit an added satellite into the hours that it has published.
+func (l *Ledger) fitting(ln *lane, nation int) bool {
+	return l.Now() < ln.FittedBy && !slices.ContainsFunc(ln.contacts, func(c Contact) bool { return l.charter.Stations[c.Station].Nation == nation })
+}
+
+// tooOldFor reports whether a contact's station must be upgraded before it can fly a satellite.
+func (l *Ledger) tooOldFor(ln *lane, c Contact) bool {
+	return slices.Contains(l.totals.OldStations, int32(c.Station)) && ln.satellite >= l.charter.Founders()
 }
 
 // retiredBefore reports whether a satellite retires before a request could end, if that started as soon as a range allows.

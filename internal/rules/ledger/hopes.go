@@ -120,7 +120,11 @@ func (l *Ledger) unpublishedEnd(ln *lane, nation int) int64 {
 	if l.publishedTo[nation] == noStations || !l.carries(nation, ln) {
 		return maxTime
 	}
-	return max(l.publishedTo[nation]*escrow.HourS, l.soonest()+l.delayS) + 1 + ln.slewS
+	from := l.soonest() + l.delayS
+	if !l.fitting(ln, nation) {
+		from = max(from, l.publishedTo[nation]*escrow.HourS)
+	}
+	return from + 1 + ln.slewS
 }
 
 // hopedEnd is the soonest end of a contact that is only hoped for, or maxTime.

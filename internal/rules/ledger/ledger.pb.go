@@ -963,8 +963,9 @@ type Tick struct {
 	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
-	LastStarts []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
-	Copy       *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
+	LastStarts  []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
+	OldStations []int32       `protobuf:"varint,620,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"` // those that can fly no added satellite, if there is one; only if surveyed
+	Copy        *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The satellites, in order, whose segments could not be sent again for some seconds, however urgently.
 	Backlogged    []int32 `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1060,6 +1061,13 @@ func (x *Tick) GetMissingKeys() [][]byte {
 func (x *Tick) GetLastStarts() []int64 {
 	if x != nil {
 		return x.LastStarts
+	}
+	return nil
+}
+
+func (x *Tick) GetOldStations() []int32 {
+	if x != nil {
+		return x.OldStations
 	}
 	return nil
 }
@@ -1367,7 +1375,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\x8c\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xb0\x03\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
@@ -1378,7 +1386,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\adoubted\x18\x12 \x03(\x05R\adoubted\x12!\n" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
 	"\vlast_starts\x18\x13 \x03(\x03R\n" +
-	"lastStarts\x120\n" +
+	"lastStarts\x12\"\n" +
+	"\fold_stations\x18\xec\x04 \x03(\x05R\voldStations\x120\n" +
 	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18q \x03(\x05R\n" +

@@ -77,7 +77,7 @@ func (l *Ledger) ReplansFrom() int64 {
 
 // Flies reports whether a contact with a satellite is expected to happen: no outage calls it off, and the orbit allows it.
 func (l *Ledger) Flies(satellite int, c Contact) bool {
-	return !l.closures.callOff(c) && l.lanes[satellite].sees(c)
+	return !l.closures.callOff(c) && l.lanes[satellite].sees(c) && !l.tooOldFor(&l.lanes[satellite], c)
 }
 
 // replan takes in and publishes the nation's own.

@@ -42,6 +42,9 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
 			l.survey(t.Unreachable)
 		}
+		if !slices.Equal(t.OldStations, l.totals.OldStations) {
+			l.totals.OldStations, l.contactsRevision = t.OldStations, l.totals.Revision
+		}
 		l.noteHeardStations()
 	}
 	if !slices.Equal(t.LastStarts, l.totals.LastStarts) { // surveyed or not, since a new leader keeps only those that are fresh

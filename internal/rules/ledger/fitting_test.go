@@ -1,0 +1,55 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// fitAdded has a nation publish a contact with satellite 1 in the next hour.
+func (w *world) fitAdded(n int) {
+	start := w.now + hourS
+	r := &msg.Replan{Hour: start / hourS, Satellite: 1, Contacts: []*msg.Contact{{Station: int32(n), Satellite: 1, Start: start, End: start + 200}}}
+	w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Replans{Replans: &msg.Replans{Replans: []*msg.Replan{r}}}}).Err)
+	w.meet(0, n)
+}
+
+func (w *world) expectOnAdded(when string, withinS int64, reason msg.Reason, pending ...int32) {
+	no := w.nations[0].Explain(&ledger.Request{Id: "a", Satellite: 1, NotAfter: w.now + withinS, DurationS: 5}, nil, nil)
+	if no.Reason != reason || !slices.Equal(no.Missing.GetTimetables(), pending) {
+		w.t.Fatalf("%s: %+v", when, no)
+	}
+}
+
+func justAdded(t *testing.T) *world {
+	w := fourUpgraded(t)
+	for n := range w.nations {
+		w.tick(n)
+	}
+	w.changeFleet(w.addition("new"), 0, 1, 2, 3)
+	return w
+}
+
+func TestNoRefusalIsFinalWhileAnAddedSatellitesContactsAreFitted(t *testing.T) {
+	w := justAdded(t)
+	w.expectOnAdded("at first", 1800, msg.Reason_TIMETABLE_PENDING, 0, 1, 2, 3)
+	w.fitAdded(1)
+	w.expectOnAdded("once a partner has published", 1800, msg.Reason_TIMETABLE_PENDING, 0, 2, 3)
+	w.wait(w.now + hourS)
+	w.expectOnAdded("after an hour", 1800, msg.Reason_NO_PASS)
+}
+
+func TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite(t *testing.T) {
+	w := justAdded(t)
+	w.fitAdded(1)
+	founders := w.nations[0].Earliest(0)
+	w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, OldStations: []int32{0, 1}}}})
+	w.expectOnAdded("before its upgrade", 2*hourS, msg.Reason_TIMETABLE_PENDING, 0, 1, 2, 3)
+	if w.nations[0].Earliest(0) != founders {
+		t.Error("a founding satellite has lost a contact")
+	}
+	w.tick(0)
+	w.expectOnAdded("after it", 2*hourS, msg.Reason_NO_REASON)
+}
