@@ -8,16 +8,18 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// fitAdded has a nation publish a contact with satellite 1 in the next hour.
+func (w *world) firstAdded() int32 { return int32(len(w.charter.Satellites)) }
+
+// fitAdded has a nation publish a contact with the added satellite in the next hour.
 func (w *world) fitAdded(n int) {
 	start := w.now + hourS
-	r := &msg.Replan{Hour: start / hourS, Satellite: 1, Contacts: []*msg.Contact{{Station: int32(n), Satellite: 1, Start: start, End: start + 200}}}
+	r := &msg.Replan{Hour: start / hourS, Satellite: w.firstAdded(), Contacts: []*msg.Contact{{Station: int32(n), Satellite: w.firstAdded(), Start: start, End: start + 200}}}
 	w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Replans{Replans: &msg.Replans{Replans: []*msg.Replan{r}}}}).Err)
 	w.meet(0, n)
 }
 
 func (w *world) expectOnAdded(when string, withinS int64, reason msg.Reason, pending ...int32) {
-	no := w.nations[0].Explain(&ledger.Request{Id: "a", Satellite: 1, NotAfter: w.now + withinS, DurationS: 5}, nil, nil)
+	no := w.nations[0].Explain(&ledger.Request{Id: "a", Satellite: w.firstAdded(), NotAfter: w.now + withinS, DurationS: 5}, nil, nil)
 	if no.Reason != reason || !slices.Equal(no.Missing.GetTimetables(), pending) {
 		w.t.Fatalf("%s: %+v", when, no)
 	}
