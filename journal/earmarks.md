@@ -50,7 +50,7 @@ Holds were signed by each satellite's mandate, which made a stream of words for 
 
 **A witness** (`ledger/earmarks.go`)
 1. It goes by B's newest word (`LAST_TO_COME`). Nothing else ends an earmark (`ENDS_ON_RULING`, `ENDS_ON_RECORD`), until the record of its hour is forgotten.
-2. It commits an earmark before it says yes. It says no if another borrower has that slot of L's (`TWO_HOLDERS`), or B has 8 others; if it would not countersign for L there;
+2. It commits an earmark before it says yes. It says no if another borrower has that slot of L's (`TWO_HOLDERS`), or B has 24 others, or has begun half a million today; if it would not countersign for L there;
    if B's mandate there isn't live, or L's terms refuse B; or if L's release is too old.
 3. While an earmark stands, it records a deed of L's there only if that is to B, or B's word lets it *pass* (`PLEAS_PASS`).
 4. A yes lists what it has recorded there (`NO_RECORD`), and names the mandate that L had when the earmark began (`REFRESHES`). It is signed, with the roll.
@@ -98,6 +98,9 @@ None has budgets, a ruling on both parties, or nations of different releases.
 - **No earmark goes to a witness whose last answer is overdue.** The first drill ran while the machine's disk was saturated. Borrowed grants took 2,302 ms at the median, and 219 without earmarks a minute later.
   The load was not the same in both, so the cause is not proved. But a word costs each witness a commit, and gains nothing once it is late.
 - **The loser of a race waited 452 ms,** until the lender repeated a barred plea at once. It now waits up to 210.
+- **The limit rose from 8 to 24.** Orders for places spread over many slots. On `region:12` that took slow grants from 0.87% to 0.21%, and on `random:12` from 14.9% to 6.5%.
+  A liar can then block 60 of a lender's 17,280 slots, where it could block 20. It can borrow all that is free in those anyway.
+- **Earmarks have a daily room.** Each one that begins moves the copy's log on, so a liar could have added some gigabytes a day to it.
 
 ## What it gains
 Against direct delivery alone, which is the same commit with no epoch ever proposed.
@@ -118,6 +121,27 @@ On real processes, on ten cores of a machine that was badly overloaded. Each is 
 | seed 511, real fsync | 170 | 124 | 385 | 207 | 5.9 | 6.4 |
 | seed 512, disks in memory | 151 | 113 | 327 | 218 | 5.1 | 5.6 |
 
+## `crisis-many` is on the edge
+Once lending stopped guessing at scattered seconds, 13% of its borrowed grants waited, where 8.5% had. Over 1% then took more than one round trip, so earmarks gained nothing at p99.
+About half of those lost a race, and the rest asked twice. Most races are among the three hungry nations, for the last of an hour's budget.
+
+A borrower is usually a witness, and so knows of another's earmark from 42 ms on. In virtual time:
+
+| borrowed grants over 100 ms, %; their p99 | seed 521 | 522 | 523 |
+|---|---|---|---|
+| no earmarks | 13.10; 127 | 12.54; 127 | |
+| earmarks | 1.16; 126 | 1.10; 126 | |
+| a contested lender is the last to be asked for a budget | 1.17; 126 | 1.21; 128 | |
+| and a window that needs no contested lender comes first | 0.92; 87 | 1.06; 126 | 0.95; 90 |
+| **such a window first, and no budget from a contested lender if others' cushions will do** (`control/contested.go`) | **0.99; 96** | **0.97; 86** | **0.85; 85** |
+
+Fill stayed within 0.1 point. Any change of the rules moves these shares by about 0.1, so **other seeds will fall on either side of 1%,** and real processes add their own delays.
+Of 200 asks that went to a lender known to be contested, 125 are left.
+
+Letting two borrowers share a slot would end those. But the second's earmark would then bar the deed on which the first has granted, so a third nation could cost it an acknowledged order.
+
 ## How it is tested
 Seeds of the simulator from 1,000,000,000,000 have seven nations, a lender that tries to give each promised loan to another nation too, a witness that helps it, and a nation that loses its disks just after a promise.
 After every batch, in every run, a quorum must keep the earmark of each order that awaits a deed. Five mistakes are planted in `treachery_test.go`.
+
+One drill of `exact` (seed 513) cut off its three busiest nations five times, and killed or paused their leaders four times. Every promise held, no order expired, and no refusal named a holder.

@@ -15,7 +15,7 @@ import (
 )
 
 // A word costs as much as deedsPerWord, and wordBytes of it as much as one deed more.
-const deedsPerWord, wordBytes = 6, 64
+const deedsPerWord, wordBytes = 6, 128
 
 // Earmark says yes only to what the nation has committed.
 func (s *partnerService) Earmark(ctx context.Context, signed *msg.Signed) (*msg.Signed, error) {

@@ -25,13 +25,15 @@ const (
 	// EarmarksWire is the first wire version that has earmarks.
 	EarmarksWire = 12
 	// MaxEarmarks bounds those of one borrower on one lender, and so the slots in which a liar can stop its loans.
-	MaxEarmarks = 8
+	MaxEarmarks = 24
 	// MaxPromised bounds the deeds that an earmark lets pass, and those that a yes lists.
 	MaxPromised = 16
 	// maxWordEarmarks leaves room for those that a borrower's former leaders have left to it.
-	maxWordEarmarks = 4 * MaxEarmarks * charter.MostWitnesses
+	maxWordEarmarks = 2 * MaxEarmarks * charter.MostWitnesses
 	// MaxWordBytes bounds a word, and its answer.
 	MaxWordBytes = maxWordEarmarks * (MaxPromised + 2) * 48
+	// earmarkBytes is what the beginning of one adds to the log of changes. A borrower may add loanBytesADay of that.
+	earmarkBytes = 3 * keyBytes
 )
 
 // A source is one slot of one lender.
@@ -185,6 +187,7 @@ func (l *Ledger) takeWord(word *msg.Word) {
 			all.Earmarks = append(all.Earmarks, &Standing{Earmark: e, Mandate: mandate, Since: l.Now()})
 			counts[e.Lender]++
 			l.copier.changes()
+			l.charge(earmarkedBy.of(borrower), earmarkBytes, forToday)
 		}
 	}
 	before := l.earmarks.byBorrower[borrower].GetEarmarks()
@@ -210,7 +213,8 @@ func (l *Ledger) outlivesMandate(s *Standing) bool {
 func (l *Ledger) mayEarmark(borrower int, from source) bool {
 	_, live := l.mandates.Current(borrower, from.Satellite)
 	return l.timed && live && from.lender != borrower && l.witnesses(from.lender) && l.signsIn(from.lender, from.Slot) &&
-		l.Reads(from.lender) >= EarmarksWire && !slices.Contains(l.Terms(from.lender).RefusedPartners, int32(borrower))
+		l.Reads(from.lender) >= EarmarksWire && !slices.Contains(l.Terms(from.lender).RefusedPartners, int32(borrower)) &&
+		l.usage.bytes[earmarkedBy.of(borrower)] < loanBytesADay
 }
 
 // Yeses answers the newest word that the nation has committed of a borrower's. The reader is the ledger's store.

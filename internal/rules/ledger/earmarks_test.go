@@ -115,7 +115,7 @@ func TestABorrowerGetsOnlySoManyEarmarksAndLosesNoneToNewOnes(t *testing.T) {
 		t.Errorf("the witness says %v", yeses)
 	}
 	w.must(w.do(2, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
-	for range 40 {
+	for range 30 + ledger.MaxEarmarks {
 		w.wait(w.now + hourS)
 	}
 	for range w.nations[2].Earmarks() {
@@ -195,4 +195,29 @@ func TestAReinstatedLenderKeepsOffAnEarmarkedHourUntilItIsReleased(t *testing.T)
 	w.expectOrder("released, with the thief's deed", hour+1, msg.Reason_UNCLEARED)
 	w.expectOrder("earmarked under the new mandate", hour+2, msg.Reason_NO_REASON)
 	w.compareTwins()
+}
+
+// Each earmark that begins moves the log of changes on, and that is kept for a week.
+func TestEndlessEarmarksFillOnlyTheirBorrowersRoomAndOnlyForADay(t *testing.T) {
+	w, hour := newEarmarkWorld(t)
+	witness, number := w.nations[2], uint64(0)
+	for refused := false; !refused; number++ {
+		word := &msg.Word{Borrower: 1, Witness: 2, Id: &msg.WordID{Epoch: 1, Number: number}}
+		for i := range int64(ledger.MaxEarmarks) {
+			word.Earmarks = append(word.Earmarks, opening(hour+i+int64(number%2)*ledger.MaxEarmarks))
+		}
+		witness.Apply(witness.store, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{{Does: &ledger.Command_Word{Word: word}}}})
+		if refused = !witness.Contested(0, escrow.Slot{Hour: word.Earmarks[0].Hour}); number*ledger.MaxEarmarks > 1e6 {
+			t.Fatal("the witness takes a million earmarks in a day")
+		}
+	}
+	if len(w.say(2, 2, 1, opening(hour))) == 0 {
+		t.Error("another borrower is refused too")
+	}
+	for range 25 {
+		w.wait(w.now + hourS)
+	}
+	if len(w.say(1, 2, number, opening(hour+30))) == 0 {
+		t.Error("the borrower is still refused the next day")
+	}
 }
