@@ -265,3 +265,19 @@ func TestABorrowerThatKnowsOfAnothersEarmarkTurnsToAnotherLender(t *testing.T) {
 		t.Errorf("after %v, the order is %v", d.waited, d.Order)
 	}
 }
+
+func TestAnOrderBesideOneThatAwaitsALargeLoanInVainBorrowsInOneAsk(t *testing.T) {
+	a := newEarmarking(t, 7)
+	for i := 2; i < 7; i++ {
+		a.Submit(i, a.Request(5, 1)) // so the liar has most
+	}
+	loanJ := a.FreeJ(1) / 2
+	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, loanJ))
+	if d := a.order(0, a.beyondShare(loanJ)); len(d.Order.Awaits) != 1 {
+		t.Fatalf("the large order is %v", d.Order)
+	}
+	a.run(2 * time.Second)
+	if d := a.order(0, a.Request(5, 1)); !d.granted() || d.waited > oneTrip {
+		t.Errorf("after %v, the small order is %v", d.waited, d.Order)
+	}
+}

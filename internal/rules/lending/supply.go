@@ -20,6 +20,7 @@ type Supply struct {
 type stock struct {
 	budgets   []charter.Budget
 	cushions  []charter.Budget // besides, for a last call or an order that waits
+	overdrawn charter.Budget // what the nation's orders await beyond all that, which any further order must make up first
 	willing   Nations
 	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
 	times     map[int]escrow.Runs      // those that have been needed
@@ -53,7 +54,9 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 	for _, d := range s.arrived[slot] {
 		st.budgets[self] = escrow.Plus(st.budgets[self], d.Budget)
 	}
-	st.budgets[self] = escrow.Excess(st.budgets[self], l.Overdrawn(slot))
+	if overdrawn := l.Overdrawn(slot); !s.ahead {
+		st.budgets[self], st.overdrawn = escrow.Excess(st.budgets[self], overdrawn), escrow.Excess(overdrawn, st.budgets[self])
+	}
 	for partner := range nations {
 		room := v.likelyHeadroom(Source{partner, slot})
 		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.

@@ -111,6 +111,7 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 // takeBudget spends the nation's own first, then what has been asked for, then what lenders have spare, and last their cushions.
 func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Nations, wants Wants) {
 	p := m.pool(slot)
+	need, p.overdrawn = escrow.Plus(need, p.overdrawn), charter.Budget{}
 	draw := func(from *charter.Budget, most charter.Budget) charter.Budget {
 		taken := escrow.Least(escrow.Least(need, most), *from)
 		need, *from = escrow.Minus(need, taken), escrow.Minus(*from, taken)
