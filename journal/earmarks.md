@@ -100,6 +100,8 @@ None has budgets, a ruling on both parties, or nations of different releases.
 - **The loser of a race waited 452 ms,** until the lender repeated a barred plea at once. It now waits up to 210.
 - **The limit rose from 8 to 24.** Orders for places spread over many slots. On `region:12` that took slow grants from 0.87% to 0.21%, and on `random:12` from 14.9% to 6.5%.
   A liar can then block 60 of a lender's 17,280 slots, where it could block 20. It can borrow all that is free in those anyway.
+- **Replicas diverged,** in 4 of 40 treacherous seeds. A witness asks for the lender's release, which was kept in memory as well as on disk, and disowning a log deleted only the disk's.
+- **A loan must cover the hour's overdraft too.** An order of 1 J, beside one that awaited a large loan in vain, asked for 1 J at a time. That was first judged too rare to matter, but one liar can cause it.
 - **Earmarks have a daily room.** Each one that begins moves the copy's log on, so a liar could have added some gigabytes a day to it.
 
 ## What it gains

@@ -221,3 +221,19 @@ func TestEndlessEarmarksFillOnlyTheirBorrowersRoomAndOnlyForADay(t *testing.T) {
 		t.Error("the borrower is still refused the next day")
 	}
 }
+
+// A witness judges an earmark by its lender's release, so a replica that restarts must know the same of that.
+func TestTheReleaseThatADisownedLogNamedIsForgottenInMemoryToo(t *testing.T) {
+	w, _ := newEarmarkWorld(t)
+	w.must(w.hearThief(1, &msg.Notice{About: &msg.Notice_Wire{Wire: ledger.EarmarksWire}}))
+	forgotten := false
+	w.onOutcome = func(n int, _ *ledger.Outcome) {
+		saved := ledger.WireOf(w.nations[n].store, 0)
+		if forgotten = forgotten || saved < ledger.EarmarksWire; w.nations[n].Reads(0) != saved {
+			t.Fatalf("nation %d has wire %d on its disk, and %d in memory", n, saved, w.nations[n].Reads(0))
+		}
+	}
+	if w.disown(); !forgotten {
+		t.Error("no log was disowned")
+	}
+}
