@@ -136,6 +136,7 @@ A borrower is usually a witness, and so knows of another's earmark from 42 ms on
 | a contested lender is the last to be asked for a budget | 1.17; 126 | 1.21; 128 | |
 | and a window that needs no contested lender comes first | 0.92; 87 | 1.06; 126 | 0.95; 90 |
 | **such a window first, and no budget from a contested lender if others' cushions will do** (`control/contested.go`) | **0.99; 96** | **0.97; 86** | **0.85; 85** |
+| and no loan at all from one, for an order that has a later window (dropped) | 0.96; 93 | 1.02; 112 | 0.95; 87 |
 
 Fill stayed within 0.1 point. Any change of the rules moves these shares by about 0.1, so **other seeds will fall on either side of 1%,** and real processes add their own delays.
 Of 200 asks that went to a lender known to be contested, 125 are left.

@@ -20,7 +20,7 @@ type Supply struct {
 type stock struct {
 	budgets   []charter.Budget
 	cushions  []charter.Budget // besides, for a last call or an order that waits
-	overdrawn charter.Budget // what the nation's orders await beyond all that, which any further order must make up first
+	overdrawn charter.Budget   // what the nation's orders await beyond all that, which any further order must make up first
 	willing   Nations
 	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
 	times     map[int]escrow.Runs      // those that have been needed
