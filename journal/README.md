@@ -80,6 +80,9 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [replaced-tests-doors](replaced-tests-doors.md): the tests that changed with the doors' defaults and words.
 - [the-order-endpoint](the-order-endpoint.md): orders bypass huma, and tokens cost no round trip.
 - [client-failover](client-failover.md): the client hedges on silence, not on slowness.
+- [replacing-a-leader](replacing-a-leader.md): a lost leader is replaced in milliseconds, and partners are told at once.
+- [admitting-orders](admitting-orders.md): a line for each token, an early 429, and why overload still misses its target.
+- [waiting-on-partners](waiting-on-partners.md): what a split, the start of a cut and a far partner cost.
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
 
