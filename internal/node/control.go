@@ -67,7 +67,7 @@ func (d *driver) run(ctx context.Context) {
 			case control.Ask:
 				d.work(func() control.Event { return d.ask(ctx, a) })
 			case control.Sight:
-				d.work(func() control.Event { return a.Find(d.node.charter, d.node.Sky()) })
+				d.work(func() control.Event { return a.Find(d.node.Fleet()) })
 			case control.Plead, control.Publish, control.Tell:
 				d.signing.put(a)
 			}
@@ -142,7 +142,7 @@ func (d *driver) ask(ctx context.Context, a control.Ask) control.Event {
 	if n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() }); err != nil || mandates == nil {
 		return control.Failed{ID: a.ID}
 	}
-	return a.Open(n.charter, mandates, taken.Answer)
+	return a.Open(n.Edition(), mandates, taken.Answer)
 }
 
 func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) control.Event {
