@@ -12,6 +12,7 @@ It had 294 ms and 1,030. The longest waits were not at the nation that lost its 
 
 **Why not a shorter timeout for all?** Under overload, healthy leaders were silent for over 300 ms, and each election then cost a second or two. So the patience grows by five times the worst recent lateness.
 Our first rule, 2.2 times the longest gap, let followers give up on leaders that were only starved. Among five replicas, standing at once split the vote until the weaker ones also dropped their own answers.
+A leader that held back the news of its first commit then cost a slow follower 50 ms, so that one is never held.
 
 ## Measured
 `leaders --seed 5801 --ends 4200`, on ten cores of a busy host, one run each. No promise broke.

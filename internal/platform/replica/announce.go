@@ -18,6 +18,7 @@ type announcements struct {
 	held        stamped // its Message is nil if none is
 	commit      uint64  // in the last append
 	forwardedAt time.Time
+	readyIn     uint64 // the last term of whose commits it has been told. Until then it can take no proposal
 }
 
 // Announce has a leader tell its followers of all commits now, and not with its next heartbeat. It never blocks.
@@ -38,8 +39,11 @@ func (l *loop) sendOrHold(to *peer, m stamped) {
 	}
 	onlyAnnounces := len(m.Entries) == 0 && m.GetCommit() > to.commit // a probe has no entries either, but appends wait for its answer
 	to.held, to.commit = m, m.GetCommit()
-	if !onlyAnnounces || !l.ready || time.Since(to.forwardedAt) < callersWaitFor {
+	if !onlyAnnounces || !l.ready || to.readyIn != m.GetTerm() || time.Since(to.forwardedAt) < callersWaitFor {
 		l.announce(to)
+	}
+	if l.ready && m.GetCommit() >= l.applied.index {
+		to.readyIn = m.GetTerm()
 	}
 }
 
