@@ -39,3 +39,5 @@ On ten cores the last was 22 ms.
 ## Wrong guesses
 - We let slow commits cancel the allowance for a far lender. On a crowded disk, `slow-partner` then got 2,515 needless 429s.
 - An order whose desk had given up counted as decided, so a backlog seemed to move.
+- We first turned loans away at an expected wait of half a second, and took one slow commit for overload. On a slow host with four cuts, `crisis-many` then got 756 429s, each of which cost a second.
+  The bound is now 1.25 s, and 1.6 s more unless commits stay slow. The tables above are from before that.

@@ -63,7 +63,8 @@ func (b *Backlog) Add(token string) (end func(decided bool)) {
 
 // Lags reports whether a token's next order would wait too long for a loan. Of that wait, excused is not due to load.
 func (b *Backlog) Lags(token string, excused func() time.Duration) bool {
-	const loanTakes = 300 * time.Millisecond
+	// A 429 costs its desk a second at least, so a shorter wait than that is never worth one.
+	const loanTakes, tooLong = 300 * time.Millisecond, 1250 * time.Millisecond
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	u := b.byToken[token]
@@ -71,7 +72,7 @@ func (b *Backlog) Lags(token string, excused func() time.Duration) bool {
 		return false
 	}
 	late := func(excused time.Duration) bool {
-		return u.arrivals.Front().Value.(arrival).expectedWait(u.decided, u.arrivals.Len(), loanTakes+excused) > MaxWait+excused
+		return u.arrivals.Front().Value.(arrival).expectedWait(u.decided, u.arrivals.Len(), loanTakes+excused) > tooLong+excused
 	}
 	return late(0) && late(excused())
 }
