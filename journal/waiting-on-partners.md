@@ -18,3 +18,4 @@ We did not build that. Every stall of a second would then refuse orders that are
 ## A partner that is 3 s away
 In `slow-partner --seed 5802` most of those who needed it waited two of its round trips. But 4% of the hungry nation's orders waited over a second too, since the far lender counted as much as any other.
 It is now asked only if no nearer one will do. Two kinds of order still wait for it without using its quota: one that only it might cover, and which is then refused, and a `now` order that would close the lane on such a one.
+On a crowded disk, most who needed it then waited one round trip. We have no run on quiet cores. On a starved host, the hungry nation's waits grew to 21 s, with 3,977 429s.
