@@ -57,7 +57,7 @@ func (l *Ledger) changeFleet(rulings ...*msg.Assents) error {
 	for i, r := range after.Fleet().Rulings() {
 		if saved.Fleet = append(saved.Fleet, r.Assents); i >= had {
 			l.sequence.Decide(l.store, r.Assents)
-			l.publish(&msg.Notice{About: &msg.Notice_FleetRuling{FleetRuling: r.Assents}})
+			l.passOn(r)
 			l.note("", "ruling", "the nations signed ruling %d: %s", r.Assents.Place, fleet.Describe(r.Change))
 		}
 	}
@@ -86,6 +86,8 @@ func (l *Ledger) addLanes() {
 			l.life.save(l.store)
 			l.suspectFormerLife(ln)
 		}
+		ln.FittedBy = l.Now() + fittingS
+		l.saveLane(ln)
 		l.touch(ln)
 		l.doubt(i) // so that the leader fits it into the hours that are planned already
 	}
@@ -93,15 +95,35 @@ func (l *Ledger) addLanes() {
 	l.testifyAgain()
 }
 
+// fittingS is how long contacts with an added satellite are awaited. A nation that finds no gap publishes nothing.
+const fittingS = escrow.HourS
+
+// fitting reports whether a nation may yet fit an added satellite into the hours that it has published.
+func (l *Ledger) fitting(ln *lane, nation int) bool {
+	return l.Now() < ln.FittedBy && !slices.ContainsFunc(ln.contacts, func(c Contact) bool { return l.charter.Stations[c.Station].Nation == nation })
+}
+
+// tooOldFor reports whether a contact's station must be upgraded before it can fly a satellite.
+func (l *Ledger) tooOldFor(ln *lane, c Contact) bool {
+	return slices.Contains(l.totals.OldStations, int32(c.Station)) && ln.satellite >= l.charter.Founders()
+}
+
 // retiredBefore reports whether a satellite retires before a request could end, if that started as soon as a range allows.
 func (l *Ledger) retiredBefore(satellite int, r *Request, allowed escrow.Run) bool {
 	return max(allowed.Start, l.Now())+r.DurationS > l.charter.Satellites[satellite].ServesUntil()
 }
 
+// passOn gives a ruling to the partners, and to the nation's copy, whose keepers may hear of it in no other way.
+func (l *Ledger) passOn(r fleet.Ruling) {
+	l.publish(&msg.Notice{About: &msg.Notice_FleetRuling{FleetRuling: r.Assents}})
+	l.copier.changes().Fleet = []*msg.Assents{r.Assents}
+	l.copier.flush(l.store, l.totals, nil)
+}
+
 // republishFleet keeps the rulings and the nation's vote within the part of the log that is retained.
 func (l *Ledger) republishFleet() {
 	for _, r := range l.rosters.Fleet().Rulings() {
-		l.publish(&msg.Notice{About: &msg.Notice_FleetRuling{FleetRuling: r.Assents}})
+		l.passOn(r)
 	}
 	if vote := l.fleetVotes.Of(l.rosters.Fleet(), l.self, l.hour()); vote != nil {
 		l.publish(&msg.Notice{About: &msg.Notice_FleetVote{FleetVote: vote}})
