@@ -172,6 +172,22 @@ func (p *pass) surveyFirst(w *waiter) bool {
 	return w.surveyed && w.surveys > 0
 }
 
+// pastRace moves a booking on if the order has just lost the seconds before it. Whoever took those is probably
+// still taking the earliest, and would be first again.
+func (p *pass) pastRace(w *waiter, b lending.Booking, t tier) lending.Booking {
+	const nearS = 120
+	lost := w.booking
+	if w.rounds == 0 || b.Packs && w.rounds < fewAsks || b.Satellite != lost.Satellite || b.Window.Start <= lost.Window.Start || b.Window.Start > lost.Window.End+nearS {
+		return b
+	}
+	rest := b.Demand
+	rest.Range.Start = b.Window.Start + min(nearS, (b.Range.End-b.Window.End)/2)
+	if later, ok := p.find(p.left, w, []ledger.Demand{rest}, t); ok {
+		return later
+	}
+	return b
+}
+
 // surveyFloors goes with an ask that a floor will probably defeat. The order then learns in the same trip what else it could have.
 func (p *pass) surveyFloors(w *waiter, chances []ledger.Demand) {
 	if w.rounds != 1 || w.surveys > 0 || len(chances) == 1 && chances[0].Range.Len() == w.request.DurationS {

@@ -49,3 +49,17 @@ func TestALoneBorrowersStreamOfLoansWaitsForNoPace(t *testing.T) {
 		}
 	}
 }
+
+// The lender holds all of the hour, and its desk takes the earliest seconds faster than an ask can reach it.
+func TestAnOrderDoesNotChaseTheSecondsThatItsLenderIsUsingUp(t *testing.T) {
+	a := newAccordOf(t, 2)
+	a.Give(0, []*ledger.Give{{Receiver: 1, Hour: a.Slot.Hour, Seconds: escrow.HourS}})
+	d := a.send(0, false, a.Request(5, 0))[0]
+	for range 100 {
+		a.send(1, false, a.Request(5, 0))
+		a.run(10 * time.Millisecond)
+	}
+	if a.await(d); !d.granted() || a.asks > 2 {
+		t.Errorf("after %d asks it is %v", a.asks, d.Order)
+	}
+}

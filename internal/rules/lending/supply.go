@@ -20,6 +20,7 @@ type Supply struct {
 type stock struct {
 	budgets   []charter.Budget
 	cushions  []charter.Budget // besides, for a last call or an order that waits
+	borrowing Nations // those that hold more than their shares, and so are about to use what they have
 	willing   Nations
 	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
 	times     map[int]escrow.Runs      // those that have been needed
@@ -55,9 +56,12 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 	}
 	st.budgets[self] = escrow.Excess(st.budgets[self], l.Overdrawn(slot))
 	for partner := range nations {
+		if v.hasBorrowed(partner, slot) {
+			st.borrowing.Add(partner)
+		}
 		room := v.likelyHeadroom(Source{partner, slot})
 		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.
-		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (v.hasBorrowed(partner, slot) || room != nil) {
+		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (st.borrowing.Has(partner) || room != nil) {
 			continue
 		}
 		st.willing.Add(partner)

@@ -125,6 +125,9 @@ func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Natio
 	}
 	for need != (charter.Budget{}) {
 		lender, spare := m.nextLender(slot, need, lenders, wants, false)
+		if _, askedAnyway := wants[Source{lender, slot}]; !askedAnyway && !m.supply.ahead {
+			lender = m.ownLender(slot, need, lenders, lender)
+		}
 		if !spare {
 			var found bool
 			if lender, found = m.nextLender(slot, need, lenders, nil, true); !found {
@@ -171,6 +174,25 @@ func (m *Market) nextLender(slot escrow.Slot, need charter.Budget, lenders Natio
 		}
 	}
 	return best, found
+}
+
+// ownLender shares out the idle lenders that can spare all of a need among a slot's borrowers, so that two seldom
+// ask the same one at once. It returns the nation's, or another lender if there is none.
+func (m *Market) ownLender(slot escrow.Slot, need charter.Budget, lenders Nations, other int) int {
+	borrowing, rank := m.supply.stock(slot).borrowing, 0
+	var idle []int
+	for nation, h := range m.pools[slot].holders {
+		if borrowing.Has(nation) && nation < m.self {
+			rank++
+		}
+		if nation != m.self && lenders.Has(nation) && !borrowing.Has(nation) && escrow.Covers(h.budget, need) {
+			idle = append(idle, nation)
+		}
+	}
+	if idle == nil || borrowing == (Nations{}) {
+		return other
+	}
+	return idle[(rank+slot.Satellite)%len(idle)]
 }
 
 // takeBlocks returns most of a lender's seconds, to be asked for along with its budget, and counts them as the
