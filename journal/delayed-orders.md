@@ -21,6 +21,17 @@ We kept B. A adds a few tenths to it, but would put a nation that needs little o
 An order is *delayed* if it would start ten minutes after its range, contacts and sightings allow. That one rule covers both a long jump and a lane that creeps away.
 The order waits for one loan at most. It never takes an unasked gift in place of the nation's own quota, nor a window that one partner's stations could spoil.
 
+## New seeds
+With real witnesses and earmarks, B missed 98% on the hot satellites in `crisis` 21 and 22 and `crisis-many` 21. It met it in `crisis` 23 (98.4), `crisis-many` 22 and 23 (98.7, 99.2) and `region` 21 (99.5).
+So we added a part of A: a nation that has asked *several* lenders for an hour takes their loans at once.
+
+| fill: overall, hot, worst nation | without | with |
+|---|---|---|
+| `crisis` 22 | 98.8, 97.4, 96.9 | 99.3, 98.8, 97.7 |
+| `crisis-many` 21 | 99.2, 98.1, 97.8 | 99.5, 98.7, 98.5 |
+
+One drill of `region` 31, to 9,000 s on 12 busy cores with its disks in memory, filled 97.4, 97.7 and 89.2% with B. Its needless refusals were 0.03%, and its p99 was 3.2 s.
+
 ## How tightly to pack
 An imager's energy lasts for a third of its seconds, so most skipped seconds cost nothing. A delayed order borrows seconds only if those after its own window are too few for the hour's budget, or if it is in a sighting.
 

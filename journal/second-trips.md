@@ -36,6 +36,10 @@ With real witnesses and earmarks:
 | **an order that moves no lane leaves an hour's cushions, if a later hour has plenty** | 87.7; 92.9 | 126 ms |
 | each nation starts long windows at its own blocks, so that nations differ | 87.8; 91.8 | 208 ms, and twice as many wait |
 
+The longest wait of a `crisis`, 810 ms, looked like a timer. It was ten trips of one order after the earliest seconds of a hungry lender, whose own desk took them each time.
+Now such an order turns to idle lenders first, and jumps up to two minutes ahead after a lost race. And a slot's borrowers share out its idle lenders, where all used to ask the richest.
+`crisis-many` 21 went from 1.19% slow and a p99 of 145 ms to 0.96% and 91 ms. That includes passing over lenders at which another nation has an earmark, and we did not measure the parts alone.
+
 ## Still open
 In `random` 108, ten nations want the same two imagers. The last crumbs of each hour go round and round, and the ledger turns down more and more of the windows that were borrowed, we think because their proofs no longer fit a contact.
 Over a third of borrowed grants are slow in its first ten minutes, we saw an order 3.4 s old, and the model needs minutes for the next ten. Parked orders are planned again at each change, and each plan works out proofs.
