@@ -166,6 +166,11 @@ Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new
 `TestALoneOrderIsSearchedForAheadOfBatchesThatCameFirst` counted every order that was answered by the time that the lone one was, even those decided after it in the same commit.
 A leader that searched faster therefore failed it, with 244. It now counts those with a lower serial, against the same limit of 80.
 
+## The fleet
+No test was replaced. Only where a retirement was proposed, the auditor and the check of promises expect no grant beyond it, and the auditor counts an order that it withdrew as not due.
+The first run of the scenario `retire` broke `true_refusals` twice, because that check counted the retired imager's sightings against `not_visible`. It now leaves that imager out.
+`TestSignaturesCoverEverythingButAddresses` frees `RetiredAt`, which no charter's file can hold.
+`darkness_is_true` counts an added satellite only once the nation has heard of it.
 ## Earmarks
 | was | is | why |
 |---|---|---|

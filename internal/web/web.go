@@ -113,6 +113,7 @@ func (s *server) newHandler() (http.Handler, error) {
 	s.mountFleet(r)
 	s.mountOrbits(r)
 	s.mountClosures(r)
+	s.mountFleetChanges(r)
 	s.mountPartners(r)
 	s.mountLending(r)
 	s.mountMandates(r)

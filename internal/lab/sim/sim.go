@@ -78,7 +78,8 @@ type world struct {
 	planned uint64
 	closing time.Duration // when desks fall silent, and the last fault is mended
 
-	charter    *charter.Charter
+	founding   *charter.Charter
+	charter    *charter.Charter // with any satellite that is to be added
 	accord     msg.Accord
 	sky        *orbit.Sky
 	links      [][]link // from one nation to another
@@ -138,6 +139,7 @@ func (w *world) run() (result *Result) {
 	w.planDesks()
 	w.planFaults()
 	w.planFlights()
+	w.planFleet()
 	w.runUntil(w.closing + settling)
 	w.readHoldings()
 	w.compareBooks()

@@ -140,6 +140,9 @@ func (l *Ledger) FlightSummary() (s FlightSummary) {
 	}
 	s.ClosedSatellites, s.ClosedStations = closedNow(msg.Closures_BLACKOUTS), closedNow(msg.Closures_OUTAGES)
 	for i := range l.lanes {
+		if l.Now() >= l.charter.Satellites[i].ServesUntil() {
+			continue
+		}
 		ln, ageS := &l.lanes[i], l.Now()-l.Sky().Elements(i).Epoch.Unix()
 		if s.OldestOrbitS = max(s.OldestOrbitS, ageS); ageS > pilot.StaleS {
 			s.StaleOrbits++
