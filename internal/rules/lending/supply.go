@@ -20,7 +20,7 @@ type Supply struct {
 type stock struct {
 	budgets   []charter.Budget
 	cushions  []charter.Budget // besides, for a last call or an order that waits
-	borrowing Nations // those that hold more than their shares, and so are about to use what they have
+	borrowing Nations          // those that hold more than their shares, and so are about to use what they have
 	willing   Nations
 	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
 	times     map[int]escrow.Runs      // those that have been needed
