@@ -20,6 +20,7 @@ type Supply struct {
 type stock struct {
 	budgets   []charter.Budget
 	cushions  []charter.Budget // besides, for a last call or an order that waits
+	overdrawn charter.Budget   // what the nation's orders await beyond all that, which any further order must make up first
 	borrowing Nations          // those that hold more than their shares, and so are about to use what they have
 	willing   Nations
 	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
@@ -54,7 +55,9 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 	for _, d := range s.arrived[slot] {
 		st.budgets[self] = escrow.Plus(st.budgets[self], d.Budget)
 	}
-	st.budgets[self] = escrow.Excess(st.budgets[self], l.Overdrawn(slot))
+	if overdrawn := l.Overdrawn(slot); !s.ahead {
+		st.budgets[self], st.overdrawn = escrow.Excess(st.budgets[self], overdrawn), escrow.Excess(overdrawn, st.budgets[self])
+	}
 	for partner := range nations {
 		if v.hasBorrowed(partner, slot) {
 			st.borrowing.Add(partner)
