@@ -44,3 +44,8 @@ It costs five more calls and up to five more verifications for each plea that an
 ## Beside the last release
 `TestALoanIsMadeOnceWhoeverIsAReleaseBehind` has each party ignore the new fields. Once, at `db1dbb17`, the upgrade in turn of `TestTheNextRelease` was also run from the real program of ledger 41 to this one.
 Every promise held, and the first and last nations to upgrade each gave deeds while alone on their release. With four nations, that run hardly tried earmarks across releases.
+
+## Naming the holder
+A deed that an earmark bars is stalled after a second, and refusals then name the earmark's holder. At first only the lender's leader remembered who that was.
+Simulator seed 37000619, at `6e6fd856`, then had a refusal blame witnesses that were well, just after a borrower had come back from a crash. By the code, any follower's or new leader's answer did that.
+The holder is now saved with the stall.

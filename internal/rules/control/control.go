@@ -97,7 +97,7 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 			c.broker, c.pleader = newBroker(len(view.Partners), view.Ledger.Waitlist().LastTurn()), newPleader(len(view.Partners))
 		}
 	}
-	s := &step{View: view, rules: view.lending(c.memory), now: now, wake: now, past: &c.past, pleader: c.pleader, lastID: &c.lastID}
+	s := &step{View: view, rules: view.lending(c.memory), now: now, wake: now, past: &c.past, lastID: &c.lastID}
 	switch e := event.(type) {
 	case Tick:
 		s.wake += longestRest
@@ -129,7 +129,6 @@ type step struct {
 	now     time.Duration
 	wake    time.Duration
 	past    *past
-	pleader *pleader
 	lastID  *ID
 	actions []Action
 }

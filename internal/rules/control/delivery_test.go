@@ -159,6 +159,7 @@ func TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed(t *testing.T) {
 		if !d.Order.Retryable() || d.Order.Reason != msg.Reason_PARTNER_UNREACHABLE || !slices.Equal(d.Order.Missing.Holders, []int32{2}) || d.waited > within {
 			t.Errorf("after %v, order %d is %v", d.waited, block, d.Order)
 		}
+		a.leaders[1].restart() // only the lender's ledger then knows the holder
 	}
 	if pending := len(a.leaders[1].ledger.Pending()); pending != 1 {
 		t.Errorf("%d deeds are stranded, and not just the first", pending)

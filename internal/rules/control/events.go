@@ -103,6 +103,7 @@ type (
 		ID      ID
 		Deeds   []Countersigned
 		Stalled []uint64
+		Holders []int32 // as in ledger.Publish
 	}
 	// Sight finds the first sightings of a request's target within a range. See Sight.Find.
 	Sight struct {

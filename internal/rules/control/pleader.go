@@ -204,20 +204,16 @@ func (p *pleader) plead(s *step, witness int) {
 	}
 }
 
-// holder returns the nation whose earmark bars a slot's first pending deed at most witnesses, or nil. Only a leader knows.
-func (p *pleader) holder(slot escrow.Slot) *int32 {
-	if p == nil {
-		return nil
+// holder returns the nation whose earmark bars the deed at most witnesses, or Nobody.
+func (d *pendingDeed) holder(nations int) int32 {
+	if len(d.holders) == 0 {
+		return escrow.Nobody
 	}
-	first := slices.IndexFunc(p.deeds, func(d *pendingDeed) bool { return d.Slot == slot })
-	if first < 0 || len(p.deeds[first].holders) == 0 {
-		return nil
-	}
-	named := make([]int, len(p.witnesses))
-	for _, holder := range p.deeds[first].holders {
+	named := make([]int, nations)
+	for _, holder := range d.holders {
 		named[holder]++
 	}
-	return new(int32(slices.Index(named, slices.Max(named))))
+	return int32(slices.Index(named, slices.Max(named)))
 }
 
 // publish commits the deeds whose turn has come, and says which have waited too long.
@@ -232,14 +228,14 @@ func (p *pleader) publish(s *step) {
 	}
 	slices.Sort(roundTrips)
 	for _, d := range p.deeds {
-		stalledAfter := StalledAfter
+		stalledAfter, known := StalledAfter, d.Stalled
 		if len(d.holders) > 0 {
-			stalledAfter = barredAfter
+			stalledAfter, known = barredAfter, s.Ledger.StalledBy(d.Slot) != escrow.Nobody
 		}
 		if len(d.signatures) >= c.Quorum() {
 			ready[d.Number] = d
-		} else if !d.Stalled && s.due(d.since+stalledAfter+2*roundTrips[c.Quorum()-1]) {
-			publish.Stalled = append(publish.Stalled, d.Number)
+		} else if !known && s.due(d.since+stalledAfter+2*roundTrips[c.Quorum()-1]) {
+			publish.Stalled, publish.Holders = append(publish.Stalled, d.Number), append(publish.Holders, d.holder(len(c.Nations)))
 		}
 	}
 	if len(ready) > 0 {

@@ -63,7 +63,7 @@ func (p Plead) Open(signatures [][]byte, holders ...int32) Pleaded {
 
 // Sign returns the command to commit. private finds the other half of a key.
 func (p Publish) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed25519.PrivateKey, error)) (*ledger.Command, error) {
-	publish := &ledger.Publish{Stalled: p.Stalled}
+	publish := &ledger.Publish{Stalled: p.Stalled, Holders: p.Holders}
 	for _, d := range p.Deeds {
 		key, err := private(d.Key)
 		if err != nil {

@@ -24,7 +24,7 @@ const (
 	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day
 	witnessedCountPrefix = 'N' // hour, satellite, giver, mandate: how many of its deeds are in the witness's record
 	shelvedPrefix        = 'H' // hour: the nation's own Timetable, published before the time was set back
-	stalledPrefix        = 'S' // number: nothing; that pending deed is stalled
+	stalledPrefix        = 'S' // number of an own deed that is stalled: one more than the nation whose earmark bars it, if any
 	testimonyPrefix      = 'V' // satellite, witness: its Testimony, less the deeds that the nation has published
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
 	earmarkPrefix        = '1' // borrower: Earmarked

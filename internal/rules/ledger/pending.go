@@ -3,6 +3,7 @@ package ledger
 // A deed is pending from its debit until it is published, with a quorum's countersignatures. It is never refunded.
 
 import (
+	"encoding/binary"
 	"errors"
 	"iter"
 	"math"
@@ -37,7 +38,7 @@ func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
 			mandate, live := l.mandates.Current(l.self, d.Satellite)
 			key, held := l.signingKey(d.Satellite, d.ID.Mandate)
 			pleaKey, pleaHeld := l.signingKey(d.Satellite, mandate)
-			if l.stalled[d.ID.Number] {
+			if l.isStalled(d) {
 				stalled[d.Slot()] = true
 			}
 			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()], d.Slot(), d.Receiver}
@@ -97,7 +98,22 @@ func (l *Ledger) UnsignedIn(slot escrow.Slot, last uint64) (unsigned []Unsigned)
 
 // Stalled reports whether a slot has a stalled deed, or any new one would stall. The nation then makes no loans there.
 func (l *Ledger) Stalled(slot escrow.Slot) bool {
-	return l.votedOut(slot.Satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.pendingIn(slot), func(d *escrow.Deed) bool { return l.stalled[d.ID.Number] })
+	return l.votedOut(slot.Satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.pendingIn(slot), l.isStalled)
+}
+
+func (l *Ledger) isStalled(d *escrow.Deed) bool {
+	_, is := l.stalled[d.ID.Number]
+	return is
+}
+
+// StalledBy returns the nation whose earmark has stalled a slot, or Nobody.
+func (l *Ledger) StalledBy(slot escrow.Slot) int {
+	for _, d := range l.pendingIn(slot) {
+		if holder, is := l.stalled[d.ID.Number]; is && holder != escrow.Nobody {
+			return holder
+		}
+	}
+	return escrow.Nobody
 }
 
 // awaitsKey reports whether one of the nation's deeds in a slot can't be signed. Its later ones
@@ -137,19 +153,21 @@ func (l *Ledger) InTurn(countersigned func(number uint64) bool) (deeds []*escrow
 // publishDeeds attaches signatures to pending deeds, and publishes them. One that comes out of turn is
 // ignored, so the command is safe to repeat.
 func (l *Ledger) publishDeeds(p *Publish) {
-	signatures, stalled := map[uint64]*Signature{}, map[uint64]bool{}
+	signatures, holders := map[uint64]*Signature{}, map[uint64]int{}
 	for _, s := range p.Signatures {
 		if len(s.Signature) > 0 && len(s.Countersignatures) > 0 {
 			signatures[s.Deed] = s
 		}
 	}
-	for _, number := range p.Stalled {
-		stalled[number] = true
+	for i, number := range p.Stalled {
+		if holders[number] = escrow.Nobody; i < len(p.Holders) {
+			holders[number] = int(p.Holders[i])
+		}
 	}
 	for _, d := range l.unsigned {
-		if number := d.ID.Number; stalled[number] && !l.stalled[number] {
-			l.stalled[number] = true
-			l.store.Set(key(stalledPrefix, number), nil)
+		if holder, stalls := holders[d.ID.Number]; stalls && (holder != escrow.Nobody || !l.isStalled(d)) {
+			l.stalled[d.ID.Number] = holder
+			l.store.Set(key(stalledPrefix, d.ID.Number), binary.AppendUvarint(nil, uint64(holder+1)))
 		}
 	}
 	published := l.InTurn(func(number uint64) bool { return signatures[number] != nil })
@@ -171,7 +189,7 @@ func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
 			return false
 		}
 		l.store.Delete(key(unsignedPrefix, d.ID.Number))
-		if l.stalled[d.ID.Number] {
+		if l.isStalled(d) {
 			delete(l.stalled, d.ID.Number)
 			l.store.Delete(key(stalledPrefix, d.ID.Number))
 		}

@@ -277,7 +277,8 @@ func (x *FloorCount) GetDealt() []int64 {
 type Publish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signatures    []*Signature           `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`
-	Stalled       []uint64               `protobuf:"varint,2,rep,packed,name=stalled,proto3" json:"stalled,omitempty"` // deeds that have waited too long for their witnesses
+	Stalled       []uint64               `protobuf:"varint,2,rep,packed,name=stalled,proto3" json:"stalled,omitempty"`     // deeds that have waited too long for their witnesses
+	Holders       []int32                `protobuf:"zigzag32,500,rep,packed,name=holders,proto3" json:"holders,omitempty"` // by stalled deed: the nation whose earmark bars it, or -1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +323,13 @@ func (x *Publish) GetSignatures() []*Signature {
 func (x *Publish) GetStalled() []uint64 {
 	if x != nil {
 		return x.Stalled
+	}
+	return nil
+}
+
+func (x *Publish) GetHolders() []int32 {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -683,12 +691,13 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"\n" +
 	"counted_at\x18\x01 \x01(\x03R\tcountedAt\x12\x12\n" +
 	"\x04kept\x18\x02 \x03(\x03R\x04kept\x12\x14\n" +
-	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\"]\n" +
+	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\"x\n" +
 	"\aPublish\x128\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\v2\x18.boreal.ledger.SignatureR\n" +
 	"signatures\x12\x18\n" +
-	"\astalled\x18\x02 \x03(\x04R\astalled\"k\n" +
+	"\astalled\x18\x02 \x03(\x04R\astalled\x12\x19\n" +
+	"\aholders\x18\xf4\x03 \x03(\x11R\aholders\"k\n" +
 	"\tSignature\x12\x12\n" +
 	"\x04deed\x18\x01 \x01(\x04R\x04deed\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
