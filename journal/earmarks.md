@@ -102,6 +102,7 @@ None has budgets, a ruling on both parties, or nations of different releases.
   A liar can then block 60 of a lender's 17,280 slots, where it could block 20. It can borrow all that is free in those anyway.
 - **Replicas diverged,** in 4 of 40 treacherous seeds. A witness asks for the lender's release, which was kept in memory as well as on disk, and disowning a log deleted only the disk's.
 - **A loan must cover the hour's overdraft too.** An order of 1 J, beside one that awaited a large loan in vain, asked for 1 J at a time. That was first judged too rare to matter, but one liar can cause it.
+- **The planner took a promised deed's seconds for free, even those granted already.** The ledger turned such a window down eight times in 20 ms, and some 20 orders a run of `physical` were refused as `search_incomplete`.
 - **Earmarks have a daily room.** Each one that begins moves the copy's log on, so a liar could have added some gigabytes a day to it.
 
 ## What it gains

@@ -281,3 +281,13 @@ func TestAnOrderBesideOneThatAwaitsALargeLoanInVainBorrowsInOneAsk(t *testing.T)
 		t.Errorf("after %v, the small order is %v", d.waited, d.Order)
 	}
 }
+
+func TestAnOrderIsNotPlannedOnPromisedSecondsThatAnotherHasBeenGranted(t *testing.T) {
+	a := newEarmarking(t, 7)
+	first, second := a.fromLender(1), a.fromLender(1)
+	second.NotAfter += second.DurationS
+	a.order(0, first)
+	if d := a.order(0, second); !d.granted() || d.waited > oneTrip {
+		t.Errorf("after %v, the second order is %v", d.waited, d.Order)
+	}
+}

@@ -101,6 +101,9 @@ func (s *Supply) time(slot escrow.Slot, nation int) escrow.Runs {
 				time.Add(tenure.Run)
 			}
 		}
+		if len(s.arrived[slot]) > 0 { // orders may have been granted on a promised one already
+			time = time.Minus(s.view.Ledger.Claimed(slot.Satellite, slot.Hour).Time)
+		}
 	case st.willing.Has(nation):
 		time = s.view.spareTime(nation, slot)
 	}
