@@ -177,3 +177,18 @@ func TestTheNoteOfAnAskSharesTheGrantsCommit(t *testing.T) {
 		t.Errorf("the grant's commit is %v", last)
 	}
 }
+
+// The last release's asks are held for their deeds. This one's slot stalls meanwhile, behind another borrower's deed.
+func TestNoRefusalIsFinalForSecondsWhoseLoanHasJustStalled(t *testing.T) {
+	a := newEarmarking(t, 7)
+	a.send(2, false, a.fromLender(1))
+	a.run(roundTrip * 3 / 4)
+	a.cutOff(2)
+	a.run(3 * time.Second)
+	a.send(3, false, a.fromLender(10))
+	a.run(800 * time.Millisecond)
+	a.leaders[0].behind = true
+	if d := a.order(0, a.fromLender(20)); !d.Order.Retryable() || len(a.leaders[1].ledger.Pending()) != 2 {
+		t.Errorf("with %d deeds pending, the order is %v", len(a.leaders[1].ledger.Pending()), d.Order)
+	}
+}

@@ -198,6 +198,9 @@ func (c *call) answer(s *step, b *broker) Answer {
 }
 
 func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
+	if want.lendable && s.Ledger.Stalled(want.slot) { // maybe since it was served. A quote would then deny what a pending deed may yet bring
+		want.err = ledger.ErrStalled
+	}
 	headroom, atFloor := errors.AsType[*ledger.Headroom](want.err)
 	switch {
 	case !s.rules.Timely(want.slot), !want.lendable && want.err != nil:
