@@ -40,7 +40,16 @@ The longest wait of a `crisis`, 810 ms, looked like a timer. It was ten trips of
 Now such an order turns to idle lenders first, and jumps up to two minutes ahead after a lost race. And a slot's borrowers share out its idle lenders, where all used to ask the richest.
 `crisis-many` 21 went from 1.19% slow and a p99 of 145 ms to 0.96% and 91 ms. That includes passing over lenders at which another nation has an earmark, and we did not measure the parts alone.
 
+## Tries that ran out too soon
+About 20 orders of a `physical` run were refused `search_incomplete` within 40 ms. The ledger had turned down eight windows in a row, which seem to have lain on a margin that was promised for another order.
+An order now pauses 15 ms longer after each, so that the deed can come. In the first 4,500 s of seed 21 that took such refusals from five to none. We have not found why the ledger declines the promise.
+
 ## Still open
+With real witnesses and earmarks:
+
+- In its first 2,400 s, `crisis-10x` 24 makes 4,618 asks where `crisis` makes 506, and fills 89% of the hot satellites. The target was twice the asks. We have no figure for a whole run.
+- The first 3,000 s of `crisis` with orders ten times as large has a longest wait of 828 ms, and 14% of borrowed grants are slow. With ten times as many as well, the model did not finish in 75 s.
+
 In `random` 108, ten nations want the same two imagers. The last crumbs of each hour go round and round, and the ledger turns down more and more of the windows that were borrowed, we think because their proofs no longer fit a contact.
 Over a third of borrowed grants are slow in its first ten minutes, we saw an order 3.4 s old, and the model needs minutes for the next ten. Parked orders are planned again at each change, and each plan works out proofs.
 
