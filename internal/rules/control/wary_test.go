@@ -55,8 +55,10 @@ func TestAnOrderDoesNotChaseTheSecondsThatItsLenderIsUsingUp(t *testing.T) {
 	a := newAccordOf(t, 2)
 	a.Give(0, []*ledger.Give{{Receiver: 1, Hour: a.Slot.Hour, Seconds: escrow.HourS}})
 	d := a.send(0, false, a.Request(5, 0))[0]
-	for range 100 {
-		a.send(1, false, a.Request(5, 0))
+	for i := range int64(100) {
+		r := a.Request(5, 0)
+		r.NotAfter = r.NotBefore + 5*(i+1)
+		a.send(1, false, r)
 		a.run(10 * time.Millisecond)
 	}
 	if a.await(d); !d.granted() || a.asks > 2 {
