@@ -143,6 +143,8 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 		holder, barred := holders[nation]
 		switch calls := &p.broker.asks.lenders[nation]; {
 		case !others.Has(nation):
+		case barred && holder == p.Ledger.Nation():
+			missing.Search = true
 		case barred && p.Partners[holder].State != health.Up:
 			missing.Holders, missing.Partners = append(missing.Holders, int32(holder)), append(missing.Partners, int32(holder))
 		case barred:
