@@ -46,6 +46,9 @@ What worked was to give each nation of one Accord another variant, and the same 
 
 ## The misses
 - **Memory.** A satellite has 1.3 MiB of live data, nearly all from packages' initialisation. The rest of its 5 to 6 MiB is the runtime's tables and half-empty pages. The 300 small processes take 1.9 GiB.
-- **Processor time.** What is left when idle is staying in touch, at about 0.15 ms a message. By calculation each second has 1,680 messages with stations, 1,340 pings and echoes, 840 heartbeats of logs, 700 of Raft's and 550 about the time.
+- **Processor time.** We have shown no gain in idle cores: 2.0 before, and 2.5 after on a busier host. Only the counts above fell. What is left when idle is staying in touch, at about 0.15 ms a message. By calculation each second has 1,680 messages with stations, 1,340 pings and echoes, 840 heartbeats of logs, 700 of Raft's and 550 about the time.
   That is also two fifths of a crisis. Halving it takes slower detection of failures, or one heartbeat between two nations in place of one for each line.
 - **The p99 of own orders in `plans`.** A plan is some hundreds of single requests at one instant, which one thread must apply, and the drill itself sends some of them late. We did not improve that.
+- **The same in `region`,** 92 ms. No batch is applied during a step of the controller, and steps took a fifth of the hungry leader's time, against 4% for applying.
+  Over a third of a step was reviewing bookings, which reads partners' free seconds afresh, and an eighth was judging quotes anew for each order. A pass now judges each once; we have not timed that.
+  The profile is from a starved host. Next, try keeping the supply between passes, and bounding a step by sightings, not orders.

@@ -120,11 +120,23 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 		if r.Target == nil && from.Satellite != int(r.Satellite) || p.Ledger.ClaimOf(from.Satellite, allowed).Clip(escrow.Hour(from.Hour)).Len() == 0 {
 			continue // to judge a quote takes a while
 		}
-		if quote.Unwitnessed || p.rules.Standing(from, quote) == lending.Firm {
+		if quote.Unwitnessed || p.isFirm(from, quote) {
 			firm[from] = quote
 		}
 	}
 	return p.supply.Market(firm)
+}
+
+// isFirm judges a source's quote once in a pass, since each order for a place asks after every quote.
+func (p *pass) isFirm(from lending.Source, quote *lending.Quote) bool {
+	firm, judged := p.firm[from]
+	if !judged {
+		if firm = p.rules.Standing(from, quote) == lending.Firm; p.firm == nil {
+			p.firm = map[lending.Source]bool{}
+		}
+		p.firm[from] = firm
+	}
+	return firm
 }
 
 // silent names the lenders that a hoped-for booking needs, and that the order can't count on. One that answers is

@@ -107,10 +107,12 @@ func (s Runs) Intersect(other Runs) Runs { return s.Minus(s.Minus(other)) }
 
 // Within returns the seconds of s that lie inside bounds.
 func (s Runs) Within(bounds Run) (inside Runs) {
-	for _, r := range s[s.firstEndingAfter(bounds.Start):] {
-		if r.Start >= bounds.End {
-			break
-		}
+	s = s[s.firstEndingAfter(bounds.Start):]
+	s = s[:sort.Search(len(s), func(i int) bool { return s[i].Start >= bounds.End })]
+	if bounds.Start < bounds.End {
+		inside = slices.Grow(inside, len(s))
+	}
+	for _, r := range s {
 		inside.Add(r.Clip(bounds))
 	}
 	return inside
