@@ -369,3 +369,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 294](bugs/bug-294-each-leader-gave-one-more-second.md): each new leader gave a faltering lender one more second, so elections put off a refusal.
 - [Bug 293](bugs/bug-293-the-time-under-a-new-key.md): an order that went up under the old key was missed, since only the new key gave the time.
 - [Bug 301](bugs/bug-301-a-loan-that-stalls-during-its-ask.md): a slot that stalled during an ask made its refusal final.
+- [Bug 302](bugs/bug-302-a-deed-that-only-its-receiver-has.md): a lender lost a delivered deed before publishing it, so no other nation heard of it.

@@ -3,7 +3,7 @@ package ledger_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -55,9 +55,6 @@ func TestQuotaThatComesBackBeforeItsGiverHasPublishedCountsOnceThatHas(t *testin
 
 // Nation 0's ledger has lost a deed that witnesses had delivered to nation 1.
 func TestEveryNationLearnsOfADeedThatItsGiverLostBeforePublishing(t *testing.T) {
-	if knownbug.Open(t, 302, `nation 2 lacks the deed`) {
-		return
-	}
 	w := newWorld(t)
 	hour := w.start/hourS + 2
 	lost := w.collude(0, msg.Encode(&msg.Deed{Id: &msg.DeedID{Mandate: 1, Number: 1}, Receiver: 1, Hour: hour, EnergyJ: 1000}))
@@ -65,6 +62,11 @@ func TestEveryNationLearnsOfADeedThatItsGiverLostBeforePublishing(t *testing.T) 
 		w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: &ledger.Fetched{Deeds: deeds}}}).Err)
 	}
 	take(1, lost)
+	head := w.copyOf(0).head
+	head.Position++
+	lostHead := chain.SignHead(w.accord, head, w.keys.Nations[0])
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: lostHead}}).Err)
+	w.newLife(0)
 	w.must(w.hear(2, 1, false))
 	for _, lack := range w.nations[2].Lacking() {
 		take(2, w.nations[lack.Giver].DeedsFor(2, lack.Satellite, w.nations[2].Holds(lack.Slot))...)

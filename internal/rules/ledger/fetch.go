@@ -21,7 +21,7 @@ const (
 )
 
 // A Lack is a slot in which a partner has deeds that the nation needs. Either a deed of that partner's waits for one
-// that has not come, or the partner says that it has a deed which is still pending here.
+// that has not come, or the partner says that it has a deed which is still pending here, or which its giver may have lost.
 type Lack struct {
 	escrow.Slot
 	Giver int // that partner
@@ -42,8 +42,27 @@ func (l *Ledger) Lacking() (lacks []Lack) {
 			lacks = append(lacks, Lack{d.Slot(), d.Receiver})
 		}
 	}
+	if givers := l.inNewLives(); givers != nil {
+		for way, number := range l.heard {
+			slot, giver := escrow.Slot{Satellite: int(way.satellite), Hour: way.hour}, int(way.giver)
+			if giver != l.self && int(way.receiver) != l.self && slices.Contains(givers, giver) &&
+				!slices.ContainsFunc(l.book.Newest(slot), func(id escrow.DeedID) bool { return id.Giver == giver && id.Number >= number }) {
+				lacks = append(lacks, Lack{slot, int(way.receiver)})
+			}
+		}
+	}
 	slices.SortFunc(lacks, func(a, b Lack) int { return cmp.Or(a.Compare(b.Slot), a.Giver-b.Giver) })
 	return slices.DeleteFunc(slices.Compact(lacks), func(lack Lack) bool { return l.weight(lack.Giver) >= l.rooms(lack.Giver)*deedsRoomBytes })
+}
+
+// inNewLives returns the nations that have lost a ledger, and with it any deeds that were delivered but not yet published.
+func (l *Ledger) inNewLives() (nations []int) {
+	for nation := range l.charter.Nations {
+		if l.newestLifeOf(nation) != nil {
+			nations = append(nations, nation)
+		}
+	}
+	return nations
 }
 
 // HasDeed reports whether the book has a deed with its countersignatures.
@@ -63,7 +82,7 @@ func (l *Ledger) Holds(slot escrow.Slot) *msg.DeedsHeld {
 	return held.Record(slot.Hour)
 }
 
-// DeedsFor returns the first that a partner lacks of the nation's deeds in a slot, of that partner's to the nation, and of all that those rest on.
+// DeedsFor returns the first that a partner lacks of the nation's deeds in a slot, of those to the nation from that partner or from a lost ledger, and of all that those rest on.
 // It leaves out the pending ones. Each comes after those that it rests on. The satellite and held may be hostile.
 func (l *Ledger) DeedsFor(partner, satellite int, held *msg.DeedsHeld) (deeds []*msg.Signed) {
 	if len(held.GetNewest()) > len(l.charter.Nations) {
@@ -72,8 +91,9 @@ func (l *Ledger) DeedsFor(partner, satellite int, held *msg.DeedsHeld) (deeds []
 	var has escrow.Aboard
 	has.Learn(held)
 	bytes := 0
+	givers := append(l.inNewLives(), partner)
 	served := func(d *escrow.Deed) bool {
-		return d.ID.Giver == l.self || d.ID.Giver == partner && d.Receiver == l.self
+		return d.ID.Giver == l.self || d.Receiver == l.self && slices.Contains(givers, d.ID.Giver)
 	}
 	for _, d := range l.book.Grounds(escrow.Slot{Satellite: satellite, Hour: held.GetHour()}, has, served) {
 		if bytes += d.Signed.WireBytes(); len(deeds) == MaxFetchedDeeds || bytes > MaxFetchedBytes {

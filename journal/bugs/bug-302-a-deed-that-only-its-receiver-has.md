@@ -1,0 +1,6 @@
+# Bug 302: a deed that only its receiver had
+
+The check of promises found it at `e97ad22c`. A lender lost all its disks after its witnesses had delivered a deed, and before it had published that. So no log ever had the deed, and the books differed for good.
+
+Once a giver has a new life, a nation that hears a receiver say that one of its deeds has arrived, and lacks it, now fetches it from that receiver (`ledger/fetch.go`).
+`TestEveryNationLearnsOfADeedThatItsGiverLostBeforePublishing` failed without that. It covers only hours that the book still has, and the giver's own new life still doesn't list the deed.
