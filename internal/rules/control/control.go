@@ -7,6 +7,7 @@
 // ledger. But for holder.go it can break no promise, since it only proposes, and the ledger checks each proposal.
 //
 // An order that waits passes through these files:
+//   - foresee.go may ask for its loans while it is still being committed.
 //   - broker.go reads it from the ledger. If it names a place, search.go picks its sightings.
 //   - plan.go books it against all that the nation and its partners have free, and shortage.go judges it if that fails.
 //   - patience.go says how long it waits for a lender.
@@ -96,7 +97,7 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 			c.broker, c.pleader = newBroker(len(view.Partners), view.Ledger.Waitlist().LastTurn()), newPleader(len(view.Partners))
 		}
 	}
-	s := &step{View: view, rules: view.lending(c.memory), now: now, wake: now, past: &c.past, pleader: c.pleader, lastID: &c.lastID}
+	s := &step{View: view, rules: view.lending(c.memory), now: now, wake: now, past: &c.past, lastID: &c.lastID}
 	switch e := event.(type) {
 	case Tick:
 		s.wake += longestRest
@@ -128,7 +129,6 @@ type step struct {
 	now     time.Duration
 	wake    time.Duration
 	past    *past
-	pleader *pleader
 	lastID  *ID
 	actions []Action
 }

@@ -55,11 +55,22 @@ func TestAnOrderDoesNotChaseTheSecondsThatItsLenderIsUsingUp(t *testing.T) {
 	a := newAccordOf(t, 2)
 	a.Give(0, []*ledger.Give{{Receiver: 1, Hour: a.Slot.Hour, Seconds: escrow.HourS}})
 	d := a.send(0, false, a.Request(5, 0))[0]
-	for range 100 {
-		a.send(1, false, a.Request(5, 0))
+	for i := range int64(100) {
+		r := a.Request(5, 0)
+		r.NotAfter = r.NotBefore + 5*(i+1)
+		a.send(1, false, r)
 		a.run(10 * time.Millisecond)
 	}
 	if a.await(d); !d.granted() || a.asks > 2 {
 		t.Errorf("after %d asks it is %v", a.asks, d.Order)
+	}
+}
+
+func TestAnOrderThatIsTurnedDownOnAPromiseWaitsForTheDeed(t *testing.T) {
+	a := newAccordOf(t, 7)
+	a.leaders[0].doubts = true
+	a.run(time.Second)
+	if d := a.order(0, a.beyondShare(1)); !d.granted() || d.waited > 3*roundTrip {
+		t.Errorf("after %v it is %v", d.waited, d.Order)
 	}
 }
