@@ -30,6 +30,8 @@ So we added a part of A: a nation that has asked *several* lenders for an hour t
 | `crisis` 22 | 98.8, 97.4, 96.9 | 99.3, 98.8, 97.7 |
 | `crisis-many` 21 | 99.2, 98.1, 97.8 | 99.5, 98.7, 98.5 |
 
+Seed 41, which was new, then filled 99.4, 98.4 and 98.6% of `crisis`, and 99.6, 98.8 and 97.4% of `crisis-many`. `physical` 21 filled 99.0, 97.8 and 95.2%.
+
 One drill of `region` 31, to 9,000 s on 12 busy cores with its disks in memory, filled 97.4, 97.7 and 89.2% with B. Its needless refusals were 0.03%, and its p99 was 3.2 s.
 
 ## How tightly to pack
@@ -75,5 +77,5 @@ These seeds were run with A and B. The model frees a cancelled order's quota at 
 | 112, 103 | 96.2, 96.3 | | cuts |
 | 118, 113, 101, 119 | 98.4 to 99.5 | | |
 
-The median is 95.4%, and the target of 98% is missed. The reference needs no witnesses and keeps no floor, and both are promises.
+The median is 95.4%, leaving out seed 108, which did not finish, and 110, 111 and 116, which we skipped as too slow, and the target of 98% is missed. The reference needs no witnesses and keeps no floor, and both are promises.
 A relay's floor binds early, since a loan of any part of a 60 s block costs a whole window of 60 s.

@@ -42,11 +42,12 @@ Now such an order turns to idle lenders first, and jumps up to two minutes ahead
 
 ## Tries that ran out too soon
 About 20 orders of a `physical` run were refused `search_incomplete` within 40 ms. The ledger had turned down eight windows in a row, which seem to have lain on a margin that was promised for another order.
-An order now pauses 15 ms longer after each, so that the deed can come. In the first 4,500 s of seed 21 that took such refusals from five to none. We have not found why the ledger declines the promise.
+An order now pauses 15 ms longer after each, so that the deed can come. In the first 4,500 s of seed 21 that took such refusals from five to none. The cause was found afterwards: the supply counted promised seconds that had been granted already.
 
 ## Still open
 With real witnesses and earmarks:
 
+- `crisis-many` is on the edge. Seed 41, which was new, has 1.02% slow, a p99 of 110 ms and a longest wait of 1.6 s.
 - In its first 2,400 s, `crisis-10x` 24 makes 4,618 asks where `crisis` makes 506, and fills 89% of the hot satellites. The target was twice the asks. We have no figure for a whole run.
 - The first 3,000 s of `crisis` with orders ten times as large has a longest wait of 828 ms, and 14% of borrowed grants are slow. With ten times as many as well, the model did not finish in 75 s.
 
