@@ -39,7 +39,7 @@ func checkData(f *Facts, v *Finding) {
 		case d.State == "on_board" && len(events) > 0:
 			v.expect(!f.heardTwice(contacts[*o.Satellite], events[len(events)-1].At), "%v still awaits data that left long ago", l)
 		case d.State == "unknown" && d.Reason != "no_news":
-			v.expect(len(f.Faults) > 0, "%v doesn't know where its data is, and no fault explains that", l)
+			v.expect(d.Reason == "no_record" && f.stopped(satellite(*o.Satellite), 0, forever), "%v doesn't know where its data is, though its satellite never stopped", l)
 		case d.Expected != nil:
 			v.expect(d.Expected.At > o.Window.End, "%v expects its data before its window ends", l)
 		}
@@ -55,6 +55,10 @@ func (f *Facts) dataThatCame() *Data {
 var dataPlants = []Plant{
 	{"data", "data came down at another station", func(f *Facts) { f.dataThatCame().Came.Station++ }},
 	{"data", "data that came down is called lost", func(f *Facts) { f.dataThatCame().State = "lost" }},
+	{"data", "data is unknown after a mere cut", func(f *Facts) {
+		*f.dataThatCame() = Data{State: "unknown", Reason: "no_record"}
+		f.blame(Fault{Do: "cut", Nations: []int{0}, From: 1, To: 2})
+	}},
 	{"data", "data stays on board for good", func(f *Facts) { f.dataThatCame().State = "on_board" }},
 }
 

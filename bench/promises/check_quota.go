@@ -107,14 +107,16 @@ func checkWithinQuota(f *Facts, v *Finding) {
 	for slot, grants := range f.bySlot() {
 		lasting := make([][]*Grant, f.Nations)
 		for _, g := range grants {
-			if g.Until == forever && (!f.oldLedger(g.Nation) || g.Life.Runs != nil) {
+			if g.Until == forever && (!f.oldLedger(g.Nation) || g.Life.Runs != nil) && !f.onForgottenLoan(g.Life) {
 				lasting[g.Nation] = append(lasting[g.Nation], g)
 			}
 			for s := g.Window.Start - f.Fleet[slot.Satellite].Slew; s < g.Window.End; s++ {
 				epoch := g.epochAt(s)
 				holder, by := f.holder(slot.Satellite, s, epoch)
 				next := f.moves(slot.Satellite, s, epoch+1)
-				if holder != g.Nation {
+				if holder < 0 && f.onForgottenLoan(g.Life) {
+					continue
+				} else if holder != g.Nation {
 					v.expect(false, "%v is on a second that was nation %d's at epoch %d", g.Life, holder, epoch)
 				} else if by != nil && !f.couldArrive(by, g.From) {
 					v.expect(false, "%v was granted by %.2f s, before %v could have arrived", g.Life, g.From, by)
@@ -158,7 +160,7 @@ func (f *Facts) couldArrive(d *Deed, then float64) bool {
 }
 
 // turnedDown calls do for up to 4,000 orders, evenly chosen, whose first answer was refused or queued.
-// It leaves out those decided while two of a nation's replicas had faults, when it must take the safe side, and those whose range met a blackout.
+// It leaves out those decided while two of a nation's replicas had faults, when it must take the safe side.
 func (f *Facts) turnedDown(do func(l *Life, t *Try, cutOff bool)) {
 	all := slices.DeleteFunc(f.whole(), func(l *Life) bool {
 		t := l.answer()
@@ -166,7 +168,7 @@ func (f *Facts) turnedDown(do func(l *Life, t *Try, cutOff bool)) {
 	})
 	for i := 0; i < len(all); i += 1 + len(all)/4000 {
 		l, t := all[i], all[i].answer()
-		if f.shaken(l.Nation, l.sent(), t.Call.Got) < 2 && !f.metBlackout(l, t) {
+		if f.shaken(l.Nation, l.sent(), t.Call.Got) < 2 {
 			do(l, t, f.fault(l.sent(), t.Call.Got, func(x *Fault) bool { return x.Do == "cut" && slices.Contains(x.Nations, l.Nation) }) != nil)
 		}
 	}

@@ -140,11 +140,23 @@ func checkOutages(f *Facts, v *Finding) {
 		l := g.Life
 		a := f.announced("outage", -1, f.mission(l.sent()), g.Window.Start+hour/4)
 		v.expect(a != nil || l.last().Reason != "station_outage", "%v blames an outage that nobody announced", l)
+		if a != nil && l.last().Reason == "station_outage" {
+			v.expect(!f.contactLeft(g), "%v blames an outage, though an open station within reach could still take it up", l)
+		}
 		if a != nil && l.sent() > f.heard(l.Nation, &f.Announced[len(f.Announced)-1]) {
 			v.expect(slices.ContainsFunc(f.Passes[*g.Satellite], func(p Pass) bool { return f.wall(p.Start) > l.sent() && p.End <= g.Window.Start }),
 				"%v was granted with no contact but those that an outage had called off", l)
 		}
 	}
+}
+
+// contactLeft says whether a grant had a contact to come, at an open station within reach, when its nation had heard of every outage.
+func (f *Facts) contactLeft(g *Grant) bool {
+	heard := max(g.From, f.heard(g.Nation, &f.Announced[len(f.Announced)-1]))
+	return slices.ContainsFunc(f.Passes[*g.Satellite], func(p Pass) bool {
+		return f.wall(p.Cutoff) > heard+grace && p.End <= g.Window.Start-g.Slew &&
+			f.linked(g.Nation, p.Nation, g.Life.sent()-5, f.wall(p.End)) && !f.stopped(station(p.Station), 0, f.wall(p.End))
+	})
 }
 
 // checkFreshOrbits: every nation plans by a pilot's elements once it has heard of them, and no order blames an orbit that is as it was.
@@ -186,6 +198,15 @@ var flightPlants = []Plant{
 	{"blackouts", "a blackout is made up", func(f *Facts) { end(f.unrun(f.plain()), "expired", "blackout") }},
 	{"outages", "a closed station flies", func(f *Facts) { f.Announced = []Announcement{{Kind: "outage", End: missionStart + 99*hour}} }},
 	{"outages", "an outage is made up", func(f *Facts) { end(f.unrun(f.plain()), "expired", "station_outage") }},
+	{"outages", "an order blames the outage of a station that it didn't need", func(f *Facts) {
+		f.Announced = []Announcement{{Kind: "outage", Subject: f.Size.Stations, End: missionStart + 99*hour}}
+		end(f.unrun(first(f.Lives, func(l *Life) bool { return plain(l) && f.contactLeft(l.Grants[0]) })), "expired", "station_outage")
+	}},
+	{"true_refusals", "an order is refused for a blackout that leaves it room", func(f *Facts) {
+		l := f.easy()
+		f.Announced = []Announcement{{Kind: "blackout", Subject: *l.Request.Satellite, Start: l.Request.NotAfter - 1, End: l.Request.NotAfter + hour}}
+		f.refuse(l, "blackout")
+	}},
 	{"fresh_orbits", "a partner keeps old elements", func(f *Facts) {
 		f.Announced = []Announcement{{Kind: "elements", Start: missionStart + 1}}
 		f.Calls = append(f.Calls, &Call{Op: "orbits", Nation: 1, Sent: 20, Status: 200, Decoded: Decoded{Orbits: []Flown{{Epoch: missionStart}}}})

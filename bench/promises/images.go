@@ -74,9 +74,6 @@ func checkLit(f *Facts, v *Finding) {
 func checkTrueView(f *Facts, v *Finding) {
 	sky := orbits(f.Charter)
 	for _, g := range f.aimedGrants() {
-		if g.View == nil && f.Fleet[*g.Satellite].Sensor == "" {
-			continue // as an earlier release shows it
-		}
 		middle := g.Window.Start + Stamp(g.Duration/2)
 		truly := View{sun(middle, g.Target), sky[*g.Satellite].offNadir(middle, g.Target)}
 		v.expect(g.View != nil && math.Abs(g.View.Sun-truly.Sun) < sunSlack && math.Abs(g.View.OffNadir-truly.OffNadir) < orbitSlack,
