@@ -134,6 +134,32 @@ Someone who wrote none of these read them at `9643789a`.
 | `no_record` in the check of promises allows a former life's retryable refusal | Sound: a lost entry may have granted its next attempt (bug 283). |
 | [four checks of promises, and `stale-epoch`](replaced-tests-promises.md) | Sound by that page's account: each allows only what the documents promise, and two have a new plant. Their code was not read line by line. |
 
+## The check of promises since `36f51d18`
+The authors of images, flight notices, data and the fleet's change each changed [the outside check](../bench/promises/README.md). A model that wrote none of those read every changed line.
+
+| check | the change | verdict |
+|---|---|---|
+| `true_refusals`, `cut_off_grants`, `places`, `final_refusals`, `true_advice` | They skipped any order whose range met a blackout, and so any order for a place while one satellite was closed | **Too wide.** They now leave out only the closed seconds. A new plant refuses an order that had room beside a blackout |
+| `orders_run` | It left `station_outage` to `outages`, which took any station's outage as the cause | **Too wide.** No contact may be left at an open station within reach. A new plant blames a station that the order didn't need |
+| `own_reads` | None, but a missing id can now get 409 `unknown`, and it looked only for 404 | **Had become weaker.** It looks for both, with a plant |
+| `data`, which is new | Any fault anywhere, even a stall, excused `unknown` | **Too wide.** That satellite must have stopped, and a plant has a mere cut |
+| `true_view`, which is new | An ideal imager's grant could lack its `view` | It no longer can |
+| `orders_run` for `blackout` | Left to `blackouts` | As strict: the window must lie in one that was announced |
+| `ends` | Its rule moved into two functions | The same rule |
+| `in_view`, `places`, `true_refusals`, and the search for room | They go by the order's limits and the satellite's slew | The same 47.5 and 40 degrees with no limit, and the same seconds with no slew. `lit` holds the angle shown against the one asked for |
+| `stale_epoch`, `within_quota` | They cover the slew | Stricter |
+| `true_refusals`, and the search for room | They leave out a satellite from the proposal to retire it | Sound for `--at now`, the only kind that is played. It is 2 s earlier than need be |
+| `sealed_in_time`, and all that use contacts | Contacts in an outage are left out | Sound. With no outage nothing changes |
+
+The same model made these allowances, so **nobody else has checked them.**
+
+| check | now allows | bounded by |
+|---|---|---|
+| `witnesses`, `whole_transfers` | A deed waits while a witness shows a third nation's earmark on its slot, and that nation is away | `earmarks`, and a plant whose holder is in touch |
+| `within_quota` | An order rests on a deed that a lost ledger forgot, if it ends still awaiting that lender | A plant in which it runs |
+| `orders_run` | It leaves `loan_unconfirmed` to `promised_loans` | That wants a fault at the grant and at the window. Two plants |
+| those that ask whether a witness has voted against the giver | A vote that got no answer counts if the final list of motions has its voter | In a starved `crisis` (seed 8101) one was taken though all 15 tries failed, and three checks wrongly broke |
+
 ## Bugs 173 and 201, yet to be checked
 | expected failure | what took its place |
 |---|---|
