@@ -158,6 +158,7 @@ The same model made these allowances, so **nobody else has checked them.**
 | `witnesses`, `whole_transfers` | A deed waits while a witness shows a third nation's earmark on its slot, and that nation is away | `earmarks`, and a plant whose holder is in touch |
 | `within_quota` | An order rests on a deed that a lost ledger forgot, if it ends still awaiting that lender | A plant in which it runs |
 | `orders_run` | It leaves `loan_unconfirmed` to `promised_loans` | That wants a fault at the grant and at the window. Two plants |
+| `true_refusals` | 422 for an order that names less than its satellite's least cost | The API says so. `images` (seed 8102) had wrongly broken on 31 such orders |
 | those that ask whether a witness has voted against the giver | A vote that got no answer counts if the final list of motions has its voter | In a starved `crisis` (seed 8101) one was taken though all 15 tries failed, and three checks wrongly broke |
 
 ## Bugs 173 and 201, yet to be checked

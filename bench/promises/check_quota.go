@@ -257,7 +257,7 @@ func checkTrueRefusals(f *Facts, v *Finding) {
 	})
 	for _, l := range f.whole() {
 		for _, t := range l.Tries {
-			if t.Problem != nil && t.Problem.Code == "invalid" && f.wall(l.Request.NotAfter) > t.Call.Got+2 && f.shaken(l.Nation, t.Call.Sent, t.Call.Got) < 2 {
+			if t.Problem != nil && t.Problem.Code == "invalid" && !f.underCost(l.Request) && f.wall(l.Request.NotAfter) > t.Call.Got+2 && f.shaken(l.Nation, t.Call.Sent, t.Call.Got) < 2 {
 				v.expect(false, "%v is valid at %v, but %v said %q", l, f.mission(t.Call.Got), t.Call, t.Problem.Detail)
 			}
 		}

@@ -112,10 +112,15 @@ func checkSlew(f *Facts, v *Finding) {
 	}
 }
 
+// underCost says whether a request names a satellite, and less than that takes.
+func (f *Facts) underCost(r Request) bool {
+	return r.Satellite != nil && (r.Energy < f.Fleet[*r.Satellite].LeastEnergy*r.Duration || r.Storage < f.Fleet[*r.Satellite].LeastStorage*r.Duration)
+}
+
 func checkLeastCost(f *Facts, v *Finding) {
 	for _, g := range slices.Concat(f.Grants...) {
 		if s := f.Fleet[*g.Satellite]; s.LeastEnergy+s.LeastStorage > 0 {
-			v.expect(g.Energy >= s.LeastEnergy*g.Duration && g.Storage >= s.LeastStorage*g.Duration, "%v is charged less than its work takes", g.Life)
+			v.expect(!f.underCost(g.Request), "%v is charged less than its work takes", g.Life)
 		}
 	}
 }

@@ -60,8 +60,8 @@ func lostLender(r *Play) {
 	rivals(0)
 }
 
-// beginLoans has a borrower order eight of a lender's windows, each in a slot of its own, 20 ms apart. So as it returns, a loan is at
-// every stage. It returns what has another nation order those same windows, and the lender's seconds just after them.
+// beginLoans has a borrower order eight of a lender's windows, each in a slot of its own, 20 ms apart. It returns as the third is answered,
+// so a loan is then at every stage. Its result has another nation order those same windows, and the lender's seconds just after them.
 func (r *Play) beginLoans(borrower, lender int) (rivals func(nation int)) {
 	dice, begin := r.dice("loans", borrower, lender), r.now()+0.2
 	var wanted []Request
@@ -74,24 +74,31 @@ func (r *Play) beginLoans(borrower, lender int) (rivals func(nation int)) {
 		}).Start
 		wanted = append(wanted, Request{Satellite: &s, NotBefore: start, NotAfter: start + 5, Duration: 5, Energy: 1000, Storage: 500, Acknowledge: "in_turn"})
 	}
-	send := func(nation int, req Request, later Stamp) {
+	send := func(nation int, req Request, later Stamp, answered func()) {
 		req.ID, req.NotBefore, req.NotAfter = r.id("o"), req.NotBefore+later, req.NotAfter+later
 		r.spawn(&r.desks, func() {
 			r.send(order(nation, req), r.leader(nation).Index)
+			answered()
 			for i := 0; i < 25 && sleep(r.hurry, 2); i++ {
 				r.once(get("get", nation, "/v1/orders/"+req.ID), i)
 			}
 		})
 	}
 	sleep(r.ctx, begin-r.now())
-	for _, req := range wanted {
-		send(borrower, req, 0)
-		sleep(r.ctx, 0.02)
+	answers := make(chan bool, len(wanted))
+	r.spawn(&r.desks, func() {
+		for _, req := range wanted {
+			send(borrower, req, 0, func() { answers <- true })
+			sleep(r.ctx, 0.02)
+		}
+	})
+	for range 3 {
+		<-answers
 	}
 	return func(nation int) {
 		for _, req := range wanted {
-			send(nation, req, 0)
-			send(nation, req, 8)
+			send(nation, req, 0, func() {})
+			send(nation, req, 8, func() {})
 		}
 	}
 }
