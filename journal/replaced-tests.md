@@ -161,6 +161,8 @@ The same model made these allowances, so **nobody else has checked them.**
 | `true_refusals` | 422 for an order that names less than its satellite's least cost | The API says so. `images` (seed 8102) had wrongly broken on 31 such orders |
 | those that ask whether a witness has voted against the giver | A vote that got no answer counts if the final list of motions has its voter | In a starved `crisis` (seed 8101) one was taken though all 15 tries failed, and three checks wrongly broke |
 
+The plant for `no_storm` has 6,000 asks, and had 3,000. Those were under the limit whenever they fell across two spans of 5 s. The limit is unchanged.
+
 ## Bugs 173 and 201, yet to be checked
 | expected failure | what took its place |
 |---|---|

@@ -198,8 +198,8 @@ var earmarkPlants = []Plant{
 		}
 	}},
 	{"earmarks", "an earmark outlasts its holder's cut", func(f *Facts) {
-		f.blame(Fault{Do: "cut", Nations: []int{2}, From: 10, To: 20})
-		f.earmark(Earmark{Holder: 2, Lender: 1, Hour: missionStart + 9*hour, Since: f.mission(10)})
+		f.blame(Fault{Do: "cut", Nations: []int{2}, From: -20, To: -10}) // so early that it excuses nothing else
+		f.earmark(Earmark{Holder: 2, Lender: 1, Hour: missionStart + 9*hour, Since: f.mission(-20)})
 	}},
 	{"witnesses", "a deed waits for the earmark of a holder that is in touch", func(f *Facts) {
 		shown := f.ownDeed()
