@@ -30,6 +30,11 @@ func midLoan(r *Play) {
 		{64, 4, n[3], n[0], whole},
 	} {
 		r.until(round.at)
+		for _, witness := range n { // for a cut the lender's pleas are lost a moment sooner, so that some deed is surely left uncounted
+			if round.faults[0].Do == "cut" && witness != round.borrower && witness != round.lender {
+				r.fault(round.at+0.1, 1.5, Fault{Do: "one_way", Nations: []int{round.lender, witness}})
+			}
+		}
 		rivals := r.beginLoans(round.borrower, round.lender)
 		now := r.now() - r.begun
 		for _, x := range round.faults {
