@@ -36,3 +36,8 @@ If not, a contact that our own elements rule out only has the leader recheck tha
 | 240 | 9 minutes | 0.7 s | 1 ms |
 | 5,000 | 10 ms | 0.55 s | 9 ms |
 | 5,000 | 9 minutes | 23 s | 18 ms |
+
+On a running Accord with its disks in memory, `boreal orbits load` took 0.07 s for 240 satellites. It took 2.8 s for 5,000, with two nations on two busy cores.
+
+We also sent 40,000 plain orders in 10 s to one replica, seven times each before and after this work. The Accord used 0.65 to 0.72 cores before, and 0.66 to 0.71 after.
+The median wait was 9 to 97 ms before and 24 to 104 ms after. The machine was too busy for those to show a small change.

@@ -90,7 +90,7 @@ func statusWarnings(status *client.Status) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf(`SATELLITE SILENT: number %s. Orders there run only if it comes back. See "boreal satellites".`, showNumbers(status.SilentSatellites, "")))
 	}
 	if status.StaleOrbits > 0 {
-		warnings = append(warnings, fmt.Sprintf(`STALE ORBITS: the elements of %d satellites are over three days old, so images and contacts may miss. See "boreal orbits".`, status.StaleOrbits))
+		warnings = append(warnings, fmt.Sprintf(`STALE ORBITS: the elements of %d of the satellites are over three days old, so images and contacts may miss. See "boreal orbits".`, status.StaleOrbits))
 	}
 	if status.ClockLeadS != 0 {
 		warnings = append(warnings, fmt.Sprintf("CLOCK: this machine's is off the nation's time by %+d s. See Wrong clocks in the runbook.", status.ClockLeadS))
