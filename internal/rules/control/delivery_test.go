@@ -159,6 +159,7 @@ func TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed(t *testing.T) {
 		if !d.Order.Retryable() || d.Order.Reason != msg.Reason_PARTNER_UNREACHABLE || !slices.Equal(d.Order.Missing.Holders, []int32{2}) || d.waited > within {
 			t.Errorf("after %v, order %d is %v", d.waited, block, d.Order)
 		}
+		a.leaders[1].restart() // only the lender's ledger then knows the holder
 	}
 	if pending := len(a.leaders[1].ledger.Pending()); pending != 1 {
 		t.Errorf("%d deeds are stranded, and not just the first", pending)
@@ -166,5 +167,13 @@ func TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed(t *testing.T) {
 	a.Slot.Hour++
 	if d := a.order(0, a.fromLender(1)); !d.granted() || d.waited > oneTrip {
 		t.Errorf("after %v, an order for the next hour is %v", d.waited, d.Order)
+	}
+}
+
+func TestTheNoteOfAnAskSharesTheGrantsCommit(t *testing.T) {
+	a := newEarmarking(t, 7)
+	a.order(0, a.fromLender(1))
+	if last := a.leaders[0].commits[len(a.leaders[0].commits)-1]; len(last) != 2 || last[0].GetAsked() == nil || last[1].GetDecide() == nil {
+		t.Errorf("the grant's commit is %v", last)
 	}
 }

@@ -40,8 +40,8 @@ const (
 	anybody
 )
 
-// lenders returns a tier of lenders for an order on a satellite.
-func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nations) {
+// lenders returns a tier of lenders for an order.
+func (p *pass) lenders(w *waiter, t tier) (lenders lending.Nations) {
 	if t == anybody {
 		return lending.Everyone
 	}
@@ -138,7 +138,7 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 			}
 		}
 	}
-	missing, others := new(ledger.Missing), hoped.Witnessed().Others(b, p.lenders(w, b.Satellite, askable).Minus(unwitnessed))
+	missing, others := new(ledger.Missing), hoped.Witnessed().Others(b, p.lenders(w, askable).Minus(unwitnessed))
 	for nation, partner := range p.Partners {
 		holder, barred := holders[nation]
 		switch calls := &p.broker.asks.lenders[nation]; {
@@ -170,6 +170,22 @@ func (p *pass) surveyFirst(w *waiter) bool {
 		p.survey(w, chancesOf(p.Ledger, w.request, w.sightings, p.Ledger.Place(w.request, w.sightings)), true)
 	}
 	return w.surveyed && w.surveys > 0
+}
+
+// pastRace moves a booking on if the order has just lost the seconds before it. Whoever took those is probably
+// still taking the earliest, and would be first again.
+func (p *pass) pastRace(w *waiter, b lending.Booking, t tier) lending.Booking {
+	const nearS = 120
+	lost := w.booking
+	if w.rounds == 0 || b.Packs && w.rounds < fewAsks || b.Satellite != lost.Satellite || b.Window.Start <= lost.Window.Start || b.Window.Start > lost.Window.End+nearS {
+		return b
+	}
+	rest := b.Demand
+	rest.Range.Start = b.Window.Start + min(nearS, (b.Range.End-b.Window.End)/2)
+	if later, ok := p.find(p.left, w, []ledger.Demand{rest}, t); ok {
+		return later
+	}
+	return b
 }
 
 // surveyFloors goes with an ask that a floor will probably defeat. The order then learns in the same trip what else it could have.
@@ -207,7 +223,7 @@ func (p *pass) survey(w *waiter, chances []ledger.Demand, all bool) {
 func (p *pass) sources(w *waiter, chances []ledger.Demand) iter.Seq[lending.Source] {
 	return func(yield func(lending.Source) bool) {
 		for _, d := range chances {
-			lenders := p.lenders(w, d.Satellite, askable)
+			lenders := p.lenders(w, askable)
 			for hour := d.Range.Start / escrow.HourS; hour*escrow.HourS < d.Range.End; hour++ {
 				for lender := range p.Partners {
 					from := lending.Source{Lender: lender, Slot: escrow.Slot{Satellite: d.Satellite, Hour: hour}}

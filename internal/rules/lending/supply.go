@@ -20,6 +20,8 @@ type Supply struct {
 type stock struct {
 	budgets   []charter.Budget
 	cushions  []charter.Budget // besides, for a last call or an order that waits
+	overdrawn charter.Budget   // what the nation's orders await beyond all that, which any further order must make up first
+	borrowing Nations          // those that hold more than their shares, and so are about to use what they have
 	willing   Nations
 	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
 	times     map[int]escrow.Runs      // those that have been needed
@@ -53,11 +55,16 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 	for _, d := range s.arrived[slot] {
 		st.budgets[self] = escrow.Plus(st.budgets[self], d.Budget)
 	}
-	st.budgets[self] = escrow.Excess(st.budgets[self], l.Overdrawn(slot))
+	if overdrawn := l.Overdrawn(slot); !s.ahead {
+		st.budgets[self], st.overdrawn = escrow.Excess(st.budgets[self], overdrawn), escrow.Excess(overdrawn, st.budgets[self])
+	}
 	for partner := range nations {
+		if v.hasBorrowed(partner, slot) {
+			st.borrowing.Add(partner)
+		}
 		room := v.likelyHeadroom(Source{partner, slot})
 		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.
-		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (v.hasBorrowed(partner, slot) || room != nil) {
+		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (st.borrowing.Has(partner) || room != nil) {
 			continue
 		}
 		st.willing.Add(partner)
@@ -93,6 +100,9 @@ func (s *Supply) time(slot escrow.Slot, nation int) escrow.Runs {
 			for _, tenure := range d.Time {
 				time.Add(tenure.Run)
 			}
+		}
+		if len(s.arrived[slot]) > 0 { // orders may have been granted on a promised one already
+			time = time.Minus(s.view.Ledger.Claimed(slot.Satellite, slot.Hour).Time)
 		}
 	case st.willing.Has(nation):
 		time = s.view.spareTime(nation, slot)

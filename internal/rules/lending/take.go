@@ -111,6 +111,7 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 // takeBudget spends the nation's own first, then what has been asked for, then what lenders have spare, and last their cushions.
 func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Nations, wants Wants) {
 	p := m.pool(slot)
+	need, p.overdrawn = escrow.Plus(need, p.overdrawn), charter.Budget{}
 	draw := func(from *charter.Budget, most charter.Budget) charter.Budget {
 		taken := escrow.Least(escrow.Least(need, most), *from)
 		need, *from = escrow.Minus(need, taken), escrow.Minus(*from, taken)
@@ -125,6 +126,9 @@ func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Natio
 	}
 	for need != (charter.Budget{}) {
 		lender, spare := m.nextLender(slot, need, lenders, wants, false)
+		if _, askedAnyway := wants[Source{lender, slot}]; !askedAnyway && !m.supply.ahead {
+			lender = m.ownLender(slot, need, lenders, lender)
+		}
 		if !spare {
 			var found bool
 			if lender, found = m.nextLender(slot, need, lenders, nil, true); !found {
@@ -171,6 +175,25 @@ func (m *Market) nextLender(slot escrow.Slot, need charter.Budget, lenders Natio
 		}
 	}
 	return best, found
+}
+
+// ownLender shares out the idle lenders that can spare all of a need among a slot's borrowers, so that two seldom
+// ask the same one at once. It returns the nation's, or another lender if there is none.
+func (m *Market) ownLender(slot escrow.Slot, need charter.Budget, lenders Nations, other int) int {
+	borrowing, rank := m.supply.stock(slot).borrowing, 0
+	var idle []int
+	for nation, h := range m.pools[slot].holders {
+		if borrowing.Has(nation) && nation < m.self {
+			rank++
+		}
+		if nation != m.self && lenders.Has(nation) && !borrowing.Has(nation) && escrow.Covers(h.budget, need) {
+			idle = append(idle, nation)
+		}
+	}
+	if idle == nil || borrowing == (Nations{}) {
+		return other
+	}
+	return idle[(rank+slot.Satellite)%len(idle)]
 }
 
 // takeBlocks returns most of a lender's seconds, to be asked for along with its budget, and counts them as the
