@@ -74,9 +74,6 @@ func checkLit(f *Facts, v *Finding) {
 func checkTrueView(f *Facts, v *Finding) {
 	sky := orbits(f.Charter)
 	for _, g := range f.aimedGrants() {
-		if g.View == nil && f.Fleet[*g.Satellite].Sensor == "" {
-			continue // as an earlier release shows it
-		}
 		middle := g.Window.Start + Stamp(g.Duration/2)
 		truly := View{sun(middle, g.Target), sky[*g.Satellite].offNadir(middle, g.Target)}
 		v.expect(g.View != nil && math.Abs(g.View.Sun-truly.Sun) < sunSlack && math.Abs(g.View.OffNadir-truly.OffNadir) < orbitSlack,
@@ -115,10 +112,15 @@ func checkSlew(f *Facts, v *Finding) {
 	}
 }
 
+// underCost says whether a request names a satellite, and less than that takes.
+func (f *Facts) underCost(r Request) bool {
+	return r.Satellite != nil && (r.Energy < f.Fleet[*r.Satellite].LeastEnergy*r.Duration || r.Storage < f.Fleet[*r.Satellite].LeastStorage*r.Duration)
+}
+
 func checkLeastCost(f *Facts, v *Finding) {
 	for _, g := range slices.Concat(f.Grants...) {
 		if s := f.Fleet[*g.Satellite]; s.LeastEnergy+s.LeastStorage > 0 {
-			v.expect(g.Energy >= s.LeastEnergy*g.Duration && g.Storage >= s.LeastStorage*g.Duration, "%v is charged less than its work takes", g.Life)
+			v.expect(!f.underCost(g.Request), "%v is charged less than its work takes", g.Life)
 		}
 	}
 }
