@@ -48,3 +48,7 @@ With earmarks, each waiting order's state was logged at every tick of `bench/len
 | `crisis-many` | 0.9 to 1.0% | Nearly half lost the earmark to another borrower. A quarter asked twice, mostly since the lender no longer had what the mirror showed. |
 | `region` | 0.87% | Most found their lender's 8 earmarks taken. With 24, 0.21% were slow. |
 | `random` | 15% | Likewise: with 24, 6.5%. |
+
+## Not explained
+One drill of `region`, seed 31, on twelve crowded cores, had a p99 of 3.2 s at its two hungry nations. In `bench/lending` that seed's controllers take 25 processor seconds in 150 s,
+of which searches take 10 and the forecast 4. That would not fill a quiet core, so the host is the likely cause. It was not run again.
