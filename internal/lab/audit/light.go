@@ -75,6 +75,11 @@ func darknessIsTrue(e *evidence, f *Finding) {
 		// A clock may be wrong by minutes, and an orbit by seconds.
 		const soonS, briefS = 900, 60
 		from, to := max(r.NotBefore, e.Run.Mission(s.exchanges[i].Answered)+soonS), min(r.NotAfter, e.Run.Mission(s.sent)+e.Charter.HorizonS-soonS)
+		for _, skew := range e.Faults { // a nation can't use a sighting that has passed by all its clocks
+			if answered := s.exchanges[i].Answered; slices.Contains(skew.Nations, s.nation) && skew.From <= answered && s.sent <= skew.To {
+				from = max(from, e.Run.Mission(answered)+skew.AheadS)
+			}
+		}
 		for seen := range e.usefulSightings(sky, r, from, to) {
 			if seen.End-seen.Start >= r.DurationS+briefS && e.surelyServes(s.nation, seen.Satellite, seen.End, s.sent, s.exchanges[i].Answered) &&
 				!e.astray(s.nation, seen.Satellite, span{-never, s.exchanges[i].Answered}) {

@@ -156,6 +156,7 @@ type Fault struct {
 
 	DiskFrom   time.Duration `json:"disk_from_ns,omitempty"` // for a rollback, when the old disk was copied
 	Frozen     time.Duration `json:"frozen_ns,omitempty"`    // a skew began with all of a satellite's clocks standing still for so long
+	AheadS     int64         `json:"ahead_s,omitempty"`      // how far a simulated skew put the clock ahead
 	MirrorLost bool          `json:"mirror_lost,omitempty"`  // a killed replica kept its ledger, but not its copies of partners' claims
 	Told       bool          `json:"told,omitempty"`         // the drill did not inject it
 }

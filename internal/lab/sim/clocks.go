@@ -110,7 +110,7 @@ func (w *world) setWrong(p *process, f record.Fault, byS int64, length time.Dura
 	if len(f.Satellites) == 0 { // time in a ledger never goes back, so it stays ahead until the truth has caught up
 		lingers = w.wall(max(byS, 0))
 	}
-	f.Do, p.skewS, w.skewedTo = record.Skew, byS, w.now+length+lingers
+	f.Do, f.AheadS, p.skewS, w.skewedTo = record.Skew, max(byS, 0), byS, w.now+length+lingers
 	w.after(length, func() { p.skewS = 0 })
 	w.note("wrong clocks", f, length+lingers, func() {})
 	w.tell("that clock is off by %d s", byS)

@@ -55,7 +55,8 @@ func (n *nation) deliverCountersignatures(plea *msg.Signed, signatures [][]byte)
 
 // checkOneChain wants no two rivals to get a quorum, even from a giver that has forgotten the first.
 func (w *world) checkOneChain(signed *msg.Signed, pleadedUnder uint32) {
-	d, err := w.nations[0].ledger.Book().Parse(signed)
+	bestInformed := slices.MaxFunc(w.nations, func(a, b *nation) int { return len(a.known()) - len(b.known()) })
+	d, err := bestInformed.twin.Book().Parse(signed)
 	must(err)
 	for _, other := range w.countersigned[d.Slot()] {
 		if other.ID.Giver == d.ID.Giver && other.After.Number < d.ID.Number && d.After.Number < other.ID.Number && !bytes.Equal(other.Signed.Body, signed.Body) {
