@@ -211,3 +211,8 @@ The first run of the scenario `retire` broke `true_refusals` twice, because that
 | Neither that nor the simulator let a deed wait for a nation that had lost its ledger | It may if that nation ordered for its hour, and in the simulator only if it has halted and the witnesses keep its earmark | A halted nation may have granted on that earmark. Seed 38200087 showed it, at `e90123cb`. |
 ## Reports that share a commit
 `TestCommandsThatComeDuringARestShareABatch` went with the proposer's rest. `TestCommandsShareATicksBatchUntilAnOrderNeedsThem` tests what took its place. Neither is a fault test.
+
+## The simulator's own checks
+- Seed 37001230 broke `darkness_is_true`: its nation's one clock was so far ahead that the lit sighting had passed. The check allowed a flat 900 s. It now also goes by the skew that the simulator recorded, while that lasts.
+- Seeds 37000550, 37002110 and 37003080 panicked in `one_chain`, which parsed every deed by nation 0's fleet. It now uses the largest that any nation knows. It judges the same.
+- No seed of the first 300 found the planted bug "a frozen satellite's late run is plainly executed" any more. The hunt is unchanged. Freezes now come just before a run, and take a quarter of the forward skews of satellites. Seed 39 then found it.
