@@ -19,7 +19,7 @@ The driver was a throwaway script, and is not kept. Each row was run once, at `e
 | the steps | what desks were told | now |
 |---|---|---|
 | Cut a borrower 100 ms into a loan. A second nation asks for that hour, so its deed is barred. A third, of the last release, asks for other seconds 0.6 to 1 s in. | A final `no_time`, four times of four, for seconds that nobody had granted. A nation of this release was told the truth, twice of twice. | [Bug 301](bugs/bug-301-a-loan-that-stalls-during-its-ask.md), fixed. At `bcaaf5fd` all four get `witnesses_unreachable`, which can be tried again. |
-| Be short of your own energy in an hour, and order exact seconds that a partner has granted. | `no_energy`, "and no partner would lend it", in one case with two thirds of the hour's energy unused. The refusal is right, but its reason should be `no_time`. Seen three times. | Open. |
+| Be short of your own energy in an hour, and order exact seconds that a partner has granted. | `no_energy`, "and no partner would lend it", in one case with two thirds of the hour's energy unused. The refusal is right, but its reason should be `no_time`. Seen three times. | Open, as bug 310. |
 | Upgrade the nations but no station, and add a satellite. | `timetable_pending`, to be tried again, for the three mission hours that we watched. `passes` lists contacts, and only the manual says to upgrade the stations. | Open. |
 
 The first showed once in 31 faulted loans across releases, and was then made on purpose. It needs three borrowers of one hour, a fault and two releases.
@@ -50,6 +50,7 @@ Reading the code found two more:
 | a pause | A whole nation stood still for 27 mission minutes, with orders in its sockets. It granted no past window, with no `Date` or with one of 2100. |
 
 The rows on a borrower's long cut, the stuck energy, rulings, new lives and the upgrade had one replica a nation.
+The loans among seven, the races and the upgrade were run again at `bcaaf5fd`, after the fix, with 96 faulted loans and 1,432 orders. Bug 310 showed again, and one refusal is unexplained.
 
 ## Wrong guesses, and loose ends
 
@@ -57,6 +58,8 @@ The rows on a borrower's long cut, the stuck energy, rulings, new lives and the 
 - We expected a copy that is read before the fleet's ruling to lose orders. The ruling is committed with each piece.
 - After a new life, partners got 11 final `no_time` for seconds that nobody had granted. Each was in an hour in which the former life had lent, and so is `uncleared` for good.
   Nine more final refusals fell while a nation was revoked. We take those for its frozen quota, but did not trace them.
+- In the second run of races, an order for 4 s and 4 J got a final `no_energy` after one ask. Nobody had its seconds, and partners had 47,604 J of that hour free.
+  The fleet had two relays, and the other's hour was used up, so the floor of the seconds' holder would explain it. That is not proved.
 - The runs on flight and the fleet were starved of processors, with waits of up to 20 s. In the first, 149 of 1,030 requests got no answer, eight orders were `missed`, and the lists of blackouts once differed, 8 s after a new one.
   In the second, one read of an order failed just after the new life, and its error was not kept. None of that was run again on quiet cores.
 - Nine Accords on ten cores made loans take seconds, and those runs were given up unjudged. So was a first run of elections, whose list timed out.
