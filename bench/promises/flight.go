@@ -185,7 +185,7 @@ var flightPlants = []Plant{
 	}},
 	{"blackouts", "a blackout is made up", func(f *Facts) { end(f.unrun(f.plain()), "expired", "blackout") }},
 	{"outages", "a closed station flies", func(f *Facts) { f.Announced = []Announcement{{Kind: "outage", End: missionStart + 99*hour}} }},
-	{"outages", "an outage is made up", func(f *Facts) { end(f.unrun(f.plain()), "expired", "station_outage") }},
+	{"outages", "an outage is made up", func(f *Facts) { f.Announced = nil; end(f.unrun(f.plain()), "expired", "station_outage") }},
 	{"fresh_orbits", "a partner keeps old elements", func(f *Facts) {
 		f.Announced = []Announcement{{Kind: "elements", Start: missionStart + 1}}
 		f.Calls = append(f.Calls, &Call{Op: "orbits", Nation: 1, Sent: 20, Status: 200, Decoded: Decoded{Orbits: []Flown{{Epoch: missionStart}}}})
