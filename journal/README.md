@@ -113,6 +113,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found before its latest results, and [how it changed for ledger 41](replaced-tests-promises.md).
 - [two-drills-at-once](two-drills-at-once.md): CI plays two full-size drills side by side.
 - [breaking-the-new-protocols](breaking-the-new-protocols.md): operators' mistakes and double faults on real processes, what they broke and what held.
+- [breaking-earmarks](breaking-earmarks.md): faults inside loans, and beside the last release, on real processes.
 
 ## Bugs
 One file for each that was fixed or tried. [The README](../README.md#known-issues) lists those that are open.
@@ -369,3 +370,4 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 294](bugs/bug-294-each-leader-gave-one-more-second.md): each new leader gave a faltering lender one more second, so elections put off a refusal.
 - [Bug 293](bugs/bug-293-the-time-under-a-new-key.md): an order that went up under the old key was missed, since only the new key gave the time.
 - [Bug 301](bugs/bug-301-a-loan-that-stalls-during-its-ask.md): a slot that stalled during an ask made its refusal final.
+- [Bug 302](bugs/bug-302-a-deed-that-only-its-receiver-has.md): a lender lost a delivered deed before publishing it, so no other nation heard of it.
