@@ -59,7 +59,7 @@ The loans among seven, the races and the upgrade were run again at `bcaaf5fd`, a
 - After a new life, partners got 11 final `no_time` for seconds that nobody had granted. Each was in an hour in which the former life had lent, and so is `uncleared` for good.
   Nine more final refusals fell while a nation was revoked. We take those for its frozen quota, but did not trace them.
 - In the second run of races, an order for 4 s and 4 J got a final `no_energy` after one ask. Nobody had its seconds, and partners had 47,604 J of that hour free.
-  The fleet had two relays, and the other's hour was used up, so the floor of the seconds' holder would explain it. That is not proved.
+  The fleet had two relays, and the other's hour was used up, so a floor may explain it. But one partner had lent only an eighth of its energy, so the refusal may be false.
 - The runs on flight and the fleet were starved of processors, with waits of up to 20 s. In the first, 149 of 1,030 requests got no answer, eight orders were `missed`, and the lists of blackouts once differed, 8 s after a new one.
   In the second, one read of an order failed just after the new life, and its error was not kept. None of that was run again on quiet cores.
 - Nine Accords on ten cores made loans take seconds, and those runs were given up unjudged. So was a first run of elections, whose list timed out.
