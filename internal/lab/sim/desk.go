@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,7 +62,10 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	n.sightings[id] = sightings
 	serve := func(answer func(ledger.Result)) {
-		admit := &ledger.Admit{Request: r, Sightings: sightings[:min(len(sightings), ledger.FewSightings)]}
+		// A replica searches as the request arrives, and by then a restore may have taken a satellite from its fleet.
+		seen := slices.DeleteFunc(slices.Clone(sightings), func(s *ledger.Sighting) bool { return int(s.Satellite) >= len(n.known()) })
+		n.sightings[id] = seen
+		admit := &ledger.Admit{Request: r, Sightings: seen[:min(len(seen), ledger.FewSightings)]}
 		if n.physical() && r.Target != nil {
 			admit = control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
 		}

@@ -4,6 +4,7 @@ package ledger
 // names a new satellite, so a reader of its log always has the satellite first.
 
 import (
+	"fmt"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -129,3 +130,6 @@ func (l *Ledger) republishFleet() {
 		l.publish(&msg.Notice{About: &msg.Notice_FleetVote{FleetVote: vote}})
 	}
 }
+
+// errFleetBehind answers an order whose search saw a satellite that the ledger lacks.
+var errFleetBehind = fmt.Errorf("%w: it has yet to hear of a new satellite", ErrNotReady)
