@@ -1,6 +1,6 @@
 # Earmarks: a borrowed grant in one round trip
 
-The third design, after [holds on quota](holds-on-quota.md) and [holds on a place](holds.md). It came of a review of the second, by a reader who had no part in either.
+The third design, after [holds on quota](holds-on-quota.md) and [holds on a place](holds.md). It came of a review of the second, by a model that had no part in either. [It was reviewed in its turn](earmarks-review.md).
 
 ## The problem
 With direct delivery a loan takes three crossings: to the lender, to its witnesses, and back to the borrower. That is 120 ms before any commit, and the target is 100.
@@ -93,7 +93,7 @@ None has budgets, a ruling on both parties, or nations of different releases.
 
 ## What building it changed
 - **A nation takes its own word half a round trip late.** It is one of the witnesses. If it took its word at once, two borrowers within 40 ms would each deny the other a yes, and with a nation cut off both would lose.
-- **No rule keeps a promise from a window whose last cutoff is near,** though the plan had one. The wait is 40 ms of the second's notice that every grant has, and the commit that brings the deed seals the order.
+- **No rule keeps a promise from a window whose last cutoff is near,** though we had meant to add one. The wait is 40 ms of the second's notice that every grant has, and the commit that brings the deed seals the order.
 - **An order's backing is worked out again when its deeds come.** It names places on the page, and other deeds may have come first.
 - **No earmark goes to a witness whose last answer is overdue.** The first drill ran while the machine's disk was saturated. Borrowed grants took 2,302 ms at the median, and 219 without earmarks a minute later.
   The load was not the same in both, so the cause is not proved. But a word costs each witness a commit, and gains nothing once it is late.

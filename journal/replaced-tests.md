@@ -163,43 +163,71 @@ The same model made these allowances, so **nobody else has checked them.**
 
 The plant for `no_storm` has 6,000 asks, and had 3,000. Those were under the limit whenever they fell across two spans of 5 s. The limit is unchanged.
 
-## Bugs 173 and 201, yet to be checked
+## Bugs 173, 201, 284 and 302
+A model that wrote none of the changes from here on read them at `654432c3`, with every line that tests, the auditor and the simulator have lost since `36f51d18`. It ran nothing. The verdicts are its own.
+
 | expected failure | what took its place |
 |---|---|
 | `TestANationWhoseEveryClockWasStoppedDecidesNothingByTheOldTime` | It gave the keeper no input that differs from no fault, so only a keeper that never tells the time could pass ([the argument](bugs/bug-173-windows-in-the-past-after-a-thaw.md#the-last-half-second)). `TestAfterAnySignOfAThawNothingIsDecidedByTheOldTime` demands the same after each sign, and `TestAThawWithNoSignCostsOnlyTheOrdersOfAQuarterSecondWhichEndTruly` holds the limit |
 | `TestAmongThreeNationsReinstatementsThatCrossLeaveTheNewKeyInCommand` | A limit now. `TestALateReinstatementGivesAReplacedKeyNeitherSatellitesNorTheVoice` has the same crossing, in both orders, and the grant that mends it |
 | `TestAmongThreeNationsGrantsThatCrossBringNoOldKeyBack` | Likewise, `TestAmongThreeNationsTheLastOfGrantsThatCrossCommands` |
+
+What is left of four bugs was made a limit, which should mean that it can't be fixed.
+
+| bug | verdict |
+|---|---|
+| 173 | **Justified.** The old test could not be passed, and the new ones ask all that can be. The bound is tested only with stations that answer, and only for orders that end within the second. |
+| 201 | **Not justified.** No rule changed. Both tests that are said to take the others' place were there already, and assert the faulty outcome, so two tests were simply deleted. A fix is known, and was declined for its cost, as for bug 129, which is still a known issue. |
+| 284 | **Justified for orders,** and its expected failure now passes unchanged. **Not for transfers:** [a delivered deed](earmarks-review.md) is a trace within reach, and halts nobody. The auditor's excuse is as wide as before, and only has the number 60 now. |
+| 302 | **Acceptable.** A new life could fetch the deed, so this is no true limit. But no quota is at stake, and it lacks the last second's orders too. The limit's test is that of the fix. |
+
 ## Since ledger 41
 | was | is | why |
 |---|---|---|
 | `TestACutOffNationOfSeed36010535AnswersWithinTenSeconds`, expected to fail | `TestNoRunOfElectionsPutsOffTheAnswerToAnOrderWhoseLenderFalters` | Any change of a rule moves a seed. The seed passed with the fix alone; the new test shows its cause, and fails without the fix. |
 
+**Stricter:** it allows 6 s where the seed's check allowed 10, and that check's limit is unchanged.
+
 ## Bug 293
 `TestEveryUndisturbedGrantOfSeed36009745Runs` was an expected failure of one seed, which any change of a rule plays differently. It passed with the fix alone.
 `TestANewKeyGivesTheTimeForWhatTheOldOneLoaded` stages its cause. The check `grants_run` is unchanged.
 
+**Sound:** the order must run, once. Neither this seed nor the one above is played any more.
+
 ## The auditor's floor
-Not yet checked by anyone else. `needless` now allows for [the floor that lenders must keep](needless-refusals.md#the-auditor-had-another-floor-than-the-ledger), which is higher than the one that it knew.
+`needless` now allows for [the floor that lenders must keep](needless-refusals.md#the-auditor-had-another-floor-than-the-ledger), which is higher than the one that it knew.
 Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new, and the twin follows.
+
+**Looser, and right:** the ledger and the manual have that floor, and each clause still tests both sides of its edge. But `needless` falls with no change in what desks get, so it can't be compared with earlier figures.
 
 ## The recorder
 - The story `late` now ends one contact with a sign-off, since a satellite keeps an outcome until its data has left. It still ends in `no_record` after two days.
 - `expectOutcome` and `TestHardwareLimits` pass over the log's new lines about data. The latter empties the recorder by `SignOff`, which replaces `Downlink`.
+
+**As strict:** the same outcomes are demanded.
+
 ## Direct delivery
 | was | is | why |
 |---|---|---|
 | `TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled` | `TestARefusedDeedHoldsUpOnlyItsOwnSlot` | It wanted other slots' deeds to wait, for borrowers that went by the lender's highest number. Since ledger 41 they go by the slot. It now wants those deeds to pass at once, and loans to stop in the stalled slot alone. |
 | `TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | `TestAnotherSlotsDeedPassesOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | Likewise. The deed with the bad countersignature must still be pending after 5 s. |
 
+**Both as strict** for the new rule. The second doesn't show the first half of its name, since it would also pass if the later deed waited for the stall. The first test shows that.
+
 ## Searches for places
 `TestALoneOrderIsSearchedForAheadOfBatchesThatCameFirst` counted every order that was answered by the time that the lone one was, even those decided after it in the same commit.
 A leader that searched faster therefore failed it, with 244. It now counts those with a lower serial, against the same limit of 80.
+
+**Sound:** serials give the order of decision, which is what it is named for.
 
 ## The fleet
 No test was replaced. Only where a retirement was proposed, the auditor and the check of promises expect no grant beyond it, and the auditor counts an order that it withdrew as not due.
 The first run of the scenario `retire` broke `true_refusals` twice, because that check counted the retired imager's sightings against `not_visible`. It now leaves that imager out.
 `TestSignaturesCoverEverythingButAddresses` frees `RetiredAt`, which no charter's file can hold.
 `darkness_is_true` counts an added satellite only once the nation has heard of it.
+
+**Sound.** An order's own word `retired` excuses it, but `retirements_hold` blames that word where no retirement covers the order.
+
 ## Earmarks
 | was | is | why |
 |---|---|---|
@@ -209,10 +237,37 @@ The first run of the scenario `retire` broke `true_refusals` twice, because that
 | `within_quota` blamed any deed that was made in an overdrawn hour | Only one that gives some of the overdrawn resource | An order on a promise overdraws its hour, and the nation may still give seconds. The grants are judged as before. |
 | `transfers_are_whole` let a deed wait only for its parties and witnesses | Also for a third nation that was cut off or stopped within a second of having an order for that hour under way | Its earmark stands until it is back. |
 | Neither that nor the simulator let a deed wait for a nation that had lost its ledger | It may if that nation ordered for its hour, and in the simulator only if it has halted and the witnesses keep its earmark | A halted nation may have granted on that earmark. Seed 38200087 showed it, at `e90123cb`. |
+
+| change | verdict |
+|---|---|
+| The models | As strict for safety. **Weaker for waits:** CI ran two searches that must hold, and now runs none. The case of two lenders is gone. |
+| The tests of delivery | As strict. |
+| `within_quota`, for grants | Sound, since such an order is blamed if it was sent up. **The new excuse for `loan_unconfirmed` is too wide:** any one witness that was out of touch for a moment will do, though that stops no deed. |
+| `within_quota`, for deeds | Sound. The step that overdrew the hour is still judged. |
+| `transfers_are_whole`, for a cut | Sound, though wider than need be: the order may have needed no loan. |
+| The same, for a lost ledger | Exact in the simulator. **Too wide in the auditor:** any order that the nation ever sent will do, an order for a place covers every satellite, and a new life doesn't end it. So such a run hardly checks that pending deeds come through. |
+
 ## Reports that share a commit
-`TestCommandsThatComeDuringARestShareABatch` went with the proposer's rest. `TestCommandsShareATicksBatchUntilAnOrderNeedsThem` tests what took its place. Neither is a fault test.
+`TestCommandsThatComeDuringARestShareABatch` went with the proposer's rest. `TestCommandsShareATicksBatchUntilAnOrderNeedsThem` tests what took its place. Neither is a fault test. **Sound.**
 
 ## The simulator's own checks
 - Seed 37001230 broke `darkness_is_true`: its nation's one clock was so far ahead that the lit sighting had passed. The check allowed a flat 900 s. It now also goes by the skew that the simulator recorded, while that lasts.
 - Seeds 37000550, 37002110 and 37003080 panicked in `one_chain`, which parsed every deed by nation 0's fleet. It now uses the largest that any nation knows. It judges the same.
 - No seed of the first 300 found the planted bug "a frozen satellite's late run is plainly executed" any more. The hunt is unchanged. Freezes now come just before a run, and take a quarter of the forward skews of satellites. Seed 39 then found it.
+
+The first is **sound:** it allows just the recorded skew, of that nation. The second is **as strict.** The third changes a workload, but to find a bug and not to hide one.
+It **loses some cover:** a freeze now seldom comes at a random moment, such as in a contact.
+
+## Changes that were not listed
+
+| change | verdict |
+|---|---|
+| `cut_off_keeps_granting`, `working_nations_grant`, `refusals_name_the_missing`, `orders_end`, `grants_run` and `needless` allow for blackouts, outages, wrong orbits and slew | The same in a run that has none of those. In one that has, they are generous: a wrong orbit of any satellite excuses a `timetable_pending`. |
+| The first two allow `timetable_pending` just after a satellite is added | Sound: the manual says so. |
+| `honest_is_believed` blames no incident in the seeds that have liars | Those seeds are new, so nothing is lost. But it could still judge their honest nations. |
+| A quarter of the seeds from 1,000,000 use the physical fleet, and ordinary seeds may have flight notices and changes of the fleet | More kinds of fault. An old seed no longer plays its old run. |
+| `TestSmoke` lets five more checks judge nothing | Sound: all are new, and need the physical fleet or a closure. |
+| `TestOneOrderLongerThanABlockBringsTheSecondsForTheNext` became `TestALongOrderBorrowsItsWindowAndAtMostAMargin` | It demands the opposite, since the policy changed. No fault test. |
+| The test of the garbage collector's setting, and STAPI's of an order's defaults | They follow changed rules. No fault tests. |
+| `TestEveryFormGivesTheSameElements` compares only the name and the elements | It expects of those what it did. |
+| The controller's test rig wakes every partner when a log spreads, and its witnesses now use their ledgers | Sound. The waking is a little kinder than a node, which wakes its controller only for a batch that concerns it. |
