@@ -4,3 +4,7 @@ The check of promises found it at `e97ad22c`. A lender lost all its disks after 
 
 Once a giver has a new life, a nation that hears a receiver say that one of its deeds has arrived, and lacks it, now fetches it from that receiver (`ledger/fetch.go`).
 `TestEveryNationLearnsOfADeedThatItsGiverLostBeforePublishing` failed without that. It covers only hours that the book still has, and the giver's own new life still doesn't list the deed.
+
+**It is still open.** With this change, the scenario `restored-life`, seed 8103, still broke `whole_transfers`: each of five deeds was listed by its receiver alone.
+Its clock runs at 240 times real speed, so their hour had probably left the book before the fetch. That is not confirmed.
+A whole fix must fetch as soon as the receiver says that a deed has arrived, or else fetch past hours too.
