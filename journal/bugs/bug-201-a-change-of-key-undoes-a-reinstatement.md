@@ -106,3 +106,7 @@ Two grants that name no mandate and are put at once may get the same number. The
 ## What is left is a limit
 Among three nations or fewer, a [sequence](../one-sequence-of-rulings.md) would need every nation's signature, so one that is cut off or hostile could block every reinstatement. We keep the majority there.
 Grants can then cross, and one more grant mends it. [The limits](../../docs/limits.md#rulings-and-stolen-keys) say so.
+
+## Open again
+Calling it a limit fixed nothing, so it is a known issue again. `TestAmongThreeNationsReinstatementsThatCrossLeaveTheNewKeyInCommand` and
+`TestAmongThreeNationsGrantsThatCrossBringNoOldKeyBack` are back unchanged, and are expected to fail.

@@ -6,5 +6,6 @@ Once a giver has a new life, a nation that hears a receiver say that one of its 
 `TestEveryNationLearnsOfADeedThatItsGiverLostBeforePublishing` failed without that. It covers only hours that the book still has, and the giver's own new life still doesn't list the deed.
 
 **It is still open.** With this change, the scenario `restored-life`, seed 8103, still broke `whole_transfers`: each of five deeds was listed by its receiver alone.
-Its clock runs at 240 times real speed, so their hour had probably left the book before the fetch. That is not confirmed.
+All five were for hour 2. The new life began 68 s into a run at 240 times real speed, so in hour 4, when the books had dropped hour 2.
+`TestEveryNationListsALostDeedWhoseHourEndedBeforeItsGiversNewLife` has those hours, and is expected to fail.
 A whole fix must fetch as soon as the receiver says that a deed has arrived, or else fetch past hours too.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -54,4 +55,29 @@ func TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite(t *testing.T) {
 	}
 	w.tick(0)
 	w.expectOnAdded("after it", 2*hourS, msg.Reason_NO_REASON)
+}
+
+// Nation 1 has the pilot's fresh elements, but not yet the replan that brings the next contact forward.
+func TestNoRefusalIsFinalWhileAFreshOrbitsContactsAreReplanned(t *testing.T) {
+	if knownbug.Open(t, 330, `refused for good with NO_PASS`) {
+		return
+	}
+	w := acquainted(t)
+	w.wait(w.start + 55*60)
+	order := func() *ledger.Order {
+		return w.order(1, &ledger.Request{NotAfter: w.start + hourS + 590, DurationS: 5})
+	}
+	w.loadOrbit(0, 60, false)
+	w.must(w.hear(1, 0, false))
+	w.wantOrbit("before the order", 1, 60)
+	before := order()
+
+	w.replan(0, 1, 0)
+	w.must(w.hear(1, 0, false))
+	if after := order(); after.Start == 0 {
+		t.Fatalf("the replan brought no window: %v", after)
+	}
+	if before.State == msg.State_REFUSED && !before.Retryable() {
+		t.Errorf("in the same second, the order was refused for good with %v", before.Reason)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -229,4 +230,31 @@ func TestAmongThreeNationsTheLastOfGrantsThatCrossCommands(t *testing.T) {
 	w.expectCommanding(0, again.Key)
 	w.completeLate(w.put(someKey(3), 0))
 	w.expectCommanding(0, someKey(3))
+}
+
+// The nation is revoked everywhere. Two reinstatements carry unseen, and the one with the old key has the later mandate.
+func TestAmongThreeNationsReinstatementsThatCrossLeaveTheNewKeyInCommand(t *testing.T) {
+	if knownbug.Open(t, 201, `the keys \[\] command satellite 0, want \[0101\]`) {
+		return
+	}
+	w := newWorldOfTwoSatellites(t)
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.completeLate(w.put(someKey(1)), w.put(w.charter.Nations[0].Key))
+	w.expectCommanding(0, someKey(1))
+}
+
+// All three are worded before any carries, so each replaces only the charter key.
+func TestAmongThreeNationsGrantsThatCrossBringNoOldKeyBack(t *testing.T) {
+	if knownbug.Open(t, 201, `the key of mandate 2 commands again`) {
+		return
+	}
+	w := newWorldOfTwoSatellites(t)
+	first, second := w.put(someKey(1), 0), w.put(someKey(2), 0)
+	again := w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: someKey(1), Satellites: []int32{0}}, false, false)
+	w.must(w.nations[1].CheckVote(again))
+	w.voteFor(1, again)
+	w.completeLate(first, second, again)
+	if slices.ContainsFunc(w.commanding(0), func(key []byte) bool { return bytes.Equal(key, first.Key) }) {
+		t.Errorf("the key of mandate %d commands again", first.Mandate)
+	}
 }
