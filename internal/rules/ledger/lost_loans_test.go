@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/platform/knownbug"
-	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
