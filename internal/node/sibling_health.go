@@ -42,9 +42,7 @@ func (n *Node) watchSibling(ctx context.Context, member int) error {
 		n.siblings.failingSince.LoadOrStore(member, time.Now())
 		if health, _ := wire.NewSiblingClient(conn).Serving(ctx, new(wire.ServingRequest)); health.GetCurrent() {
 			n.siblings.failingSince.Delete(member)
-			if health.Corroborated {
-				n.copy.TakeWord(health.HeardEveryStation)
-			}
+			n.corroborated.CompareAndSwap(false, health.Corroborated)
 		}
 	})
 	return nil

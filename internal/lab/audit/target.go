@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -21,17 +20,16 @@ const (
 // the start of the window to its end, and to be run on that point. Only the
 // satellite's position is taken from the system.
 func targetsInView(e *evidence, f *Finding) {
-	for _, grants := range e.grants {
+	for satellite, grants := range e.grants {
+		flight := orbit.NewPropagator(e.Charter.Satellites[satellite].Orbit)
 		for _, s := range grants {
-			r := s.aimedRequest()
-			if r == nil {
+			target := s.target()
+			if target == nil {
 				continue
 			}
-			target := r.Target
 			f.Judged++
-			flight := e.grantedBy(s, *target)
 			for t := s.last.Start; t <= s.last.End() && !e.Run.InventedSky; t++ {
-				if angle := offNadirDeg(flight, t, *target); angle > maxOffNadirDeg(r)+roundingDeg {
+				if angle := offNadirDeg(flight, t, *target); angle > reachDeg+roundingDeg {
 					f.violate("%v is for %v, which at t=%d is out of view: %.2f degrees off nadir", e.tell(s), *target, t-e.Run.Began, angle)
 					break
 				}
@@ -43,21 +41,17 @@ func targetsInView(e *evidence, f *Finding) {
 	}
 }
 
-func maxOffNadirDeg(r *record.Request) float64 {
-	return min(reachDeg, *cmp.Or(r.MaxOffNadirDeg, new(float64(reachDeg))))
-}
-
-// aimedRequest is the request which made the order, if that has a target. If none was answered, it is
-// one which may have.
-func (s *story) aimedRequest() *record.Request {
+// target is that of the request which made the order. If none was answered, it is
+// that of one which may have.
+func (s *story) target() *[2]float64 {
 	i := slices.IndexFunc(s.exchanges, func(x *record.Exchange) bool { return x.Verb == record.Submit && x.Order != nil })
 	if i < 0 {
 		i = slices.IndexFunc(s.exchanges, func(x *record.Exchange) bool { return x.Verb == record.Submit && !x.Rejected() })
 	}
-	if i < 0 || s.exchanges[i].Request.Target == nil {
+	if i < 0 {
 		return nil
 	}
-	return s.exchanges[i].Request
+	return s.exchanges[i].Request.Target
 }
 
 // offNadirDeg is the angle at a satellite between the Earth's centre and a point

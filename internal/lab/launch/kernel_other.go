@@ -5,7 +5,6 @@ package launch
 import (
 	"errors"
 	"syscall"
-	"time"
 )
 
 // Only Linux can kill a child with its parent and show what another process is
@@ -14,9 +13,7 @@ import (
 
 func boundToParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func loosenTimers(time.Duration) {}
-
-func lowerPriority() {}
+func makeThreadPatient() {}
 
 func hasStopped(int) bool { return true }
 

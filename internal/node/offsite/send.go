@@ -77,7 +77,7 @@ func (c *Copy) Progress() *ledger.CopyProgress {
 
 func (c *Copy) sendAll(ctx context.Context) {
 	select {
-	case <-c.checked:
+	case <-c.heardAll:
 	case <-ctx.Done():
 		return
 	}

@@ -51,11 +51,8 @@ type loop struct {
 	installed string // the last state folder that Raft took as a snapshot
 
 	now          int
-	readyAt      int // the last tick at which the replica was ready
-	campaignAt   int // when to stand for election without waiting out the timeout; 0 for never
-	standsUntil  int // see passesOver
-	standsAside  bool
-	leaderWatch  leaderWatch
+	readyAt      int    // the last tick at which the replica was ready
+	campaignAt   int    // when to stand for election without waiting out the timeout; 0 for never
 	ledIn        uint64 // the last term in which a leader was known, or the first of this start
 	appendsOwing int
 	acknowledged acknowledgment // the last
@@ -169,7 +166,9 @@ func (l *loop) tick() {
 	if l.now%l.slowdown() == 0 {
 		l.node.Tick()
 	}
-	l.tickElection()
+	if l.now == l.campaignAt && l.view.Lead == raft.None && l.view.RaftState == raft.StateFollower {
+		_ = l.node.Campaign() // never fails
+	}
 	if l.now%electionTicks == 0 {
 		select {
 		case l.compactions <- l.applied.index:
@@ -183,6 +182,18 @@ func (l *loop) tick() {
 // reached, so a partition slows nothing down.
 func (l *loop) slowdown() int {
 	return 1 << min(max(int(l.view.GetTerm())-int(l.ledIn)-quickElections, 0), mostDoublings)
+}
+
+// campaignSoon cuts the election timeout short. Members take turns, so that they don't split the vote, and PreVote
+// makes it harmless if the others still have a leader.
+func (l *loop) campaignSoon() { l.campaignAt = l.now + 1 + 2*l.config.Self }
+
+// suspect is called when a member hangs up or starts again. If it led, there is no need to wait out its silence.
+func (l *loop) suspect(member int) {
+	if l.node != nil && l.node.BasicStatus().Lead == raftID(member) {
+		_ = l.node.ForgetLeader() // never fails
+		l.campaignSoon()
+	}
 }
 
 // handOver asks the follower that has most of the log to take the lead, or another if that one was asked in vain.
@@ -224,7 +235,6 @@ func (l *loop) observe() {
 		l.endLeadership()
 		l.doubtProposals()
 		l.offeredTo = raft.None
-		l.leaderWatch.begin(l.now, l.config.ElectionTimeout)
 	}
 	if l.view.Lead != raft.None {
 		l.ledIn = l.view.GetTerm()
@@ -271,7 +281,7 @@ func (l *loop) dispatch(m stamped) {
 	case m.GetType() == raftpb.MsgPreVote && (!l.settled || l.leaving):
 		// With no pre-votes asked for, no campaign begins.
 	default:
-		l.sendOrHold(l.peers[memberOf(m.GetTo())], m)
+		l.send(l.peers[memberOf(m.GetTo())], parcel{stamped: m})
 	}
 }
 

@@ -25,14 +25,10 @@ func entry(grant *msg.Motion, list []uint32, satellite int) uint32 {
 		return 0
 	case len(list) == 1:
 		return list[0]
+	case len(grant.Satellites) == 0:
+		return list[satellite]
 	}
-	i, listed := satellite, satellite < len(list)
-	if len(grant.Satellites) > 0 {
-		i, listed = slices.BinarySearch(grant.Satellites, int32(satellite))
-	}
-	if !listed {
-		i = strictestEntry(grant)
-	}
+	i, _ := slices.BinarySearch(grant.Satellites, int32(satellite))
 	return list[i]
 }
 
@@ -81,7 +77,7 @@ func (m *Mandates) Bind(motion *msg.Motion, votedFor ...*msg.Motion) *msg.Motion
 	}
 	var earliest, awaited []uint32
 	changed := false
-	for satellite := range m.charter.Founders() {
+	for satellite := range m.charter.Satellites {
 		if !(&Ruling{Motion: motion}).Covers(satellite) {
 			continue
 		}
@@ -120,7 +116,7 @@ func continuing(grant *msg.Motion, earliest, awaited []uint32) *msg.Motion {
 func (m *Mandates) KeepRevocations(motion *msg.Motion) *msg.Motion {
 	var earliest, awaited []uint32
 	revoked, nation := 0, int(motion.Nation)
-	for satellite := range m.charter.Founders() {
+	for satellite := range m.charter.Satellites {
 		if motion.Kind != msg.Motion_GRANT || !(&Ruling{Motion: motion}).Covers(satellite) {
 			continue
 		}
@@ -142,7 +138,7 @@ func (m *Mandates) KeepRevocations(motion *msg.Motion) *msg.Motion {
 // Lifts returns the satellites on which a grant lifts a revocation, heard of here or not: those where
 // it continues less than the mandate before it does.
 func (m *Mandates) Lifts(motion *msg.Motion) (satellites []int) {
-	for satellite := range m.charter.Founders() {
+	for satellite := range m.charter.Satellites {
 		if motion.Kind != msg.Motion_GRANT || !(&Ruling{Motion: motion}).Covers(satellite) {
 			continue
 		}
@@ -164,7 +160,7 @@ func (m *Mandates) Outlives(grant, revocation *msg.Motion) bool {
 	if grant.Kind != msg.Motion_GRANT || revocation.Kind != msg.Motion_REVOKE || grant.Nation != revocation.Nation {
 		return false
 	}
-	for satellite := range m.charter.Founders() {
+	for satellite := range m.charter.Satellites {
 		if (&Ruling{Motion: grant}).Covers(satellite) && (&Ruling{Motion: revocation}).Covers(satellite) &&
 			max(continues(grant, satellite), awaits(grant, satellite)) > revocation.Mandate {
 			return true
@@ -180,7 +176,7 @@ func (m *Mandates) BringsKeyBack(grant *msg.Motion) bool {
 		return !hasKey(present, grant.Key) && (bytes.Equal(m.charter.Nations[grant.Nation].Key, grant.Key) ||
 			slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool { return bytes.Equal(r.Motion.Key, grant.Key) && in(r) }))
 	}
-	for satellite := range m.charter.Founders() {
+	for satellite := range m.charter.Satellites {
 		if (&Ruling{Motion: grant}).Covers(satellite) && replacedIn(on(satellite)) {
 			return true
 		}

@@ -116,7 +116,7 @@ func (m *Mandates) Replaces(motion *msg.Motion) (old [][]byte) {
 			}
 		}
 	}
-	for satellite := range m.charter.Founders() {
+	for satellite := range m.charter.Satellites {
 		if (&Ruling{Motion: motion}).Covers(satellite) {
 			note(on(satellite))
 		}
