@@ -64,7 +64,8 @@ type Config struct {
 	StopAtHalt bool
 	// Window is how many calls may be under way before others wait their turn. One
 	// that later calls have overtaken no longer counts. The default is 1,024, which
-	// allows 20,000 orders a second while an answer takes under 50 ms.
+	// allows 20,000 orders a second while an answer takes under 50 ms. Calls that
+	// got 429 wait apart, and an eighth as many of those try again at a time.
 	Window int
 	// MaxConnections bounds the connections to one replica. The default is 4,096.
 	MaxConnections int
@@ -90,6 +91,8 @@ type Client struct {
 	authorization []string
 	transport     *http.Transport
 	window        *window
+	retries       *window // of the calls that got 429
+	pace          pace
 	replicas      []*replica
 	turn          atomic.Uint64 // whom to try first, modulo the number of replicas
 }
@@ -112,6 +115,7 @@ func New(config Config) (*Client, error) {
 		config:        config,
 		authorization: []string{"Bearer " + config.Token},
 		window:        newWindow(config.Window),
+		retries:       newWindow(max(config.Window/8, 1)),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 			TLSClientConfig:     pinned(config.Keys),

@@ -16,9 +16,16 @@ type Satellite struct {
 	Position   Point   `json:"position" doc:"[longitude, latitude] of the point beneath it"`
 	AltitudeKm float64 `json:"altitude_km"`
 
+	Sensor   Sensor `json:"sensor,omitempty" enum:"optical,radar" doc:"Left out for a relay, and for an ideal imager, which needs no light"`
+	SlewS    int64  `json:"slew_s,omitzero" doc:"Every order takes so many seconds before its window, to turn"`
+	LeastJS  int64  `json:"least_j_s,omitzero" doc:"The least energy for a second of work"`
+	LeastMBS int64  `json:"least_mb_s,omitzero" doc:"The least storage for a second of work"`
+
 	LastHeard    time.Time `json:"last_heard,omitzero" doc:"When a station within reach last said that it had answered. Left out: never"`
 	MissedPasses int       `json:"missed_passes,omitzero" doc:"In how many contacts it has not answered since"`
 	Silent       bool      `json:"silent,omitzero" doc:"It has stopped answering, so it is the last choice for a target"`
+
+	RetiredAt time.Time `json:"retired_at,omitzero" doc:"If the partners have retired it: no window ends later"`
 }
 
 // A Station is a ground station.
@@ -96,6 +103,9 @@ type Opportunity struct {
 	Availability string    `json:"availability" enum:"own,borrow,none" doc:"On this nation's quota, would need borrowing, or can't be had"`
 	Reason       string    `json:"reason,omitempty" doc:"What this nation's own quota lacks"`
 	Silent       bool      `json:"silent,omitzero" doc:"The satellite has stopped answering, so an order would run only if it comes back"`
+	Sensor       Sensor    `json:"sensor,omitempty" enum:"optical,radar"`
+	Best         time.Time `json:"best" doc:"When the satellite is nearest to overhead"`
+	View         View      `json:"view" doc:"At that moment"`
 }
 
 // A Search describes an order that one might send.
@@ -105,6 +115,7 @@ type Search struct {
 	DurationS               int64     // default 4
 	EnergyJ, StorageMB      int64     // default: as for an order
 	ZeroEnergy, ZeroStorage bool      // as in a Request
+	Image
 	Paging
 }
 
@@ -131,11 +142,12 @@ func (c *Client) Passes(ctx context.Context, filter PassFilter) (Page[Pass], err
 	return page[Pass](ctx, c, "/v1/passes", q, filter.Paging)
 }
 
-// Opportunities returns one page of the times when a point can be imaged, earliest first.
+// Opportunities returns one page of the times when a point can be imaged, earliest first unless it prefers the best angle.
 func (c *Client) Opportunities(ctx context.Context, search Search) (Page[Opportunity], error) {
 	q := query{}.text("lon", strconv.FormatFloat(search.Target[0], 'f', -1, 64)).
 		text("lat", strconv.FormatFloat(search.Target[1], 'f', -1, 64)).span(search.From, search.To).
-		amount("duration_s", search.DurationS)
+		amount("duration_s", search.DurationS).text("sensor", string(search.Sensor)).text("prefer", string(search.Prefer)).
+		degrees("min_sun_deg", search.MinSunDeg).degrees("max_off_nadir_deg", search.MaxOffNadirDeg)
 	for name, amount := range map[string]*int64{"energy_j": stated(search.EnergyJ, search.ZeroEnergy), "storage_mb": stated(search.StorageMB, search.ZeroStorage)} {
 		if amount != nil {
 			q = q.text(name, strconv.FormatInt(*amount, 10))

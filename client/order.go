@@ -18,12 +18,13 @@ type Request struct {
 	NotBefore   time.Time   `json:"not_before,omitzero" doc:"The earliest start, in whole seconds of mission time. Left out: as soon as possible"`
 	NotAfter    time.Time   `json:"not_after,omitzero" doc:"The latest end. No window is granted beyond the charter's horizon, 72 hours by default. Left out: that far"`
 	DurationS   int64       `json:"duration_s" required:"false" doc:"Left out: 4"`
-	EnergyJ     int64       `json:"energy_j" required:"false" doc:"Left out: 200 for each second on an imager, and 50 on a relay"`
-	StorageMB   int64       `json:"storage_mb" required:"false" doc:"Left out: 100 for each second on an imager, and 5 on a relay"`
+	EnergyJ     int64       `json:"energy_j" required:"false" doc:"Left out: 200 for each second on an imager, and 50 on a relay, or the satellite's least if that is more"`
+	StorageMB   int64       `json:"storage_mb" required:"false" doc:"Left out: 100 for each second on an imager, and 5 on a relay, or the satellite's least if that is more"`
 	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now"`
 	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had, or a refusal would be retryable. Left out: refuse"`
 	Note        string      `json:"note,omitempty" doc:"Free text of at most 512 bytes, which never leaves the nation"`
 	Attempt     uint32      `json:"attempt,omitzero" doc:"To try a retryable refusal again, send the same order with a higher attempt. Any other order with the id is returned as it stands. Left out: 0"`
+	Image
 
 	// An EnergyJ or StorageMB of 0 is left out, and so takes its default, unless these say that it is meant.
 	ZeroEnergy, ZeroStorage bool `json:"-"`
@@ -83,7 +84,7 @@ const (
 	Unknown State = "unknown"
 )
 
-// Ended reports whether nothing more will happen to an order in this state.
+// Ended reports whether nothing more will happen to an order in this state, but to its Data.
 func (s State) Ended() bool {
 	return s == Executed || s == Expired || s == Cancelled || s == Refused
 }
@@ -96,6 +97,8 @@ type Order struct {
 	State  State  `json:"state" enum:"queued,held,accepted,sealed,on_board,executed,expired,cancelled,refused,unknown"`
 	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked. An executed order has none, unless its start was off_time or is time_unsure"`
 	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
+
+	NextLight time.Time `json:"next_light,omitzero" doc:"For no_light: when an optical imager next sees the target lit or, beyond the horizon, when the sun is next high enough. Left out: never"`
 
 	Retryable   bool     `json:"retryable,omitzero" doc:"It was refused for want of an answer, and a higher attempt may be granted"`
 	Missing     *Missing `json:"missing,omitempty" doc:"Whose answer it lacks or lacked"`
@@ -112,19 +115,27 @@ type Order struct {
 	Acknowledge Acknowledge `json:"acknowledge,omitempty"`
 	IfShort     IfShort     `json:"if_short,omitempty"`
 	Note        string      `json:"note,omitempty"`
+	Image
 
 	Window     *Window   `json:"window,omitempty" doc:"Present if the order was ever granted"`
+	SlewS      int64     `json:"slew_s,omitzero" doc:"It also takes so many of the nation's seconds before its window, for the satellite to turn"`
+	View       *View     `json:"view,omitempty" doc:"Of its target, in the middle of its window. The angle is a forecast until the satellite has reported it"`
 	Ran        Ran       `json:"ran,omitempty" enum:"yes,no,partly,unknown" doc:"Whether it ran, once it has ended. Only after no is it sure that ordering again does nothing twice"`
 	Started    *Bounds   `json:"started,omitempty" doc:"When it really started, if the reason is off_time or time_unsure"`
 	LaneNumber uint64    `json:"lane_number,omitzero" doc:"Its place in the nation's lane on the satellite, once acknowledged"`
 	Mandate    uint32    `json:"mandate"`
-	Epochs     []Stretch `json:"epochs,omitempty" doc:"The epochs of the window's seconds. Left out: 0 throughout"`
+	Epochs     []Stretch `json:"epochs,omitempty" doc:"The epochs of the slew's and the window's seconds. Left out: 0 throughout"`
 	Borrowed   bool      `json:"borrowed,omitzero" doc:"The nation's charter share alone would not have covered it"`
 	Cancelling bool      `json:"cancelling,omitzero" doc:"A cancellation waits for the satellite's word"`
+	Spoiled    string    `json:"spoiled,omitempty" doc:"It is sealed but can no longer run, for a reason such as blackout, station_outage or new_orbit. It is being withdrawn, and expires with that reason unless it runs first"`
 	Overdue    bool      `json:"overdue,omitzero" doc:"Its window passed over two hours ago, and the satellite has not reported yet"`
 	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
 
+	AwaitsLoansFrom []int `json:"awaits_loans_from,omitempty" doc:"Lenders whose loans it was granted on, until all those are countersigned. That takes moments, and it is not sent up before"`
+
 	SatelliteSilent bool `json:"satellite_silent,omitzero" doc:"Its satellite has stopped answering, so it runs only if that comes back in time"`
+
+	Data *Data `json:"data,omitempty" doc:"For a granted order that uses storage, unless it has ended without running"`
 }
 
 // A Window is the seconds from Start up to, but without, End.

@@ -24,9 +24,16 @@ type Status struct {
 	TooFewWitnesses bool  `json:"too_few_witnesses,omitzero" doc:"Too few of the nation's witnesses are heard, so it lends nothing and its gifts wait"`
 	ClockLeadS      int64 `json:"clock_lead_s,omitzero" doc:"How far this machine's clock is ahead of the nation's time, if they disagree; negative if it is behind"`
 
+	OrdersAwaitingLoans int       `json:"orders_awaiting_loans,omitzero" doc:"How many granted orders wait for a loan's countersignatures"`
+	Earmarks            []Earmark `json:"earmarks,omitempty" doc:"Those that the nation keeps as a witness"`
+
 	StationsReached  int   `json:"stations_reached" doc:"How many stations, of any nation, can take its orders up"`
 	StationsDown     []int `json:"stations_down,omitempty" doc:"The nation's own stations that its leader can't reach"`
 	SilentSatellites []int `json:"silent_satellites,omitempty" doc:"Those that have stopped answering the stations"`
+
+	ClosedSatellites []int `json:"closed_satellites,omitempty" doc:"Those that are in a blackout now"`
+	ClosedStations   []int `json:"closed_stations,omitempty" doc:"Those of any nation that are in an announced outage now. They don't count as down"`
+	StaleOrbits      int   `json:"stale_orbits,omitzero" doc:"How many satellites' elements are over three days old"`
 
 	Raft      Raft       `json:"raft"`
 	Copy      Copy       `json:"copy"`
@@ -35,6 +42,16 @@ type Status struct {
 	Partners  []Partner  `json:"partners"`
 	AsksSent  uint64     `json:"asks_sent" doc:"By this replica since it started, one for each partner asked"`
 	Incidents []Incident `json:"incidents,omitempty"`
+}
+
+// An Earmark keeps a lender from giving an hour of a satellite to anyone but its holder, who is borrowing there.
+// It lasts under a second, unless the holder is cut off.
+type Earmark struct {
+	Holder    int       `json:"holder"`
+	Lender    int       `json:"lender"`
+	Satellite int       `json:"satellite"`
+	Hour      time.Time `json:"hour"`
+	Since     time.Time `json:"since"`
 }
 
 // Raft is one replica's view of its nation's group.

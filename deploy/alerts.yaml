@@ -117,7 +117,7 @@ groups:
           runbook: docs/runbook.md#a-missed-pass
 
       - alert: BorealOrdersMissTheirWindows
-        expr: max by (job, reason) (increase(boreal_orders_ended_total{state=~"expired|executed", reason=~"missed|no_pass|no_key|no_record|cut_short|off_time|time_unsure"}[30m])) > 0
+        expr: max by (job, reason) (increase(boreal_orders_ended_total{state=~"expired|executed", reason=~"missed|no_pass|no_key|no_record|cut_short|no_time_to_slew|under_cost|too_dark|off_time|time_unsure"}[30m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Saved orders have ended as {{ $labels.reason }}."
@@ -130,6 +130,13 @@ groups:
         annotations:
           summary: "Orders are refused for want of quota, and the next hour is nearly spent on {{ $value }} satellites."
           runbook: docs/runbook.md#being-cut-off
+
+      - alert: BorealStaleOrbits
+        expr: max by (job) (boreal_stale_orbits) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The elements of {{ $value }} satellites are over three days old."
+          runbook: docs/runbook.md#orbits-and-closures
 
       - alert: BorealSlowAnswers
         expr: histogram_quantile(0.99, sum by (job, le) (rate(boreal_order_wait_seconds_bucket[5m]))) > 0.5

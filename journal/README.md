@@ -11,15 +11,20 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [rosters](rosters.md): most replicas sign each change of a nation's keys, and handshakes carry it. [The tests that this changed](replaced-tests-rosters.md).
 - [one-sequence-of-rulings](one-sequence-of-rulings.md): a majority decides on a grant, and over two thirds give it its place. [The tests that this changed](replaced-tests-rulings.md).
 - [orders-through-a-change-of-key](orders-through-a-change-of-key.md): the new key sends the open orders again, and the old one loads no more.
+- [a-fleet-that-changes](a-fleet-that-changes.md): a ruling appends or retires satellites, and travels with the rosters.
 - [charter-file](charter-file.md): the charter is YAML, and its meaning is signed, not its text.
 
 ## Lending
 - [lending-ahead](lending-ahead.md): ask ahead from a forecast, and let an order wait only when that can help.
 - [the-reserve](the-reserve.md): what a reserve costs and buys; its 4% was later replaced by the cushion.
+- [delayed-orders](delayed-orders.md): an order borrows before its lane passes idle quota, loans are small, and what `random` still loses.
+- [second-trips](second-trips.md): refunds for asks that bring a loan, and floors that borrowers remember.
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
 - [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
-- [holds](holds.md): the rules and the plan for borrowing in one round trip, which is not built. [Their review](holds-review.md), and [the design that lost](holds-on-quota.md).
+- [Direct delivery](direct-delivery.md): witnesses answer the borrower too, so a loan takes three crossings.
+- [Where a loan's time goes](a-loans-time.md): commits in a row, and plans that made too many asks.
+- [earmarks](earmarks.md): borrowing in one round trip. The designs before it were [holds on quota](holds-on-quota.md) and [holds on a place](holds.md), with [its review](holds-review.md).
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.
@@ -47,8 +52,14 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [claims-before-deeds](claims-before-deeds.md): after a long cut, partners' orders come first, and certificates overtake.
 
 ## Stations and satellites
+- [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.
+- [light-and-angle](light-and-angle.md): sightings are cut down and ranked outside the ledger, and the leader serves many searches in a tick.
+- [what-slew-costs](what-slew-costs.md): every order claims the worst slew, and blocks grow by as much.
 - [antenna-scheduling](antenna-scheduling.md): antennas are planned by the hour, the longest unseen satellite first.
+- [flight-notices](flight-notices.md): blackouts, outages and elements go by the authority log, and a revocation changes the pilot.
+- [replanning-contacts](replanning-contacts.md): a fresh orbit moves only the contacts that it must, in a layer over the timetable.
+- [true-orbits](true-orbits.md): simulated satellites drift and burn, and the ground doesn't know.
 - [how-far-segments-reach](how-far-segments-reach.md): a held order goes on board before it is acknowledged.
 - [sealing-in-a-flood](sealing-in-a-flood.md): orders that can't wait are sealed in every tick, however many are granted.
 - [sealing-a-plan](sealing-a-plan.md): each owner is sure of its share of a contact, and may have leftovers.
@@ -70,14 +81,20 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [replaced-tests-doors](replaced-tests-doors.md): the tests that changed with the doors' defaults and words.
 - [the-order-endpoint](the-order-endpoint.md): orders bypass huma, and tokens cost no round trip.
 - [client-failover](client-failover.md): the client hedges on silence, not on slowness.
+- [replacing-a-leader](replacing-a-leader.md): a lost leader is replaced in milliseconds, and partners are told at once.
+- [admitting-orders](admitting-orders.md): a line for each token, an early 429, and why overload still misses its target.
+- [waiting-on-partners](waiting-on-partners.md): what a split, the start of a cut and a far partner cost.
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
 
 ## Speed and size
+- [Remembering good signatures](remembering-signatures.md): a third of the simulator's time, by checking each once.
 - [baseline](baseline.md): the first commit that kept every promise, which later ones are measured against.
 - [earlier-figures](earlier-figures.md): what was measured up to `164d889`, with every target and miss.
 - [flat-out](flat-out.md): one thread decides, and everything else is moved off it.
 - [waking-less](waking-less.md): on few cores we paid mostly for waking up, so a calm replica wakes less.
+- [a-leaner-accord](a-leaner-accord.md): fewer wake-ups, messages and megabytes, and what staying in touch still costs.
+- [bystanders-hear-with-the-tick](bystanders-hear-with-the-tick.md): deeds between other nations take no commit of their own.
 - [postgres-peer](postgres-peer.md): how PostgreSQL was tuned, to be a fair peer.
 - [large-accord](large-accord.md): what 32 nations and 5,000 satellites showed.
 - [scale](scale.md): the figures of those runs, how costs grew, and 100 nations on paper.
@@ -92,10 +109,13 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [simulator](simulator.md): one seed drives the real rules through many faults.
 - [testing-the-tests](testing-the-tests.md): planted mistakes, and which test found each.
 - [replaced-tests](replaced-tests.md): each fault test that was replaced, and its review ([up to `164d889`](replaced-tests-earlier.md)).
+- [promises-at-ledger-42](promises-at-ledger-42.md): what the outside check found in earmarks and direct delivery, and how much of it did not run.
 - [promises-at-ledger-41](promises-at-ledger-41.md): what the outside check found in the controller, recovery and rosters, and what a disaster costs.
 - [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found before its latest results, and [how it changed for ledger 41](replaced-tests-promises.md).
 - [two-drills-at-once](two-drills-at-once.md): CI plays two full-size drills side by side.
 - [breaking-the-new-protocols](breaking-the-new-protocols.md): operators' mistakes and double faults on real processes, what they broke and what held.
+- [earmarks-review](earmarks-review.md): a reading of earmarks and direct delivery for overlaps, and the rollback that it found.
+- [breaking-earmarks](breaking-earmarks.md): faults inside loans, and beside the last release, on real processes.
 
 ## Bugs
 One file for each that was fixed or tried. [The README](../README.md#known-issues) lists those that are open.
@@ -257,7 +277,7 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 172](bugs/bug-172-a-lapsed-vote-holds-safe-mode.md): a lapsed vote kept a nation in safe mode for 33 days.
 - [Bug 188](bugs/bug-188-a-change-of-key-lifts-a-revocation.md): a routine change of key lifted a revocation on some satellites.
 - [Bug 192](bugs/bug-192-a-revocation-that-ends-nothing.md): a revocation could carry and end nothing.
-- [Bug 201](bugs/bug-201-a-change-of-key-undoes-a-reinstatement.md): a change of key undid a reinstatement that was open beside it (partly open).
+- [Bug 201](bugs/bug-201-a-change-of-key-undoes-a-reinstatement.md): a change of key undid a reinstatement that was open beside it.
 - [Bug 209](bugs/bug-209-the-last-mandate.md): one motion could use up a nation's mandates.
 - [Bug 211](bugs/bug-211-a-key-replaced-on-some-satellites.md): a key that was replaced on only some satellites could get them back.
 - [Bug 174](bugs/bug-174-a-clean-restart-among-five.md): with two replicas of five dead, a clean restart of a third stops the nation.
@@ -339,7 +359,9 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 271](bugs/bug-271-a-burst-on-a-deep-queue.md): on a thin link with one deep queue, a burst of orders looked like a cut, and redials kept it so.
 - [Bug 281](bugs/bug-281-superseded-during-a-halt.md): an order that was superseded just before a new life began ended as `no_record`.
 - [Bugs 272, 275 and 276](a-new-life.md): orders that the keepers held were not read back.
-- [Bugs 280 and 284](a-copy-elsewhere.md): a nation that was rolled back while its stations were down granted a second twice.
+- [Bug 280](a-copy-elsewhere.md): a nation that was rolled back while its stations were down granted a second twice.
+- [Bug 284](bugs/bug-284-two-branches.md): after a rollback that a start did not notice, lost orders were denied and dropped.
+- [Bug 320](bugs/bug-320-a-panic-that-hung.md): under overload a replica could hang for good.
 - [Bug 283](bugs/bug-283-a-lost-attempt.md): an old ledger said that a retryable refusal never ran, though its next attempt had.
 - [Bug 273](bugs/bug-273-two-lost-nations.md): two nations of four that lost their disks together could never come back.
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.
@@ -347,3 +369,10 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 291](bugs/bug-291-a-fork-between-lives.md): partners went on blaming a new life for a fork.
 - [Bug 277](bugs/bug-277-new-lives-in-turn.md): new lives in turn granted nothing for days, and nothing said why (narrowed, and now a stated limit).
 - [Bug 292](bugs/bug-292-a-boot-that-was-dated-late.md): after a late first report, windows well after a restart ended as `no_record`.
+- [Bug 294](bugs/bug-294-each-leader-gave-one-more-second.md): each new leader gave a faltering lender one more second, so elections put off a refusal.
+- [Bug 293](bugs/bug-293-the-time-under-a-new-key.md): an order that went up under the old key was missed, since only the new key gave the time.
+- [Bug 301](bugs/bug-301-a-loan-that-stalls-during-its-ask.md): a slot that stalled during an ask made its refusal final.
+- [Bug 302](bugs/bug-302-a-deed-that-only-its-receiver-has.md): a lender lost a delivered deed before publishing it, so no other nation heard of it.
+- [Bug 310](bugs/bug-310-the-wrong-lack.md): a refusal names what the nation lacks, and not what its partners lack too (open).
+- [Bug 303](bugs/bug-303-a-rollback-past-a-delivered-loan.md): a lender that is rolled back past a delivered loan can grant it again (open).
+- [Bug 330](bugs/bug-330-a-final-no-before-a-replan.md): `no_pass` can be final while a fresh orbit's contacts are replanned (open).

@@ -22,7 +22,7 @@ The log is a hash chain like the two public ones. So the head on a keeper's newe
   Next a start took and denied no order until it had heard one keeper or partner. But a partner lacks what was granted during a cut, and with the stations 4 s late a second was again granted twice.
   So it now takes a station's word, or a running sibling's. The price is that a cold start with every station down waits for one.
   One station was not enough either, since it may have been down for the lost orders. A start waits for half, which meets every majority. The status had counted half of an even number as enough, and now counts a majority.
-  What is left is bug 284: orders that had reached no majority. That can't end while no grant waits for the copy.
+  Orders that had reached no majority were [bug 284](bugs/bug-284-two-branches.md).
 - *One replica of a partner,* with no failover. A second would be sent the whole week again.
 - *Pieces are shared.* Made for each of eleven keepers apart, they would cost eleven reads of each order. They all end at the same positions, so one serves all that are level.
 - *Keepers sync within 2 s,* and not before they answer. Their loss of power is independent of the loss of three replicas' disks, and an fsync for each piece would be some 150 a second on a machine that runs a whole Accord.

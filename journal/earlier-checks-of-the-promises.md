@@ -1,6 +1,6 @@
 # Earlier checks of the promises
 
-The results of [`bench/promises`](../bench/promises/README.md), newest first. The latest are on [a page of their own](promises-at-ledger-41.md).
+The results of [`bench/promises`](../bench/promises/README.md), newest first. Those at ledgers [41](promises-at-ledger-41.md) and [42](promises-at-ledger-42.md) have pages of their own.
 
 ## Results at c2151f9
 

@@ -1,6 +1,6 @@
 # Holds: a borrowed grant in one round trip
 
-**Holds are not built, and nor is direct delivery.** This page has the rules to build, what they give up, and the plan.
+**[Earmarks](earmarks.md) took the place of this design,** and of three of its models. This page has its rules, what they give up, and the plan as it stood.
 [The review](holds-review.md) has the counterexamples, the searches and the rates of races. [Holds on quota](holds-on-quota.md) is the design that lost.
 
 **The choice:** build direct delivery, and then holds on a place in the lender's chain. Keep holds only if they gain 30 ms at p99, since they give up things that direct delivery doesn't.

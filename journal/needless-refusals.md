@@ -46,3 +46,19 @@ The search, its planted cases and its twin came over with slews, blackouts and f
 Deeds are dated by the ledger's mission time, which the section on dates turned down. It needs no field in each batch, and at 60 times the wall
 clock it is good to 17 ms. A debit counts from the start of its second and a credit from the end, so at real speed quota that moved within
 a second of a refusal is taken for nobody's, and the figure is then too low. With uneven links a contact is still allowed only `rtt_ms`, which makes it too high.
+
+## The auditor had another floor than the ledger
+A drill of `random` seed 9305 had 364 needless refusals, 352 of them a final `no_time` or `no_energy`. In simulated time 312 refusals of that seed rest on quotes, and
+each fits once the floor on seconds is taken out of them. So either lenders kept too much, or the auditor allowed too little.
+
+The auditor had come from `ff3034a` with that line's floor. We audited the one record again after each correction.
+
+| the auditor's floor | `no_time` and `no_energy` |
+|---|---|
+| as it came | 352 |
+| a quarter of the whole share, and not of what is in reach ([bug 142](bugs/bug-142-a-floor-of-what-was-left.md)) | 329 |
+| and what a lender has borrowed is no part of it ([bug 51](bugs/bug-51-a-lender-was-emptied.md)) | 1 |
+
+We had been sure of the first cause, and it was the small one. All three nations borrow in that seed, so each held much that wasn't its own.
+For the last refusal the auditor had the lender one window above its floor. The ledger nets budgets partner by partner, which takes just that one away, so the auditor is still a little stricter.
+The other 12 are `no_pass`, with cutoffs 0.09 to 0.60 wall seconds away, where a grant needs a second.

@@ -133,3 +133,141 @@ Someone who wrote none of these read them at `9643789a`.
 | `ledger/property_test.go` lets an order that ran end `time_unsure` | Sound: it must have run once, with bounds that hold its window's start. |
 | `no_record` in the check of promises allows a former life's retryable refusal | Sound: a lost entry may have granted its next attempt (bug 283). |
 | [four checks of promises, and `stale-epoch`](replaced-tests-promises.md) | Sound by that page's account: each allows only what the documents promise, and two have a new plant. Their code was not read line by line. |
+
+## The check of promises since `36f51d18`
+The authors of images, flight notices, data and the fleet's change each changed [the outside check](../bench/promises/README.md). A model that wrote none of those read every changed line.
+
+| check | the change | verdict |
+|---|---|---|
+| `true_refusals`, `cut_off_grants`, `places`, `final_refusals`, `true_advice` | They skipped any order whose range met a blackout, and so any order for a place while one satellite was closed | **Too wide.** They now leave out only the closed seconds. A new plant refuses an order that had room beside a blackout |
+| `orders_run` | It left `station_outage` to `outages`, which took any station's outage as the cause | **Too wide.** No contact may be left at an open station within reach. A new plant blames a station that the order didn't need |
+| `own_reads` | None, but a missing id can now get 409 `unknown`, and it looked only for 404 | **Had become weaker.** It looks for both, with a plant |
+| `data`, which is new | Any fault anywhere, even a stall, excused `unknown` | **Too wide.** That satellite must have stopped, and a plant has a mere cut |
+| `true_view`, which is new | An ideal imager's grant could lack its `view` | It no longer can |
+| `orders_run` for `blackout` | Left to `blackouts` | As strict: the window must lie in one that was announced |
+| `ends` | Its rule moved into two functions | The same rule |
+| `in_view`, `places`, `true_refusals`, and the search for room | They go by the order's limits and the satellite's slew | The same 47.5 and 40 degrees with no limit, and the same seconds with no slew. `lit` holds the angle shown against the one asked for |
+| `stale_epoch`, `within_quota` | They cover the slew | Stricter |
+| `true_refusals`, and the search for room | They leave out a satellite from the proposal to retire it | Sound for `--at now`, the only kind that is played. It is 2 s earlier than need be |
+| `sealed_in_time`, and all that use contacts | Contacts in an outage are left out | Sound. With no outage nothing changes |
+
+The same model made these allowances, so **nobody else has checked them.**
+
+| check | now allows | bounded by |
+|---|---|---|
+| `witnesses`, `whole_transfers` | A deed waits while a witness shows a third nation's earmark on its slot, and that nation is away | `earmarks`, and a plant whose holder is in touch |
+| `within_quota` | An order rests on a deed that a lost ledger forgot, if it ends still awaiting that lender | A plant in which it runs |
+| `orders_run` | It leaves `loan_unconfirmed` to `promised_loans` | That wants a fault at the grant and at the window. Two plants |
+| `true_refusals` | 422 for an order that names less than its satellite's least cost | The API says so. `images` (seed 8102) had wrongly broken on 31 such orders |
+| those that ask whether a witness has voted against the giver | A vote that got no answer counts if the final list of motions has its voter | In a starved `crisis` (seed 8101) one was taken though all 15 tries failed, and three checks wrongly broke |
+
+The plant for `no_storm` has 6,000 asks, and had 3,000. Those were under the limit whenever they fell across two spans of 5 s. The limit is unchanged.
+
+## Bugs 173, 201, 284 and 302
+A model that wrote none of the changes from here on read them at `654432c3`, with every line that tests, the auditor and the simulator have lost since `36f51d18`. It ran nothing. The verdicts are its own.
+
+| expected failure | what took its place |
+|---|---|
+| `TestANationWhoseEveryClockWasStoppedDecidesNothingByTheOldTime` | It gave the keeper no input that differs from no fault, so only a keeper that never tells the time could pass ([the argument](bugs/bug-173-windows-in-the-past-after-a-thaw.md#the-last-half-second)). `TestAfterAnySignOfAThawNothingIsDecidedByTheOldTime` demands the same after each sign, and `TestAThawWithNoSignCostsOnlyTheOrdersOfAQuarterSecondWhichEndTruly` holds the limit |
+| `TestAmongThreeNationsReinstatementsThatCrossLeaveTheNewKeyInCommand` | A limit now. `TestALateReinstatementGivesAReplacedKeyNeitherSatellitesNorTheVoice` has the same crossing, in both orders, and the grant that mends it |
+| `TestAmongThreeNationsGrantsThatCrossBringNoOldKeyBack` | Likewise, `TestAmongThreeNationsTheLastOfGrantsThatCrossCommands` |
+
+What is left of four bugs was made a limit, which should mean that it can't be fixed.
+
+| bug | verdict |
+|---|---|
+| 173 | **Justified.** The old test could not be passed, and the new ones ask all that can be. The bound is tested only with stations that answer, and only for orders that end within the second. |
+| 201 | **Not justified.** No rule changed. Both tests that are said to take the others' place were there already, and assert the faulty outcome, so two tests were simply deleted. A fix is known, and was declined for its cost, as for bug 129, which is still a known issue. |
+| 284 | **Justified for orders,** and its expected failure now passes unchanged. **Not for transfers:** [a delivered deed](earmarks-review.md) is a trace within reach, and halts nobody. The auditor's excuse is as wide as before, and only has the number 60 now. |
+| 302 | **Acceptable.** A new life could fetch the deed, so this is no true limit. But no quota is at stake, and it lacks the last second's orders too. The limit's test is that of the fix. |
+
+## Since ledger 41
+| was | is | why |
+|---|---|---|
+| `TestACutOffNationOfSeed36010535AnswersWithinTenSeconds`, expected to fail | `TestNoRunOfElectionsPutsOffTheAnswerToAnOrderWhoseLenderFalters` | Any change of a rule moves a seed. The seed passed with the fix alone; the new test shows its cause, and fails without the fix. |
+
+**Stricter:** it allows 6 s where the seed's check allowed 10, and that check's limit is unchanged.
+
+## Bug 293
+`TestEveryUndisturbedGrantOfSeed36009745Runs` was an expected failure of one seed, which any change of a rule plays differently. It passed with the fix alone.
+`TestANewKeyGivesTheTimeForWhatTheOldOneLoaded` stages its cause. The check `grants_run` is unchanged.
+
+**Sound:** the order must run, once. Neither this seed nor the one above is played any more.
+
+## The auditor's floor
+`needless` now allows for [the floor that lenders must keep](needless-refusals.md#the-auditor-had-another-floor-than-the-ledger), which is higher than the one that it knew.
+Two clauses of `TestNeedlessAllowsForTheFloor` moved to the new edge, one is new, and the twin follows.
+
+**Looser, and right:** the ledger and the manual have that floor, and each clause still tests both sides of its edge. But `needless` falls with no change in what desks get, so it can't be compared with earlier figures.
+
+## The recorder
+- The story `late` now ends one contact with a sign-off, since a satellite keeps an outcome until its data has left. It still ends in `no_record` after two days.
+- `expectOutcome` and `TestHardwareLimits` pass over the log's new lines about data. The latter empties the recorder by `SignOff`, which replaces `Downlink`.
+
+**As strict:** the same outcomes are demanded.
+
+## Direct delivery
+| was | is | why |
+|---|---|---|
+| `TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled` | `TestARefusedDeedHoldsUpOnlyItsOwnSlot` | It wanted other slots' deeds to wait, for borrowers that went by the lender's highest number. Since ledger 41 they go by the slot. It now wants those deeds to pass at once, and loans to stop in the stalled slot alone. |
+| `TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | `TestAnotherSlotsDeedPassesOneWhosePleaFailedAndNoBadCountersignatureIsUsed` | Likewise. The deed with the bad countersignature must still be pending after 5 s. |
+
+**Both as strict** for the new rule. The second doesn't show the first half of its name, since it would also pass if the later deed waited for the stall. The first test shows that.
+
+## Searches for places
+`TestALoneOrderIsSearchedForAheadOfBatchesThatCameFirst` counted every order that was answered by the time that the lone one was, even those decided after it in the same commit.
+A leader that searched faster therefore failed it, with 244. It now counts those with a lower serial, against the same limit of 80.
+
+**Sound:** serials give the order of decision, which is what it is named for.
+
+## The fleet
+No test was replaced. Only where a retirement was proposed, the auditor and the check of promises expect no grant beyond it, and the auditor counts an order that it withdrew as not due.
+The first run of the scenario `retire` broke `true_refusals` twice, because that check counted the retired imager's sightings against `not_visible`. It now leaves that imager out.
+`TestSignaturesCoverEverythingButAddresses` frees `RetiredAt`, which no charter's file can hold.
+`darkness_is_true` counts an added satellite only once the nation has heard of it.
+
+**Sound.** An order's own word `retired` excuses it, but `retirements_hold` blames that word where no retirement covers the order.
+
+## Earmarks
+| was | is | why |
+|---|---|---|
+| The models `holds_place_lender`, `_borrower` and `_waits` | `earmarks_lender`, `_borrower` and `_waits` | [The rules changed](earmarks.md). The two searches of waits that hold take 25 s each, and need `-all-searches`. |
+| The tests of `control/delivery_test.go` | The same, with witnesses that hear no word | Otherwise an earmark would grant the order, and no delivery would be tested. |
+| `within_quota` let no grant rest on a deed that stayed pending | One may, if it ends still naming that lender in `awaits_loans_from` | It was granted on the promise. `endings_are_true` now blames such an order if it was sent up, or expired with no fault. |
+| `within_quota` blamed any deed that was made in an overdrawn hour | Only one that gives some of the overdrawn resource | An order on a promise overdraws its hour, and the nation may still give seconds. The grants are judged as before. |
+| `transfers_are_whole` let a deed wait only for its parties and witnesses | Also for a third nation that was cut off or stopped within a second of having an order for that hour under way | Its earmark stands until it is back. |
+| Neither that nor the simulator let a deed wait for a nation that had lost its ledger | It may if that nation ordered for its hour, and in the simulator only if it has halted and the witnesses keep its earmark | A halted nation may have granted on that earmark. Seed 38200087 showed it, at `e90123cb`. |
+
+| change | verdict |
+|---|---|
+| The models | As strict for safety. **Weaker for waits:** CI ran two searches that must hold, and now runs none. The case of two lenders is gone. |
+| The tests of delivery | As strict. |
+| `within_quota`, for grants | Sound, since such an order is blamed if it was sent up. **The new excuse for `loan_unconfirmed` is too wide:** any one witness that was out of touch for a moment will do, though that stops no deed. |
+| `within_quota`, for deeds | Sound. The step that overdrew the hour is still judged. |
+| `transfers_are_whole`, for a cut | Sound, though wider than need be: the order may have needed no loan. |
+| The same, for a lost ledger | Exact in the simulator. **Too wide in the auditor:** any order that the nation ever sent will do, an order for a place covers every satellite, and a new life doesn't end it. So such a run hardly checks that pending deeds come through. |
+
+## Reports that share a commit
+`TestCommandsThatComeDuringARestShareABatch` went with the proposer's rest. `TestCommandsShareATicksBatchUntilAnOrderNeedsThem` tests what took its place. Neither is a fault test. **Sound.**
+
+## The simulator's own checks
+- Seed 37001230 broke `darkness_is_true`: its nation's one clock was so far ahead that the lit sighting had passed. The check allowed a flat 900 s. It now also goes by the skew that the simulator recorded, while that lasts.
+- Seeds 37000550, 37002110 and 37003080 panicked in `one_chain`, which parsed every deed by nation 0's fleet. It now uses the largest that any nation knows. It judges the same.
+- No seed of the first 300 found the planted bug "a frozen satellite's late run is plainly executed" any more. The hunt is unchanged. Freezes now come just before a run, and take a quarter of the forward skews of satellites. Seed 39 then found it.
+
+The first is **sound:** it allows just the recorded skew, of that nation. The second is **as strict.** The third changes a workload, but to find a bug and not to hide one.
+It **loses some cover:** a freeze now seldom comes at a random moment, such as in a contact.
+
+## Changes that were not listed
+
+| change | verdict |
+|---|---|
+| `cut_off_keeps_granting`, `working_nations_grant`, `refusals_name_the_missing`, `orders_end`, `grants_run` and `needless` allow for blackouts, outages, wrong orbits and slew | The same in a run that has none of those. In one that has, they are generous: a wrong orbit of any satellite excuses a `timetable_pending`. |
+| The first two allow `timetable_pending` just after a satellite is added | Sound: the manual says so. |
+| `honest_is_believed` blames no incident in the seeds that have liars | Those seeds are new, so nothing is lost. But it could still judge their honest nations. |
+| A quarter of the seeds from 1,000,000 use the physical fleet, and ordinary seeds may have flight notices and changes of the fleet | More kinds of fault. An old seed no longer plays its old run. |
+| `TestSmoke` lets five more checks judge nothing | Sound: all are new, and need the physical fleet or a closure. |
+| `TestOneOrderLongerThanABlockBringsTheSecondsForTheNext` became `TestALongOrderBorrowsItsWindowAndAtMostAMargin` | It demands the opposite, since the policy changed. No fault test. |
+| The test of the garbage collector's setting, and STAPI's of an order's defaults | They follow changed rules. No fault tests. |
+| `TestEveryFormGivesTheSameElements` compares only the name and the elements | It expects of those what it did. |
+| The controller's test rig wakes every partner when a log spreads, and its witnesses now use their ledgers | Sound. The waking is a little kinder than a node, which wakes its controller only for a batch that concerns it. |

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// Holds are not built. These tests check the chosen design (journal/holds.md) and the one that lost (journal/holds-on-quota.md).
+// These tests check the two designs that lost to earmarks (journal/holds.md, journal/holds-on-quota.md), and direct delivery.
 // CI has a minute of processor time for them, and -all-searches runs the rest.
 
 const (
@@ -155,51 +155,5 @@ func TestHoldsOnAPlaceInTheChain(t *testing.T) {
 
 		// This is a limit of the design itself.
 		{defines: "HONEST=4", violates: grantedTwice, long: true, small: true},
-	})
-}
-
-func TestHoldsOnAPlaceWhenTheLendersMandateEnds(t *testing.T) {
-	checkModelWithWitnesses(t, "holds_place_lender.pml", []check{
-		{defines: "FORGETS=0", long: true, small: true},
-		{defines: "FORGETS=2", byHand: true},
-		{defines: "REACH", violates: occurs, long: true, small: true},
-
-		{defines: "DEEDS_ONLY", violates: grantedTwice, byHand: true},
-		{defines: "ANY_MANDATE", violates: grantedTwice, byHand: true},
-		{defines: "REFRESHES", violates: grantedTwice, long: true, small: true},
-		{defines: "FIRST_TESTIMONY", violates: neverSettles, long: true, small: true},
-	})
-}
-
-func TestHoldsOnAPlaceWhenTheBorrowerHasASuccessor(t *testing.T) {
-	checkModelWithWitnesses(t, "holds_place_borrower.pml", []check{
-		{defines: "NEW_LEADER", long: true, small: true},
-		{defines: "NEW_LIFE", long: true, small: true},
-		{defines: "THIEF", long: true, small: true},
-		{defines: "REACH", violates: occurs, long: true, small: true},
-
-		{defines: "NO_EPOCH", violates: grantedTwice, long: true, small: true},
-		{defines: "NEW_LIFE FORGETS_ORDERS", violates: grantedTwice, long: true, small: true},
-		{defines: "THIEF LAST_TO_COME", violates: grantedTwice, long: true, small: true},
-		{defines: "NEW_LIFE OLD_TICKET", violates: grantedTwice, long: true, small: true},
-		{defines: "ENDS_ON_RULING", violates: grantedTwice, long: true, small: true},
-
-		// These are limits of the design itself.
-		{defines: "NEW_LIFE STRICT", violates: grantedTwice, byHand: true},
-		{defines: "THIEF STRICT", violates: grantedTwice, byHand: true},
-	})
-}
-
-func TestHoldsOnAPlaceWaitInNoCircle(t *testing.T) {
-	checkModel(t, "holds_place_waits.pml", []check{
-		{defines: "LENDERS=1", long: true, small: true},
-		{defines: "LENDERS=2 WITNESSES=1", byHand: true},
-		{defines: "CUT", long: true, small: true},
-		{defines: "REACH", violates: occurs, long: true, small: true},
-
-		{defines: "LENDERS=2 WITNESSES=1 NAMES_WITH_GRANT", violates: neverSettles, long: true, small: true},
-		{defines: "LATE_ANSWER", violates: neverSettles, byHand: true},
-		{defines: "NO_LAST_WORD", violates: neverSettles, long: true, small: true},
-		{defines: "CUT BARE_QUORUM", violates: neverSettles, long: true, small: true},
 	})
 }

@@ -32,11 +32,10 @@ type accord struct {
 	nowMs int64
 	due   btree.Map[int64, []func()]
 
-	outcomes         map[workload.Key]reference.Outcome
-	answered, waited map[string]int // by class
-	asks             []ask
-	deeds            int
-	races            races
+	outcomes map[workload.Key]reference.Outcome
+	replies  []reply
+	asks     []ask
+	deeds    int
 }
 
 func newAccord(h workload.Header) *accord {
@@ -51,7 +50,7 @@ func newAccord(h workload.Header) *accord {
 	a := &accord{
 		header: h, charter: c, keys: keys, sky: c.NewSky(), cut: map[int]bool{},
 		mirror:   mirror.New(c, mirrored, func(write func(store.Store)) { write(mirrored) }),
-		outcomes: map[workload.Key]reference.Outcome{}, answered: map[string]int{}, waited: map[string]int{},
+		outcomes: map[workload.Key]reference.Outcome{},
 	}
 	for index := range h.Nations {
 		a.nations = append(a.nations, newNation(a, index))
@@ -137,9 +136,12 @@ func (a *accord) order(o *workload.Order) {
 		r.Satellite = int32(*o.Satellite)
 	} else {
 		r.Target = &msg.Point{LonDeg: o.Target[0], LatDeg: o.Target[1]}
-		submit.Sightings = control.Sight{Request: r, Within: r.Range(a.now()+a.charter.CutoffS, a.charter.HorizonS), Limit: ledger.FewSightings}.Find(a.sky).Sightings
+		if o.Image != (workload.Image{}) {
+			r.Image = &ledger.Image{Sensor: int32(must(charter.ParseSensor(o.Sensor))), MinSunDeg: o.MinSunDeg, MaxOffNadirDeg: o.MaxOffNadirDeg, BestAngle: o.Prefer == "best_angle"}
+		}
+		submit = control.Admit(a.charter, a.sky, r, a.now())
 	}
-	sentMs := a.nowMs
+	sentMs, held := a.nowMs, a.nations[o.Nation].ledger.Place(r, submit.Sightings)
 	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {
 		class := "own"
 		switch {
@@ -148,11 +150,7 @@ func (a *accord) order(o *workload.Order) {
 		case answer.Borrowed:
 			class = "borrowed"
 		}
-		if a.answered[class]++; a.nowMs-sentMs > a.oneWayMs() {
-			if a.waited[class]++; class == "borrowed" {
-				a.races.grants = append(a.races.grants, waitedGrant{o.Nation, int(answer.Satellite), answer.Window(), sentMs, a.nowMs})
-			}
-		}
+		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
 			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}
 		}

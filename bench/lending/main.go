@@ -1,42 +1,55 @@
-// Lending plays a workload against the real ledgers and controllers, with no
-// processes, disks or satellites, in a few seconds of one core. It is for comparing
+// Lending plays workloads against the real ledgers and controllers, with no
+// processes, disks or satellites, in a few seconds of one core each. It is for comparing
 // policies: its fill and its share of orders that wait are close to a drill's.
 //
-//	go -C bench run ./lending crisis 1
+//	go -C bench run ./lending crisis:1 random:7 mine.jsonl
 package main
 
 import (
+	"flag"
 	"fmt"
 	"log"
 	"os"
+	"runtime/pprof"
 	"strconv"
+	"strings"
 
 	"accord.example/boreal/internal/lab/reference"
 	"accord.example/boreal/internal/lab/workload"
 )
 
+var (
+	why     = flag.Bool("why", false, "list what was refused that the reference served, and which orders took several trips")
+	profile = flag.String("cpuprofile", "", "write a profile to this file")
+)
+
 func main() {
 	log.SetFlags(0)
-	if len(os.Args) != 3 {
-		log.Fatal("give a built-in workload, or `wide` for a small crisis among 32 nations, and a seed")
+	if flag.Parse(); flag.NArg() == 0 {
+		log.Fatal("give workload files, or built-in workloads as NAME:SEED. The name `wide` is a small crisis among 32 nations")
 	}
-	w := generate(os.Args[1], must(strconv.ParseUint(os.Args[2], 10, 64)))
-	a := newAccord(w.Header)
-	a.play(w)
-
-	fill := must(reference.Schedule(a.charter, w, reference.Pooled)).Score(a.outcomes).Fill
-	fmt.Printf("%s %s: fill %.1f, hot %.1f, worst nation %.1f; %d asks, %d deeds; waited:",
-		os.Args[1], os.Args[2], 100*fill.Overall, 100*fill.Hot, 100*fill.WorstNation, len(a.asks), a.deeds)
-	for _, class := range []string{"own", "borrowed", "refused"} {
-		fmt.Printf(" %.2f%% of %s", 100*float64(a.waited[class])/float64(max(a.answered[class], 1)), class)
+	if *profile != "" {
+		must(0, pprof.StartCPUProfile(must(os.Create(*profile))))
+		defer pprof.StopCPUProfile()
 	}
-	fmt.Println()
-	for _, oneTicket := range []bool{false, true} {
-		a.races.report(2*a.oneWayMs(), a.answered["borrowed"], oneTicket)
+	for _, name := range flag.Args() {
+		w := load(name)
+		a := newAccord(w.Header)
+		a.play(w)
+		plan := must(reference.Schedule(a.charter, w, reference.Pooled))
+		fmt.Println(name, a.summary(plan))
+		if *why {
+			a.explain(plan)
+		}
 	}
 }
 
-func generate(name string, seed uint64) *workload.Workload {
+func load(source string) *workload.Workload {
+	name, number, builtin := strings.Cut(source, ":")
+	if !builtin {
+		return must(workload.ReadFile(source))
+	}
+	seed := must(strconv.ParseUint(number, 10, 64))
 	if name == "wide" {
 		return must(workload.Scale{Nations: 32, Satellites: 100, Stations: 64, PerHour: 20_000, Ends: 6 * 3600}.Generate(seed))
 	}

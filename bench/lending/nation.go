@@ -76,20 +76,19 @@ func (n *nation) submit(admit *ledger.Admit, answer func(*ledger.Order)) {
 	}
 }
 
-// step carries out the controller's actions. It checks no signature, and witnesses only take their time.
+// step carries out the controller's actions. It checks no signature, and witnesses keep only earmarks.
 func (n *nation) step(event control.Event) {
 	view := control.View{Ledger: n.ledger, Mirror: n.mirror, Partners: n.partners, Term: 1}
 	for _, action := range n.controller.Step(time.Duration(n.nowMs)*time.Millisecond, event, view) {
 		switch a := action.(type) {
 		case control.Wake:
-			n.wake(a.At.Milliseconds())
+			n.wake((a.At + time.Millisecond - 1).Milliseconds())
 		case control.Propose:
 			n.after(commitMs, func() { n.step(control.Committed{ID: a.ID, Results: n.apply(a.Commands...)}) })
 		case control.Sight:
-			n.after(0, func() { n.step(a.Find(n.sky)) })
+			n.after(0, func() { n.step(a.Find(n.charter, n.sky)) })
 		case control.Ask:
 			n.asks = append(n.asks, ask{n, a.ID})
-			n.races.noteAsk(n.nowMs, n.index, a.Lender, a.Ask)
 			asked := control.Asked{Call: uint64(len(n.asks) - 1), Borrower: n.index, Ask: a.Ask}
 			n.call(a.Lender, a.ID, a.Timeout, n.oneWayMs(), func() { n.nations[a.Lender].step(asked) })
 		case control.Answer:
@@ -98,12 +97,47 @@ func (n *nation) step(event control.Event) {
 			for _, deed := range a.Answer.Deeds {
 				answered.Deeds = append(answered.Deeds, must(n.ledger.Book().Parse(deed)))
 			}
+			for _, deed := range a.Promised {
+				signed := &msg.Signed{Body: deed.Body, Signature: make([]byte, ed25519.SignatureSize)}
+				answered.Promised = append(answered.Promised, must(n.ledger.Book().Parse(signed)))
+			}
 			n.after(n.oneWayMs(), func() { from.step(answered) })
 		case control.Plead:
-			pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
-			n.call(a.Witness, a.ID, a.Timeout, 2*n.oneWayMs()+commitMs, func() { n.step(pleaded) })
+			n.call(a.Witness, a.ID, a.Timeout, n.oneWayMs()+commitMs, func() { n.countersign(a) })
+		case control.Tell:
+			witness := n.nations[a.Word.Witness]
+			n.call(witness.index, a.ID, a.Timeout, n.oneWayMs()+commitMs, func() {
+				witness.apply(&ledger.Command{Does: &ledger.Command_Word{Word: a.Word}})
+				told := control.Told{ID: a.ID, Yeses: witness.ledger.Yeses(witness.store, n.index)}
+				n.after(n.oneWayMs(), func() { n.step(told) })
+			})
 		case control.Publish:
 			n.after(commitMs, func() { n.publish(a) })
+		}
+	}
+}
+
+// countersign has a witness sign all of a plea that no earmark bars.
+func (n *nation) countersign(a control.Plead) {
+	command, _, err := ledger.OpenPlea(n.charter, n.ledger.Mandates(), msg.Accord(n.charter.Fingerprint()).Sign(n.keys.Nations[n.index], a.Plea))
+	must(0, err)
+	pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
+	pleaded.Holders = n.nations[a.Witness].ledger.Holders(command, make([]bool, len(command.Deeds)))
+	for i, holder := range pleaded.Holders {
+		if holder != escrow.Nobody {
+			pleaded.Signatures[i] = nil
+		}
+	}
+	n.after(n.oneWayMs(), func() {
+		n.step(pleaded)
+		n.deliver(a, pleaded.Signatures)
+	})
+}
+
+func (n *nation) deliver(a control.Plead, signatures [][]byte) {
+	for to, delivery := range control.Deliveries(len(n.nations), &msg.Signed{Body: msg.Encode(a.Plea)}, signatures) {
+		if delivery != nil && n.linked(a.Witness, to) {
+			n.nations[to].step(control.Delivered{Witness: a.Witness, Panel: a.Panel, Deeds: delivery.Deeds})
 		}
 	}
 }

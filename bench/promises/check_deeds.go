@@ -32,10 +32,11 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 			}
 		}
 	}
-	stranded := map[DeedID]bool{} // still pending, where too many witnesses have lost their ledgers or oppose its giver
+	stranded := map[DeedID]bool{} // still pending, where too many witnesses have lost their ledgers or oppose its giver, or a halted nation has an earmark
 	for _, c := range f.tagged("deeds", "final") {
 		for _, d := range c.Deeds {
-			if d.Pending && d.Giver == c.Nation && !f.hasQuorum(d.Giver, func(witness int) bool { return !f.oldLedger(witness) && !f.opposes(witness, d.Giver, c.Sent) }) {
+			wouldSign := func(witness int) bool { return !f.oldLedger(witness) && !f.opposes(witness, d.Giver, c.Sent) }
+			if d.Pending && d.Giver == c.Nation && (!f.hasQuorum(d.Giver, wouldSign) || f.heldUp(d, f.Ended, c.Got)) {
 				stranded[d.DeedID] = true
 			}
 		}
@@ -97,11 +98,19 @@ func (f *Facts) opposes(voter, nation int, at float64) (opposes bool) {
 	for _, c := range f.ByOp["vote"] {
 		if m := c.Motions[0]; m.Nation == nation && m.Kind == "grant" {
 			return false
-		} else if m.Nation == nation && m.Kind == "revoke" && c.Nation == voter && c.ok() && c.Sent < at && (at-c.Got)*f.Speed <= 25*hour {
+		} else if m.Nation == nation && m.Kind == "revoke" && c.Nation == voter && f.taken(c) && c.Sent < at && (at-c.Got)*f.Speed <= 25*hour {
 			opposes = true
 		}
 	}
 	return opposes
+}
+
+// taken says whether a vote was. One that got no answer was if the final list of motions has its voter.
+func (f *Facts) taken(vote *Call) bool {
+	cast := func(m Motion) bool {
+		return m.Kind == vote.Motions[0].Kind && m.Nation == vote.Motions[0].Nation && slices.Contains(m.Voters, vote.Nation)
+	}
+	return vote.ok() || !vote.denied() && slices.ContainsFunc(f.tagged("motions", "final"), func(c *Call) bool { return slices.ContainsFunc(c.Motions, cast) })
 }
 
 // checkUnwitnessed: while its giver is revoked, a gift that no quorum had countersigned is in its giver's list alone, and in transit.

@@ -7,7 +7,7 @@ import (
 
 // The checks of refusals for want of an answer, and of the attempts that follow them.
 
-type Missing struct{ Stations, Partners, Unwitnessed, Timetables, Witnesses, Satellites []int }
+type Missing struct{ Stations, Partners, Holders, Unwitnessed, Timetables, Witnesses, Satellites []int }
 
 // checkNamesMissing: a reason, whom it names and retryable agree, and some fault explains each silence.
 func checkNamesMissing(f *Facts, v *Finding) {
@@ -32,6 +32,12 @@ func checkNamesMissing(f *Facts, v *Finding) {
 		}
 		for _, n := range m.Partners {
 			v.expect(f.apart(l.Nation, n, from, to) && !f.joinedByThird(l.Nation, n, from, to), "%v names nation %d, which could answer", l, n)
+		}
+		for _, n := range m.Holders {
+			holds := func(e Earmark) bool {
+				return e.Holder == n && (l.Request.Satellite == nil || e.Satellite == *l.Request.Satellite)
+			}
+			v.expect(f.showedEarmark(from, to+loanSeconds, holds) && (f.away(n, from, to) || f.apart(l.Nation, n, from, to)), "%v names nation %d, which was no silent holder", l, n)
 		}
 		for _, n := range m.Unwitnessed {
 			wouldSign := func(w int) bool {
@@ -76,7 +82,7 @@ func checkFinalRefusals(f *Facts, v *Finding) {
 		}
 		inTime := func(p Pass) bool { return p.Cutoff >= f.mission(t.Call.Got+5) && p.End <= req.NotBefore }
 		v.expect(o.Reason != "no_pass" || !slices.ContainsFunc(f.Passes[*req.Satellite], inTime), "%v was refused for good by %v, though a station had a contact in time", l, t.Call)
-		if f.Scenario == "silences" {
+		if f.Scenario == "silences" || f.Scenario == "mid-loan" {
 			idle := f.room(l, t).Anyones
 			v.expect(idle == 0, "%v was refused for good by %v, though nobody had t=%d", l, t.Call, idle-missionStart)
 		}

@@ -87,7 +87,7 @@ func checkStaleEpoch(f *Facts, v *Finding) {
 			refused[e.Reason]++
 		case "executed":
 			c, stale := e.Command, false
-			for s := c.Start; s < c.Start+c.Duration; s++ {
+			for s := c.Start - int64(f.Fleet[sat].Slew); s < c.Start+c.Duration; s++ {
 				claimed := 0
 				if i := slices.IndexFunc(c.Epochs, func(r BoardRun) bool { return r.Start <= s && s < r.Start+r.Length }); i >= 0 {
 					claimed = c.Epochs[i].Epoch
@@ -107,14 +107,16 @@ func checkWithinQuota(f *Facts, v *Finding) {
 	for slot, grants := range f.bySlot() {
 		lasting := make([][]*Grant, f.Nations)
 		for _, g := range grants {
-			if g.Until == forever && (!f.oldLedger(g.Nation) || g.Life.Runs != nil) {
+			if g.Until == forever && (!f.oldLedger(g.Nation) || g.Life.Runs != nil) && !f.onForgottenLoan(g.Life) {
 				lasting[g.Nation] = append(lasting[g.Nation], g)
 			}
-			for s := g.Window.Start; s < g.Window.End; s++ {
+			for s := g.Window.Start - f.Fleet[slot.Satellite].Slew; s < g.Window.End; s++ {
 				epoch := g.epochAt(s)
 				holder, by := f.holder(slot.Satellite, s, epoch)
 				next := f.moves(slot.Satellite, s, epoch+1)
-				if holder != g.Nation {
+				if holder < 0 && f.onForgottenLoan(g.Life) {
+					continue
+				} else if holder != g.Nation {
 					v.expect(false, "%v is on a second that was nation %d's at epoch %d", g.Life, holder, epoch)
 				} else if by != nil && !f.couldArrive(by, g.From) {
 					v.expect(false, "%v was granted by %.2f s, before %v could have arrived", g.Life, g.From, by)
@@ -246,16 +248,16 @@ func checkTrueRefusals(f *Facts, v *Finding) {
 		untrue := map[string]bool{"revoked": true, "lane_full": l.Request.Satellite != nil && len(f.OnSat[[2]int{l.Nation, *l.Request.Satellite}]) < 90_000,
 			"no_energy": room.Energy, "no_storage": room.Storage,
 			"no_pass": room.Contact && !f.overloaded(l.sent(), t.Call.Got), "behind_lane": room.NoLane}[reason]
-		for at := max(l.Request.NotBefore, f.mission(t.Call.Got+5)); reason == "not_visible" && at+60 < l.Request.NotAfter; at += 20 {
-			for _, o := range sky[:f.imagers()] {
-				untrue = untrue || max(o.offNadir(at, l.Request.Target), o.offNadir(at+Stamp(l.Request.Duration), l.Request.Target)) < 40
+		for at := max(l.Request.NotBefore, f.mission(t.Call.Got+5)); (reason == "not_visible" || reason == "no_light") && at+60 < l.Request.NotAfter; at += 20 {
+			for s, o := range sky[:f.imagers()] {
+				untrue = untrue || f.retirement(s, t.Call.Got) == nil && l.Request.seenWell(f.Fleet[s], o, at, at+Stamp(l.Request.Duration))
 			}
 		}
 		v.expect(!untrue, "%v was turned down by %v for a reason that is not so: "+reason, l, t.Call)
 	})
 	for _, l := range f.whole() {
 		for _, t := range l.Tries {
-			if t.Problem != nil && t.Problem.Code == "invalid" && f.wall(l.Request.NotAfter) > t.Call.Got+2 && f.shaken(l.Nation, t.Call.Sent, t.Call.Got) < 2 {
+			if t.Problem != nil && t.Problem.Code == "invalid" && !f.underCost(l.Request) && f.wall(l.Request.NotAfter) > t.Call.Got+2 && f.shaken(l.Nation, t.Call.Sent, t.Call.Got) < 2 {
 				v.expect(false, "%v is valid at %v, but %v said %q", l, f.mission(t.Call.Got), t.Call, t.Problem.Detail)
 			}
 		}
@@ -280,7 +282,7 @@ func (f *Facts) ownSighting(sky []Orbit, l *Life, t *Try) (satellite int, start 
 	for s, o := range sky[:f.imagers()] {
 		for from := max(req.NotBefore, f.mission(t.Call.Got)); from < req.NotAfter; from += 10 {
 			to := from
-			for to+10 <= req.NotAfter && max(o.offNadir(to, req.Target), o.offNadir(to+10, req.Target)) < 40 {
+			for to+10 <= req.NotAfter && req.seenWell(f.Fleet[s], o, to, to+10) {
 				to += 10
 			}
 			if to == from {

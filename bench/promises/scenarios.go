@@ -10,6 +10,7 @@ import (
 type Scenario struct {
 	Name, About string
 	Accord      Size
+	Fleet       string  // left out: the reference one
 	Cores       int     // how many it should have to itself; with 8 it runs alone
 	Drain       float64 // seconds from the script's end to the final reading
 	Relays      bool    // siblings talk through the checker, so that one can be isolated
@@ -33,10 +34,18 @@ var scenarios = []Scenario{
 		Accord: seven, Cores: 4, Drain: 28, Script: disaster},
 	{Name: "crisis", About: "no fault: a hungry nation, hot satellites, and every kind of request",
 		Accord: seven, Cores: 3, Drain: 28, Script: crisis},
+	{Name: "mid-loan", About: "borrowers, lenders and witnesses are cut off, killed, paused or emptied in the midst of loans",
+		Accord: seven, Cores: 4, Drain: 28, Script: midLoan},
+	{Name: "lost-lender", About: "a nation loses every disk in the midst of lending and borrowing, and begins a new life",
+		Accord: seven, Cores: 4, Drain: 28, Script: lostLender},
+	{Name: "images", About: "optical and radar images by day and night, with limits, while a nation is cut off and a leader dies",
+		Accord: Size{5, 15, 24, 240}, Fleet: "physical", Cores: 3, Drain: 28, Script: images},
 	{Name: "stale-epoch", About: "a cut-off nation and its stations forget a gift, and send up commands for those seconds",
 		Accord: three, Cores: 2, Drain: 14, Script: staleEpoch},
 	{Name: "silences", About: "seven nations want exact windows, while nations, single links and stations fall silent",
 		Accord: seven, Cores: 3, Drain: 14, Script: silences},
+	{Name: "flight", About: "satellites and stations are closed, and elements published, through a cut and the deaths of leaders",
+		Accord: three, Cores: 2, Drain: 28, Script: flight},
 	{Name: "slow-clocks", About: "two replicas' clocks fall behind one after the other, and satellites lose their disks",
 		Accord: three, Cores: 2, Drain: 32, Script: func(r *Play) { slowClocks(r, false) }},
 	{Name: "slow-stations", About: "the same, and the stations restart with slow clocks too",
@@ -95,6 +104,8 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 2, Drain: 28, Script: rosters},
 	{Name: "new-station", About: "a nation that is cut off removes a station and adds another",
 		Accord: three, Cores: 2, Drain: 28, Script: newStation},
+	{Name: "retire", About: "a busy satellite is retired while a nation is cut off",
+		Accord: five, Cores: 3, Drain: 28, Script: retire},
 	{Name: "change-key", About: "two nations change their keys with orders open, one of them while too few are in touch to sign that",
 		Accord: five, Cores: 2, Drain: 28, Script: changeKey},
 	{Name: "full-room", About: "a nation gives one partner scraps until there is no room for more",

@@ -7,9 +7,13 @@ import (
 	"slices"
 )
 
-// roster runs one of the runbook's commands as a nation.
+// command runs one of the runbook's commands as a nation, and returns what it prints.
+func (r *Play) command(nation int, args ...string) []byte {
+	return r.boreal(append(args, "--charter", r.path("charter.yaml"), "--nation", fmt.Sprint(nation), "--token", r.token(nation))...)
+}
+
 func (r *Play) roster(nation int, args ...string) {
-	r.boreal(append(append([]string{"roster"}, args...), "--charter", r.path("charter.yaml"), "--nation", fmt.Sprint(nation), "--token", r.token(nation))...)
+	r.command(nation, append([]string{"roster"}, args...)...)
 }
 
 // newKeyFor returns a new public key, with whose private half the process next starts.

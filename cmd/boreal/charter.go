@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -62,6 +63,8 @@ func charterNewCommand() *cobra.Command {
 	flags.IntVar(&size.Stations, "stations", 60, "how many stations, dealt to the nations in turn")
 	flags.IntVar(&size.Antennas, "antennas", 0, "antennas a station (default satellites over stations, rounded up)")
 	flags.IntVar(&size.Satellites, "satellites", 240, "how many reference satellites; 0 to add only your own")
+	flags.Var((*fleetFlag)(&size.Physical), "fleet", fleetHelp)
+	offerWords(cmd, "fleet", "physical", "reference")
 	flags.StringVar(&start, "start", "", "when mission time begins, on the hour (default this hour)")
 	return cmd
 }
@@ -108,7 +111,7 @@ func editCharter(cmd *cobra.Command, path string, change func(*charter.Charter) 
 }
 
 func charterAddSatellitesCommand() *cobra.Command {
-	var kindName string
+	var kindName, sensorName string
 	cmd := &cobra.Command{
 		Use:   "add-satellites CHARTER ORBITS",
 		Short: "Add the satellites of a TLE or OMM file to a charter",
@@ -118,7 +121,8 @@ of their kind, which you can then edit under "models".`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			kind, err := charter.ParseKind(kindName)
-			if err != nil {
+			sensor, sensorErr := charter.ParseSensor(sensorName)
+			if err := errors.Join(err, sensorErr); err != nil {
 				return err
 			}
 			entries, err := readOrbits(args[1])
@@ -127,7 +131,11 @@ of their kind, which you can then edit under "models".`,
 			}
 			return editCharter(cmd, args[0], func(c *charter.Charter) error {
 				for _, entry := range entries {
-					c.Satellites = append(c.Satellites, charter.NewSatellite(entry.Name, kind, entry.Elements))
+					satellite := charter.NewSatellite(entry.Name, kind, entry.Elements)
+					if sensor != charter.NoSensor {
+						satellite.Equip(sensor)
+					}
+					c.Satellites = append(c.Satellites, satellite)
 				}
 				if err := c.ValidateDraft(); err != nil {
 					return err
@@ -138,6 +146,8 @@ of their kind, which you can then edit under "models".`,
 		},
 	}
 	cmd.Flags().StringVar(&kindName, "kind", "imaging", "imaging or relay")
+	cmd.Flags().StringVar(&sensorName, "sensor", "", "optical or radar, with the physical fleet's slew and least cost (default an ideal imager)")
+	offerWords(cmd, "sensor", "optical", "radar")
 	offerWords(cmd, "kind", "imaging", "relay")
 	return cmd
 }

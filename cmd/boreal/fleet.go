@@ -92,6 +92,7 @@ func opportunitiesCommand() *cobra.Command {
 	duration := cmd.Flags().Duration("duration", client.DefaultDurationS*time.Second, "how long the order would run")
 	cmd.Flags().Int64Var(&search.EnergyJ, "energy", 0, "the `joules` that it would need (default 200 a second)")
 	cmd.Flags().Int64Var(&search.StorageMB, "storage", 0, "the `megabytes` that it would need (default 100 a second)")
+	addImageFlags(cmd, &search.Image)
 	span.addTo(cmd)
 	limit.addTo(cmd)
 	needFlags(cmd, "target")
@@ -105,11 +106,16 @@ func opportunitiesCommand() *cobra.Command {
 		}
 		search.DurationS = int64(*duration / time.Second)
 		search.ZeroEnergy, search.ZeroStorage = cmd.Flags().Changed("energy"), cmd.Flags().Changed("storage")
-		return showList(d, "START|LENGTH|SATELLITE|AVAILABILITY|LACKING", func(o client.Opportunity) []any {
-			return []any{showTime(o.Start), o.End.Sub(o.Start), o.Satellite, cmp.Or(wordIf(o.Silent, "its satellite is silent"), verdicts[o.Availability]), o.Reason}
+		return showList(d, "START|LENGTH|SATELLITE|SENSOR|SUN|BEST ANGLE|AVAILABILITY|LACKING", func(o client.Opportunity) []any {
+			return []any{showTime(o.Start), o.End.Sub(o.Start), o.Satellite, o.Sensor, showDegrees(o.View.SunElevationDeg), showDegrees(o.View.OffNadirDeg),
+				cmp.Or(wordIf(o.Silent, "its satellite is silent"), verdicts[o.Availability]), o.Reason}
 		}, limit, client.All(limit.paging(), func(paging client.Paging) (client.Page[client.Opportunity], error) {
 			search.Paging = paging
-			return d.Opportunities(ctx, search)
+			page, err := d.Opportunities(ctx, search)
+			if err == nil && len(page.Items) == 0 && paging.Cursor == "" && !d.asJSON {
+				cmd.PrintErrln("No imager can take such an image in that time. An optical one needs the sun, and radar doesn't.")
+			}
+			return page, err
 		}))
 	})
 }
@@ -121,7 +127,7 @@ func satellitesCommand() *cobra.Command {
 			return err
 		}
 		return showRows(d, "SATELLITE|NAME|KIND|OVER|KM|JOULES AN HOUR|MB AN HOUR|LAST HEARD", func(s client.Satellite) []any {
-			return []any{s.Satellite, s.Name, s.Kind, showLonLat(s.Position), int(s.AltitudeKm), s.EnergyJ, s.StorageMB, showHeard(s)}
+			return []any{s.Satellite, s.Name, s.Kind + wordIf(s.Sensor != "", " ("+string(s.Sensor)+")"), showLonLat(s.Position), int(s.AltitudeKm), s.EnergyJ, s.StorageMB, showHeard(s)}
 		}, fleet...)
 	})
 }

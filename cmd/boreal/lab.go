@@ -55,9 +55,12 @@ func labCommand() *cobra.Command {
 	slow.Flags().Float64Var(&request.MbitS, "mbit", 0, "the cap, in Mbit/s")
 	crisis := control("crisis", "Send two minutes of orders, most from one nation for a few satellites", cobra.NoArgs)
 	crisis.Flags().StringVarP((*string)(&request.Nation), "nation", "n", "", "the hungry `nation` (default the first)")
+	burn := control("burn", "Change a satellite's true speed, and tell nobody", cobra.NoArgs)
+	burn.Flags().StringVar((*string)(&request.Satellite), "satellite", "", "the `satellite`, by name or number")
+	burn.Flags().Float64Var(&request.MS, "m-s", 0, "by so many metres a second along its track")
 
 	lab := commandGroup("lab", `Break and mend the Accord that "boreal up" is running`,
-		cut, slow, crisis, labStatusCommand(),
+		cut, slow, crisis, burn, labStatusCommand(), labElementsCommand(),
 		control("heal [NATION...]", "Undo the cuts and slowdowns that name these nations, or all", cobra.ArbitraryArgs),
 		onProcess("kill", "Kill a process, and keep it down until restart"),
 		onProcess("pause", "Freeze a process until resume"),
@@ -82,6 +85,25 @@ func findLab(cmd *cobra.Command) (controls.Remote, error) {
 		return "", fmt.Errorf(`the profile %s names no lab; use the profile.json that "boreal up" wrote`, path)
 	}
 	return controls.Remote(profile.LabURL), err
+}
+
+func labElementsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "elements", Short: "Print fresh elements of the whole fleet, as a tracking service would", Args: cobra.NoArgs,
+		Example: "  boreal lab elements | boreal orbits load -",
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		remote, err := findLab(cmd)
+		if err != nil {
+			return err
+		}
+		text, err := remote.Elements(cmd.Context())
+		if err == nil {
+			cmd.Println(string(text))
+		}
+		return err
+	}
+	return cmd
 }
 
 func labStatusCommand() *cobra.Command {

@@ -96,8 +96,10 @@ func stateFlag(cmd *cobra.Command) func() []client.State {
 
 func orderWatchCommand() *cobra.Command {
 	var satellite optionalNumber
+	var data bool
 	cmd := &cobra.Command{Use: "watch [ID]", Short: "Follow one order until it ends, or all of them as they change", Args: cobra.MaximumNArgs(1)}
 	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
+	cmd.Flags().BoolVar(&data, "data", false, "go on until the data has come down")
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
 		// A watch never gives up, so a wrong address must show before it starts.
 		if _, err := d.accord(ctx); err != nil {
@@ -108,13 +110,18 @@ func orderWatchCommand() *cobra.Command {
 			if _, err := d.Order(ctx, args[0]); err != nil {
 				return err
 			}
-			_, err := d.followOrder(ctx, client.Order{ID: args[0]})
-			return err
+			if _, err := d.followOrder(ctx, client.Order{ID: args[0]}); err != nil || !data {
+				return err
+			}
+			return d.followData(ctx, args[0])
 		}
 		d.patience.Stop()
-		for order, err := range d.Watch(ctx, client.WatchFilter{Satellite: satellite.value}) {
+		for order, err := range d.Watch(ctx, client.WatchFilter{Satellite: satellite.value, Data: data}) {
 			if err == nil {
 				err = d.showChange(order)
+			}
+			if err == nil && data && !d.asJSON && order.State.Ended() && order.Data != nil {
+				err = d.showDataChange(order)
 			}
 			if err != nil && ctx.Err() == nil {
 				return err
@@ -180,7 +187,13 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	if o.Window != nil {
 		s.row("window", showStart(o)+", "+showOffset(o.Window.Start, status.MissionTime))
 	}
-	s.row("needs", fmt.Sprintf("%d s, %d J, %d MB%s", o.DurationS, o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
+	if o.View != nil {
+		s.row("view", showView(*o.View))
+	}
+	if o.Data != nil {
+		s.row("data", describeData(o.Data))
+	}
+	s.row("needs", fmt.Sprintf("%d s%s, %d J, %d MB%s", o.DurationS, wordIf(o.SlewS > 0, fmt.Sprintf(" after %d s to slew", o.SlewS)), o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
 	if o.LaneNumber > 0 {
 		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate))
 	}
@@ -192,7 +205,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 
 // describeState is the state with whatever qualifies it, as in "expired (revoked)".
 func describeState(o client.Order) string {
-	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent"))
+	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Spoiled != "", " spoiled:"+o.Spoiled) + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent"))
 	return string(o.State) + wordIf(len(remarks) > 0, " ("+strings.Join(remarks, ", ")+")")
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -54,6 +55,7 @@ to it, or five of seven.`,
 			if shared.Charter, err = charter.Load(charterPath); err != nil {
 				return err
 			}
+			shrinkHeap()
 			fleet, ctx := errgroup.WithContext(cmd.Context())
 			for _, name := range names {
 				fleet.Go(func() error { return runSatellite(ctx, shared, name, keyPath, keysDir) })
@@ -69,6 +71,7 @@ to it, or five of seven.`,
 	flags.StringVar(&shared.DataDir, "data", "", "the `folder` for their state")
 	flags.StringVar(&shared.LogDir, "log-dir", "", "a `folder` outside --data for their logs of what ran")
 	flags.StringVar(&clockPath, "clock", "", "a trial's clock `file` (default UTC)")
+	flags.StringVar(&shared.TruthPath, "truth", "", "a trial's `file` of drift and burns (default: the charter's orbits, exactly)")
 	needFlags(cmd, "charter", "satellite", "data")
 	cmd.MarkFlagsOneRequired("key", "keys")
 	cmd.MarkFlagsMutuallyExclusive("key", "keys")
@@ -76,7 +79,11 @@ to it, or five of seven.`,
 }
 
 func runSatellite(ctx context.Context, config satellite.Config, name, keyPath, keysDir string) (err error) {
-	if config.Satellite, err = config.Charter.FindSatellite(name); err != nil {
+	rosters, err := roster.InFile(config.Charter)
+	if err != nil {
+		return err
+	}
+	if config.Satellite, err = rosters.Charter().FindSatellite(name); err != nil {
 		return err
 	}
 	if keyPath == "" {

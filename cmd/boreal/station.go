@@ -40,6 +40,7 @@ with an empty disk is told everything again.`,
 			if config.Key, err = charter.LoadKey(keyPath); err != nil {
 				return err
 			}
+			shrinkHeap()
 			s, err := station.Open(config)
 			if err != nil {
 				return err

@@ -32,6 +32,9 @@ func (d *desk) fleetRows(ctx context.Context, status *client.Status, names []str
 		}
 		return fmt.Sprintf("%d of our %d are reachable, and %d of the partners' %d", reached[true], all[true], reached[false], all[false]), err
 	})
+	if status.ClosedSatellites != nil || status.ClosedStations != nil {
+		rows = append(rows, [2]string{"closed", fmt.Sprintf("satellites: %s; stations: %s", showNumbers(status.ClosedSatellites, "none"), showNumbers(status.ClosedStations, "none"))})
+	}
 	if !status.Ready {
 		return rows
 	}

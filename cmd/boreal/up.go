@@ -22,6 +22,7 @@ func init() { root.AddCommand(upCommand()) }
 
 func upCommand() *cobra.Command {
 	var config launch.Config
+	config.Size.Physical = true
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole Accord on this machine",
@@ -30,7 +31,8 @@ process of its own, with slow links between the nations.
 
 The first run founds the Accord in its folder. Ctrl-C stops every process, and
 the next run resumes with all that was saved. Mission time stands still in
-between. The size is fixed at founding; delete the folder to start afresh.`,
+between. The size and the fleet are fixed at founding; delete the folder to
+start afresh.`,
 		Example: `  boreal up
   boreal up --nations 3 --stations 6 --satellites 12 --speed 300`,
 		Args: cobra.NoArgs,
@@ -51,6 +53,8 @@ between. The size is fixed at founding; delete the folder to start afresh.`,
 	flags.IntVar(&config.Size.Stations, "stations", 0, "how many ground stations (default 60)")
 	flags.IntVar(&config.Size.Satellites, "satellites", 0, "how many satellites (default 240)")
 	flags.Int64SliceVar(&config.Size.Shares, "shares", nil, "one whole `weight` a nation, such as 3,1,1; equal if left out")
+	flags.Var((*fleetFlag)(&config.Size.Physical), "fleet", "at founding: "+fleetHelp)
+	offerWords(cmd, "fleet", "physical", "reference")
 	// launch.Config says what sharing a process gains, and why it is off.
 	flags.IntVar(&config.SatellitesPerProcess, "satellites-per-process", 1, "raise this for a fleet of thousands")
 	flags.Float64Var(&config.Speed, "speed", 60, "mission seconds to a real one")

@@ -194,3 +194,13 @@ tests:
       - eval_time: 9m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="BorealLedgersDiffer"}', value: 1}]
+
+  - name: a satellite's elements grow old
+    interval: 1m
+    input_series:
+      - {series: 'boreal_stale_orbits{job="boreal", instance="a0"}', values: 0x4 1x5}
+    promql_expr_test:
+      - {eval_time: 4m, expr: ALERTS, exp_samples: []}
+      - eval_time: 9m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BorealStaleOrbits"}', value: 1}]

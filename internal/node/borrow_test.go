@@ -63,7 +63,7 @@ func decide(t *testing.T, n *Node, apply func(*ledger.Command) ledger.Result, r 
 		for _, action := range controller.Step(now, control.Tick{}, view) {
 			switch a := action.(type) {
 			case control.Sight:
-				controller.Step(now, a.Find(n.sky), view)
+				controller.Step(now, a.Find(n.charter, n.Sky()), view)
 			case control.Ask:
 				controller.Step(now, control.Answered{ID: a.ID}, view)
 			case control.Propose:

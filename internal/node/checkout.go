@@ -31,7 +31,7 @@ func (n *Node) checkOutFleet(ctx context.Context) {
 	}
 	var calls errgroup.Group
 	calls.SetLimit(checkOutsAtOnce)
-	for satellite := n.config.Replica; satellite < len(n.charter.Satellites); satellite += len(n.charter.Nations[n.Nation()].Replicas) {
+	for satellite := n.config.Replica; satellite < len(n.Edition().Satellites); satellite += len(n.charter.Nations[n.Nation()].Replicas) {
 		calls.Go(func() error {
 			for n.config.Clock.Now() <= n.charter.Start.Unix() {
 				if n.replica.Status().Ready && n.checkOut(ctx, satellite) == nil || !clock.Pause(ctx, 25*time.Millisecond) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
@@ -27,8 +28,9 @@ type driver struct {
 
 	terms, term atomic.Uint64 // how often the replica has led, and the same while it does
 	asksSent    atomic.Uint64
+	borrowedAt  atomic.Pointer[time.Time] // when it last asked for an order that waited
 	calls       atomic.Uint64
-	answers     sync.Map // by call: a chan *msg.Answer, with room for one
+	answers     sync.Map // by call: a chan control.Answer, with room for one
 }
 
 func newDriver(n *Node) *driver {
@@ -60,19 +62,36 @@ func (d *driver) run(ctx context.Context) {
 				rest = a.At - time.Since(began)
 			case control.Answer:
 				if caller, waits := d.answers.LoadAndDelete(a.Call); waits {
-					caller.(chan *msg.Answer) <- a.Answer
+					caller.(chan control.Answer) <- a
 				}
 			case control.Propose:
 				d.work(func() control.Event { return d.propose(ctx, a.ID, a.Commands...) })
 			case control.Ask:
 				d.work(func() control.Event { return d.ask(ctx, a) })
 			case control.Sight:
-				d.work(func() control.Event { return a.Find(d.node.sky) })
-			case control.Plead, control.Publish:
+				d.work(func() control.Event { return a.Find(d.node.Fleet()) })
+			case control.Plead, control.Publish, control.Tell:
 				d.signing.put(a)
 			}
 		}
 		d.node.watchdog.cameRound(deciding)
+	}
+}
+
+// announce tells the controller of an order that has just been proposed, if that is new and lacks quota. To find out costs
+// a placing, so it is done only while orders are borrowing.
+func (d *driver) announce(r *ledger.Request) {
+	const lately = 10 * time.Second
+	if at := d.borrowedAt.Load(); r.Target != nil || d.term.Load() == 0 || at == nil || time.Since(*at) > lately {
+		return
+	}
+	short := false
+	if d.node.look(func(l *ledger.Ledger) { short = l.Place(r, nil).Short() }); short {
+		d.node.machine.view(func(disk store.Reader) {
+			if (ledger.Archive{Reader: disk}).Find(r.Id) == nil {
+				d.events.put(control.Coming{Request: r})
+			}
+		})
 	}
 }
 
@@ -89,13 +108,26 @@ func (d *driver) lead(ctx context.Context) {
 	defer calls.Wait()
 	for d.signing.await(ctx, watchdogEvery/2) {
 		n.watchdog.cameRound(signing)
+		var last control.Plead
+		var signed *msg.Signed // its plea
 		for _, action := range d.signing.take() {
 			switch a := action.(type) {
 			case control.Plead:
-				if key, err := n.keys.find(a.Key); err != nil { // the next tick tells the ledger that the key is missing
-					d.events.put(a.Open(nil))
+				if a.Plea != last.Plea || !a.Key.Equal(last.Key) {
+					key, err := n.keys.find(a.Key)
+					if err != nil { // the next tick tells the ledger that the key is missing
+						d.events.put(a.Open(nil))
+						continue
+					}
+					last, signed = a, n.accord.Sign(key, a.Plea)
+				}
+				plea := signed
+				calls.Go(func() { d.events.put(d.plead(ctx, a, plea)) })
+			case control.Tell:
+				if key, err := n.keys.findAny(a.Keys); err != nil {
+					d.events.put(control.Failed{ID: a.ID})
 				} else {
-					calls.Go(func() { d.events.put(d.plead(ctx, a, n.accord.Sign(key, a.Plea))) })
+					calls.Go(func() { d.events.put(d.tell(ctx, a, n.accord.Sign(key, a.Word))) })
 				}
 			case control.Publish:
 				if command, err := a.Sign(n.accord, n.keys.find); err != nil {
@@ -123,13 +155,15 @@ func (d *driver) ask(ctx context.Context, a control.Ask) control.Event {
 	n := d.node
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
-	d.asksSent.Add(1)
+	if d.asksSent.Add(1); !a.Ask.Wants[0].Ahead {
+		d.borrowedAt.Store(new(time.Now()))
+	}
 	taken, err := wire.NewPartnerClient(n.peers.Leader(a.Lender)).Borrow(ctx, a.Ask)
 	var mandates *escrow.Mandates
 	if n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() }); err != nil || mandates == nil {
 		return control.Failed{ID: a.ID}
 	}
-	return a.Open(n.charter, mandates, taken.Answer)
+	return a.Open(n.Edition(), mandates, taken.Answer)
 }
 
 func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) control.Event {
@@ -139,12 +173,12 @@ func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) c
 	if err != nil && status.Code(err) != codes.InvalidArgument { // which means that it has yet to hear of the plea's mandate
 		return control.Failed{ID: a.ID}
 	}
-	return a.Open(answer.GetSignatures())
+	return a.Open(answer.GetSignatures(), answer.GetHolders()...)
 }
 
 // answer has the controller answer a partner's ask.
-func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (*msg.Answer, error) {
-	call, answered := d.calls.Add(1), make(chan *msg.Answer, 1)
+func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (control.Answer, error) {
+	call, answered := d.calls.Add(1), make(chan control.Answer, 1)
 	d.answers.Store(call, answered)
 	defer d.answers.Delete(call)
 	d.events.put(control.Asked{Call: call, Borrower: borrower, Ask: ask})
@@ -152,7 +186,7 @@ func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (*msg.A
 	case answer := <-answered:
 		return answer, nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return control.Answer{}, ctx.Err()
 	}
 }
 

@@ -87,7 +87,7 @@ func (n *Node) fetch(ctx context.Context, giver int, slot escrow.Slot) (good []*
 	request, book := &wire.DeedsRequest{Satellite: int32(slot.Satellite)}, (*escrow.Book)(nil)
 	known := map[escrow.DeedID]bool{}
 	err = n.Peek(func(l *ledger.Ledger) error {
-		request.Held, book = l.Holds(slot), escrow.NewBook(n.charter, l.Mandates().Clone())
+		request.Held, book = l.Holds(slot), escrow.NewBook(n.Edition(), l.Mandates().Clone())
 		for _, d := range l.Book().Deeds(slot.Satellite, slot.Hour) {
 			known[d.ID] = true
 		}

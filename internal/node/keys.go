@@ -118,5 +118,5 @@ func (n *Node) sign(draft ledger.Draft) (*msg.Signed, error) {
 	if err != nil {
 		return nil, err
 	}
-	return draft.Sign(n.accord, n.charter.Satellites[draft.Segment.Satellite].SealKey, key)
+	return draft.Sign(n.accord, n.Edition().Satellites[draft.Segment.Satellite].SealKey, key)
 }

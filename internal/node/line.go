@@ -44,6 +44,7 @@ type line struct {
 	room     *semaphore.Weighted // in bytes, for reports
 	stream   atomic.Uint64       // counts the streams, and is 0 between two
 	streams  uint64
+	replans  uint64 // the ledger's OwnReplans at the last heartbeat
 
 	news stationNews // guarded by the mu of stations
 
@@ -212,10 +213,12 @@ func (ln *line) detached() {
 
 func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) error {
 	// The lines send their heartbeats in a few groups. Waking for each line alone costs too much
-	// processor time, and sending them all at once holds orders up.
+	// processor time, and sending them all at once holds orders up. They go by the time of day, so that
+	// a station hears all its owners in one waking, as far as their clocks agree.
 	const groups = 5
 	untilBeat := func() time.Duration {
-		return clock.UntilBeat(health.StationBeat, time.Duration(ln.station%groups)*health.StationBeat/groups)
+		phase := time.Duration(ln.station%groups) * health.StationBeat / groups
+		return health.StationBeat - (time.Duration(time.Now().Nanosecond())+phase)%health.StationBeat
 	}
 	heartbeat := time.NewTimer(untilBeat())
 	defer heartbeat.Stop()
@@ -266,6 +269,10 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 
 	outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Heartbeat{Heartbeat: now}})
 	first, last := now/escrow.HourS-1, now/escrow.HourS+ledger.ScheduleHours
+	if replans := n.machine.ownReplans.Load(); replans != ln.replans {
+		ln.replans = replans
+		clear(sent)
+	}
 	maps.DeleteFunc(sent, func(hour int64, _ bool) bool { return hour < first || hour > last })
 	if n.charter.Station(ln.station).Nation != n.Nation() || int64(len(sent)) > last-first {
 		return outgoing
@@ -275,8 +282,8 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 			if sent[hour] {
 				continue
 			}
-			if timetable := (ledger.Archive{Reader: r}).Timetable(n.Nation(), hour); timetable != nil {
-				timetable.Contacts = slices.DeleteFunc(timetable.Contacts, func(c *msg.Contact) bool { return int(c.Station) != ln.station })
+			if timetable := (ledger.Archive{Reader: r}).Flown(n.Nation(), hour); timetable != nil {
+				timetable.Contacts = slices.DeleteFunc(timetable.Contacts, func(c *msg.Contact) bool { return !ln.flies(c) })
 				outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Timetable{Timetable: timetable}})
 				sent[hour] = true
 			}
@@ -294,6 +301,8 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient, i
 		}
 		ln.hear(message, inflow)
 		switch about := message.About.(type) {
+		case *wire.FromStation_Heartbeat:
+			ln.hearClock(about.Heartbeat)
 		case *wire.FromStation_Plan:
 			ln.takePlan(about.Plan)
 		case *wire.FromStation_Passed:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,5 +50,33 @@ func TestOneAskIsEnoughOnASlowLink(t *testing.T) {
 				a.Errorf("the lender has made %d deeds", deeds)
 			}
 		})
+	})
+}
+
+func TestANationSpendsNoCommitOnHearingOfOthersDeeds(t *testing.T) {
+	inVirtualTime(t, 3, 1, func(a *virtualAccord) {
+		time.Sleep(15 * time.Second) // until all timetables are out
+		var heard, alone atomic.Int32
+		for nation, replicas := range a.nodes[1:] {
+			m := replicas[0].machine
+			m.mu.Lock()
+			m.timed = func(batch *ledger.Batch, _ time.Duration) {
+				for _, c := range batch.Commands {
+					if hear := c.GetHear(); hear != nil && int(hear.Nation) == 2-nation { // the other lender
+						if heard.Add(1); batch.Commands[len(batch.Commands)-1].GetTick() == nil {
+							alone.Add(1)
+						}
+					}
+				}
+			}
+			m.mu.Unlock()
+		}
+		for hour := range int64(4) {
+			a.borrow(10 + hour)
+			time.Sleep(time.Second)
+		}
+		if heard.Load() < 4 || alone.Load() > 0 {
+			a.Errorf("the lenders heard each other %d times, of which %d took a commit", heard.Load(), alone.Load())
+		}
 	})
 }

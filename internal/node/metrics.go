@@ -13,7 +13,7 @@ import (
 type metrics struct {
 	registry                       *prometheus.Registry
 	own, borrowed, refused, queued prometheus.Observer
-	endings, plans                 *prometheus.CounterVec
+	endings, data, plans           *prometheus.CounterVec
 	slack                          prometheus.Histogram
 	stationDetours                 prometheus.Gauge
 }
@@ -33,6 +33,9 @@ func newMetrics(n *Node) *metrics {
 		endings: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "boreal_orders_ended_total", Help: "The nation's orders, by how they ended and why.",
 		}, []string{"state", "reason", "ran"}),
+		data: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "boreal_order_data_total", Help: "How often the data of an ended order was found to be in each state.",
+		}, []string{"state"}),
 		plans: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "boreal_plans_total", Help: "Stations' sealed plans that this replica had booked for, by what became of its segment.",
 		}, []string{"segment"}),
@@ -51,13 +54,21 @@ func newMetrics(n *Node) *metrics {
 	}
 	m.ended(msg.State_EXECUTED, msg.Reason_OFF_TIME)
 	m.ended(msg.State_EXECUTED, msg.Reason_TIME_UNSURE)
-	m.registry.MustRegister(waits, m.endings, m.plans, m.slack, ledgerCollector{n}, collectors.NewGoCollector(),
+	for _, state := range []string{"on_board", "down", "lost", "unknown"} {
+		m.data.WithLabelValues(state)
+	}
+	m.registry.MustRegister(waits, m.endings, m.data, m.plans, m.slack, ledgerCollector{n}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "boreal_asks_total", Help: "Messages in which this replica asked a partner for quota.",
 		}, func() float64 { return float64(n.driver.asksSent.Load()) }))
 	m.registry.MustRegister(buildInfo())
 	m.stationDetours = prometheus.NewGauge(prometheus.GaugeOpts{Name: "boreal_station_detours", Help: "Stations that this leader reaches through a sibling."})
+	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "boreal_admission_limit", Help: "How many orders this replica lets be at work at once. It falls under overload.",
+	}, func() float64 { return float64(n.admission.State().Limit) }), prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "boreal_admission_turned_away_total", Help: "Requests that got 429 because their token's line was too long.",
+	}, func() float64 { return float64(n.admission.State().TurnedAway) }))
 	m.registry.MustRegister(m.stationDetours, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "boreal_partner_detours", Help: "Partners that this replica reaches only through another.",
 	}, func() float64 { return float64(n.peers.Detours()) }))
@@ -88,7 +99,17 @@ func (m *metrics) observe(outcome *ledger.Outcome) {
 	for _, o := range outcome.Changed {
 		if o.State.Ended() {
 			m.ended(o.State, o.Reason).Inc()
+			m.countData(o)
 		}
+	}
+	for _, o := range outcome.DataChanged {
+		m.countData(o)
+	}
+}
+
+func (m *metrics) countData(o *ledger.Order) {
+	if state := o.DataStanding().State; state != "" {
+		m.data.WithLabelValues(state).Inc()
 	}
 }
 

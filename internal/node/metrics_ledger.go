@@ -22,8 +22,11 @@ var (
 	shortSatellites = prometheus.NewDesc("boreal_quota_short_satellites",
 		"On how many satellites the next mission hour has under a tenth of the nation's share of energy or storage free.", nil, nil)
 	rulings             = prometheus.NewDesc("boreal_rulings", "How far the nation has the Accord's sequence of rulings, with no gap.", nil, nil)
+	satellites          = prometheus.NewDesc("boreal_satellites", "The fleet, as far as the nation has heard of its changes.", []string{"state"}, nil)
 	rosterVersions      = prometheus.NewDesc("boreal_roster_version", "The version of each nation's roster by which this replica admits keys.", []string{"of"}, nil)
 	queuedOrders        = prometheus.NewDesc("boreal_queued_orders", "Orders that wait for quota.", nil, nil)
+	awaitingOrders      = prometheus.NewDesc("boreal_orders_awaiting_loans", "Granted orders that wait for a loan's countersignatures.", nil, nil)
+	earmarks            = prometheus.NewDesc("boreal_earmarks", "Earmarks that the nation keeps as a witness.", []string{"holder"}, nil)
 	unreachableStations = prometheus.NewDesc("boreal_unreachable_stations", "Stations that the nation's leader can't reach.", []string{"whose"}, nil)
 )
 
@@ -43,13 +46,17 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 		emit(rosterVersions, int64(head.Version), n.charter.Nations[nation].Name)
 	}
 	var hour int64
-	var queued int
+	var queued, awaiting int
+	held := make([]int64, len(n.charter.Nations))
 	var openPlace uint64
 	unreachable := map[bool]int64{} // by whether it is ours
 	err := n.Peek(func(l *ledger.Ledger) error {
 		hour = l.Now()/escrow.HourS + 1
 		_, _, queued = l.Counts()
-		openPlace = l.Sequence().Place()
+		openPlace, awaiting = l.Sequence().Place(), l.OrdersOnPromises()
+		for holder := range l.Earmarks() {
+			held[holder]++
+		}
 		for i, station := range l.Charter().StationsInService() {
 			if !l.Reachable(i) {
 				unreachable[station.Nation == n.Nation()]++
@@ -62,14 +69,24 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	emit(rulings, int64(openPlace-1))
 	emit(queuedOrders, int64(queued))
+	emit(awaitingOrders, int64(awaiting))
+	for holder, count := range held {
+		emit(earmarks, count, n.charter.Nations[holder].Name)
+	}
 	emit(unreachableStations, unreachable[true], "own")
 	emit(unreachableStations, unreachable[false], "partners")
+	n.collectFlight(emit)
 
 	var free, claimed amounts
-	var short int64
-	for satellite := range n.charter.Satellites {
+	var short, retired int64
+	fleet := n.Edition().Satellites
+	for satellite := range fleet {
 		n.look(func(l *ledger.Ledger) {
-			left, share := l.Free(satellite, hour), n.charter.Share(satellite, n.Nation())
+			if l.Now() >= fleet[satellite].ServesUntil() {
+				retired++
+				return
+			}
+			left, share := l.Free(satellite, hour), n.Edition().Share(satellite, n.Nation())
 			free.add(left)
 			claimed.add(l.Claimed(satellite, hour))
 			if 100*left.Budget.EnergyJ < shortPercent*share.EnergyJ || 100*left.Budget.StorageMB < shortPercent*share.StorageMB {
@@ -78,6 +95,8 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 		})
 	}
 	emit(shortSatellites, short)
+	emit(satellites, int64(len(fleet))-retired, "in_service")
+	emit(satellites, retired, "retired")
 	for state, sum := range map[string]amounts{"free": free, "claimed": claimed} {
 		emit(quotaSeconds, sum.seconds, state)
 		emit(quotaJoules, sum.energyJ, state)

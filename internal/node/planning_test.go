@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func withAnImager(t *testing.T) (n *Node, apply func(*ledger.Command) ledger.Res
 	n, applyQuietly := firstOfThreeNations(t)
 	n.charter.Satellites[0].Kind, n.charter.Nations[0].Replicas = charter.Imaging, n.charter.Nations[0].Replicas[:1]
 	n.charter.Stations[2].Nation = 0
-	n.sky, n.ration = n.charter.NewSky(), newRation()
+	refly(n, applyQuietly)
 	n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start, Wall: time.Now()})
 	n.time = newTimekeeper(n)
 	n.machine.announce()
@@ -118,4 +119,12 @@ func TestNoOrderIsRefusedForWantOfAPassThatAPartnerIsStillPlanning(t *testing.T)
 	if !first.Order.Retryable() {
 		t.Error("it was refused for good, for want of a pass that came a moment later")
 	}
+}
+
+// refly readies a node for searches, after a test has changed its charter's satellites.
+func refly(n *Node, apply func(*ledger.Command) ledger.Result) {
+	n.ration = newRation()
+	n.charter.Satellites = slices.Clone(n.charter.Satellites)
+	apply(&ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: new(ledger.Rechecks)}}) // any batch renews the sky
+	n.machine.announce()
 }

@@ -75,8 +75,7 @@ func debit(ctx context.Context, n *Node, gifts ...*ledger.Give) ([]ledger.Result
 	return n.propose(ctx, commands...)
 }
 
-// A borrower takes a higher number to mean that its loan has come.
-func TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed(t *testing.T) {
+func TestAnotherSlotsDeedPassesOneWhosePleaFailedAndNoBadCountersignatureIsUsed(t *testing.T) {
 	t.Parallel()
 	group, witness := startWitnessedGroup(t)
 	witness.spoils.Store(1)
@@ -94,6 +93,10 @@ func TestALaterDeedWaitsForOneWhosePleaFailedAndNoBadCountersignatureIsUsed(t *t
 		return count
 	}
 	until(t, "the later one is published", func() bool { return pending() < 2 })
+	until(t, "the first is stalled", func() (stalled bool) {
+		leader.look(func(l *ledger.Ledger) { stalled = len(l.Unsigned()) == 0 || l.Unsigned()[0].Stalled })
+		return stalled
+	})
 	if waited := time.Since(began); waited < control.StalledAfter || pending() != 1 {
 		t.Errorf("after %v, %d deeds are pending", waited, pending())
 	}

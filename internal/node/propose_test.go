@@ -30,7 +30,7 @@ func TestNoOrderOutwaitsThePatienceOfAStuckProposer(t *testing.T) {
 		for range 10 * batchesInFlight {
 			desks.Go(func() {
 				began := time.Now()
-				if result := p.await(new(ledger.Command)); !errors.Is(result.Err, ErrUnavailable) || time.Since(began) > submitWithin {
+				if result := p.start(new(ledger.Command)).await(); !errors.Is(result.Err, ErrUnavailable) || time.Since(began) > submitWithin {
 					t.Errorf("got %v after %v", result.Err, time.Since(began))
 				}
 			})
@@ -47,7 +47,7 @@ func TestAProposerThatStopsAnswersEveryone(t *testing.T) {
 		go p.run(ctx)
 		var desks sync.WaitGroup
 		order := func() {
-			if result := p.await(new(ledger.Command)); !errors.Is(result.Err, ErrUnavailable) {
+			if result := p.start(new(ledger.Command)).await(); !errors.Is(result.Err, ErrUnavailable) {
 				t.Errorf("got %v", result.Err)
 			}
 		}

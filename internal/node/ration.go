@@ -36,6 +36,7 @@ type ration struct {
 	mu      sync.Mutex
 	slowest time.Duration // of the recent commits
 	slowAt  time.Time
+	usual   time.Duration // a moving mean of them
 }
 
 func newRation() *ration {
@@ -60,12 +61,21 @@ func (r *ration) batchOrders() int {
 func (r *ration) committed(began, ended time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	const memory = 64 // commits
+	r.usual += (min(ended.Sub(began), 4*quickCommit) - r.usual) / memory
 	switch took := min(ended.Sub(began), mostDelay); {
 	case took >= r.slowest || ended.Sub(r.slowAt) > 2*slowFor:
 		r.slowest, r.slowAt = took, ended
 	case ended.Sub(r.slowAt) > slowFor:
 		r.slowest, r.slowAt = max(took, r.slowest/4), ended
 	}
+}
+
+// swamped reports whether commits are slow as a rule. An election or a pause delays too few of them for that.
+func (r *ration) swamped() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.usual > quickCommit
 }
 
 // delay is how much more notice than usual a grant needs now.

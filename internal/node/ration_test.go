@@ -46,3 +46,12 @@ func TestASlowCommitLengthensTheNoticeForAWhile(t *testing.T) {
 		t.Errorf("after ten seconds of quick commits the delay is %v", delay)
 	}
 }
+
+func TestOnlyCommitsThatStaySlowShowASwampedReplica(t *testing.T) {
+	r, now := newRation(), time.Now()
+	for commits := 1; commits <= 100; commits++ {
+		if r.committed(now, now.Add(time.Second)); commits <= 3*batchesInFlight && r.swamped() || commits == 100 && !r.swamped() {
+			t.Fatalf("after %d slow commits it is swamped: %v", commits, r.swamped())
+		}
+	}
+}

@@ -9,6 +9,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"accord.example/boreal/internal/node/offsite"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
@@ -36,11 +39,15 @@ func (n *Node) newCopy() *offsite.Copy {
 			return wants
 		},
 		Commit: func(ctx context.Context, command *ledger.Command) error {
-			results, err := n.proposeUnchecked(ctx, command)
+			commands := []*ledger.Command{command}
+			if command.GetRecover() != nil { // its orders may be on satellites of which only the keeper's handshake has told
+				commands = append(rosterKeeper{node: n}.heard(), command)
+			}
+			results, err := n.proposeUnchecked(ctx, commands...)
 			if err != nil {
 				return err
 			}
-			return results[0].Err
+			return results[len(results)-1].Err
 		},
 	})
 }
@@ -77,15 +84,18 @@ func (n *Node) awaitChecked(ctx context.Context) error {
 	}
 }
 
-// CheckCorroborated fails until this replica, or a sibling that is current, has heard half of the nation's stations since it started.
+// CheckCorroborated fails until this replica, or a sibling that is current, has heard half of the nation's stations, and all else within reach, since it started.
 // Nothing else shows that the disks have not all gone back in time: a partner lacks what was granted during a cut.
 // So until then the replica must neither save an order nor deny one, and neither give quota nor countersign.
 func (n *Node) CheckCorroborated() error {
-	if n.corroborated.Load() || n.copy.HeardEnough() {
+	if n.copy.HeardEnough() {
 		return nil
 	}
 	return errUncorroborated
 }
+
+// HeardEveryStation reports whether it has heard each station that keeps the copy. Until then an id that the ledger lacks may be at one of them.
+func (n *Node) HeardEveryStation() bool { return n.copy.HeardEvery() }
 
 // A CopyStatus says how the nation's copy stands, by its leader's last word.
 type CopyStatus struct {
@@ -113,8 +123,9 @@ func (n *Node) AskForLife(ctx context.Context, by string) error {
 
 func (s *partnerService) Keep(ctx context.Context, request *wire.KeepRequest) (*wire.Newest, error) {
 	newest, err := s.node.keeper.Keep(ctx, request)
-	if caller, _ := wire.Caller(ctx); err == nil && request.Starting {
-		newest.Published = s.node.feed.Heads(caller.Nation)
+	keepsNone := status.Code(err) == codes.PermissionDenied
+	if caller, ok := wire.Caller(ctx); request.Starting && ok && caller.Role == wire.Replica && (err == nil || keepsNone) {
+		return &wire.Newest{Head: newest.GetHead(), Published: s.node.feed.Heads(caller.Nation)}, nil
 	}
 	return newest, err
 }

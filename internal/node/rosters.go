@@ -68,11 +68,17 @@ func (k rosterKeeper) publish() {
 
 // commitHeard gives the ledger what the endpoint has.
 func (k rosterKeeper) commitHeard(ctx context.Context) (err error) {
-	n := k.node
-	for _, chain := range n.endpoint.Rosters().Since(n.Rosters()) {
-		err = errors.Join(err, n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Roster{Roster: chain}}).Err)
+	for _, command := range k.heard() {
+		err = errors.Join(err, k.node.duties.do(ctx, command).Err)
 	}
 	return err
+}
+
+func (k rosterKeeper) heard() (commands []*ledger.Command) {
+	for _, chain := range k.node.endpoint.Rosters().Since(k.node.Rosters()) {
+		commands = append(commands, &ledger.Command{Does: &ledger.Command_Roster{Roster: chain}})
+	}
+	return commands
 }
 
 // lead commits what is heard, for one term. It also carries the nation's roster over to each new

@@ -42,7 +42,9 @@ func (n *Node) watchSibling(ctx context.Context, member int) error {
 		n.siblings.failingSince.LoadOrStore(member, time.Now())
 		if health, _ := wire.NewSiblingClient(conn).Serving(ctx, new(wire.ServingRequest)); health.GetCurrent() {
 			n.siblings.failingSince.Delete(member)
-			n.corroborated.CompareAndSwap(false, health.Corroborated)
+			if health.Corroborated {
+				n.copy.TakeWord(health.HeardEveryStation)
+			}
 		}
 	})
 	return nil

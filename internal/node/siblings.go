@@ -25,7 +25,7 @@ func (s siblingService) Serving(ctx context.Context, _ *wire.ServingRequest) (*w
 	if _, err := s.node.sibling(ctx); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	return &wire.Health{Current: s.node.current(), Corroborated: s.node.CheckCorroborated() == nil}, nil
+	return &wire.Health{Current: s.node.current(), Corroborated: s.node.CheckCorroborated() == nil, HeardEveryStation: s.node.HeardEveryStation()}, nil
 }
 
 func (s siblingService) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.Reading, error) {

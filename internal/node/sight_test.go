@@ -35,7 +35,7 @@ func TestSightingsThatAreFoundInStepsAreThoseOfOneSearch(t *testing.T) {
 			same := func(a, b *ledger.Sighting) bool {
 				return a.Satellite == b.Satellite && a.Start == b.Start && a.End == b.End
 			}
-			if found := sight.Find(sky).Sightings; !slices.EqualFunc(found, all[:min(len(all), sight.Limit)], same) {
+			if found := sight.Find(c, sky).Sightings; !slices.EqualFunc(found, all[:min(len(all), sight.Limit)], same) {
 				t.Errorf("at %v° it found %d, which are not the first of all %d", latDeg, len(found), len(all))
 			}
 		}
@@ -62,7 +62,7 @@ func TestOrdersThatAreSavedAreAnsweredWithoutASearch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.corroborated.Store(true) // it has no station to ask
+	n.copy.TakeWord(true) // it has no station to ask
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = n.Run(t.Context()) })
@@ -115,7 +115,7 @@ func TestNoPlaceIsSearchedForByAClockThatNoSiblingHasConfirmed(t *testing.T) {
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = n.Run(t.Context()) })
 	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 70}, DurationS: 4}
-	if _, err := n.prepare(t.Context(), request); !errors.Is(err, ErrUnavailable) {
+	if _, err := n.prepare(t.Context(), request, false); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("an order's search went by this machine's clock: %v", err)
 	}
 	if now := n.Now(); now > c.Start.Unix() {

@@ -66,9 +66,9 @@ func TestAnOrderForAPlaceThatLacksQuotaIsNotRefusedByASearchThatLackedAStationTh
 		t.Run(name, func(t *testing.T) {
 			n, apply := firstOfThreeNations(t)
 			n.charter.Satellites[0].Kind, n.charter.Stations[1].Nation = charter.Imaging, 0
-			n.sky, n.ration = n.charter.NewSky(), newRation()
+			refly(n, apply)
 			now := n.charter.Start.Unix()
-			seen := n.sky.Opportunities(15, 80, now+4*escrow.HourS, now+n.charter.HorizonS, 2)[1]
+			seen := n.Sky().Opportunities(15, 80, now+4*escrow.HourS, now+n.charter.HorizonS, 2)[1]
 			contact := &msg.Contact{Station: 1, Start: seen.Start - 600, End: seen.Start + c.endsS}
 			if err := apply(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: contact.Start / escrow.HourS, Contacts: []*msg.Contact{contact}}}}).Err; err != nil {
 				t.Fatal(err)
@@ -104,7 +104,7 @@ func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.
 		t.Run(name, func(t *testing.T) {
 			n, apply := firstOfThreeNations(t)
 			n.charter.Satellites[0].Kind = charter.Imaging
-			n.sky, n.ration = n.charter.NewSky(), newRation()
+			refly(n, apply)
 			now := n.charter.Start.Unix()
 			request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 80}, DurationS: 1, NotBefore: now + 1200, NotAfter: now + 24*escrow.HourS}
 			if c.behindLane {
@@ -130,7 +130,7 @@ func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.
 func TestAnOrderForAPlaceThatLacksQuotaWaitsForNoStationThatCannotHelp(t *testing.T) {
 	n, apply := firstOfThreeNations(t)
 	n.charter.Satellites[0].Kind = charter.Imaging
-	n.sky, n.ration = n.charter.NewSky(), newRation()
+	refly(n, apply)
 	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 80}, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
 	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{1}, Doubted: []int32{1}}}})
 	if got := decide(t, n, apply, request); got.Order.GetState() != msg.State_REFUSED {

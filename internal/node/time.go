@@ -66,10 +66,14 @@ func (t *timekeeper) with(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	dated, steady := t.node.machine.dated.Load(), t.steady.Read()
-	use(t.keeper, timekeeping.Moment{
+	m := timekeeping.Moment{
 		UptimeMs: time.Since(t.started).Milliseconds(), ClockMs: t.node.config.Clock.NowMilli(), SteadyMs: steady.MissionMs - steady.SetMs,
 		Speed: t.node.Speed(), LedgerS: dated.now, Era: dated.era, CharterS: t.node.charter.Start.Unix(),
-	})
+	}
+	held := t.keeper.AwaitsStations(m)
+	if use(t.keeper, m); !held && t.keeper.AwaitsStations(m) {
+		t.askAll.Ring()
+	}
 }
 
 func (t *timekeeper) tell() (told timekeeping.Time) {

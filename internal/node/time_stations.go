@@ -2,13 +2,16 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/timekeeping"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // ownStations returns the numbers of the nation's stations.
@@ -61,8 +64,6 @@ func (t *timekeeper) askStations(ctx context.Context) {
 			}
 		})
 	}
-	beats := time.NewTicker(compareEvery)
-	defer beats.Stop()
 	for beat, all := 0, true; slices.Equal(t.stations, t.node.ownStations()); beat++ {
 		for i, bell := range bells {
 			if all || i == beat%len(bells) {
@@ -70,7 +71,7 @@ func (t *timekeeper) askStations(ctx context.Context) {
 			}
 		}
 		select {
-		case <-beats.C:
+		case <-time.After(clock.UntilBeat(compareEvery, 0)):
 			t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { all = k.WantsStations(m) })
 		case <-t.askAll:
 			all = true
@@ -101,4 +102,44 @@ func (n *Node) CheckTime(ctx context.Context, sent time.Time) {
 	for heard := false; !heard && clock.Pause(ctx, 2*time.Millisecond); {
 		t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { heard = k.HeardStations(m, beforeMs) })
 	}
+}
+
+// Stamp returns the clock that goes with each of Raft's messages. So a replica that helps to commit a batch
+// tells of a thaw, if it knows of one, before the batch's orders are answered.
+func (t *timekeeper) Stamp() (clockMs int64) {
+	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { clockMs = k.Latest(m) })
+	return clockMs
+}
+
+// HearStamp takes a sibling's Stamp.
+func (t *timekeeper) HearStamp(member int, clockMs int64) {
+	t.glimpse(timekeeping.Source{Index: member}, clockMs)
+}
+
+// hearClock takes the clock in a station's heartbeat. Those that were sent during a freeze wait in the network's buffers.
+func (ln *line) hearClock(clockS int64) {
+	if n := ln.node; n.charter.Station(ln.station).Nation == n.Nation() {
+		n.time.glimpse(timekeeping.Source{Station: true, Index: ln.station}, clockS*1000)
+	}
+}
+
+func (t *timekeeper) glimpse(from timekeeping.Source, clockMs int64) {
+	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { k.Glimpse(m, from, clockMs) })
+}
+
+var errWindowPassed = fmt.Errorf("%w: it has just found that it was frozen past this order's window; send the order again for its ending", ErrUnavailable)
+
+// checkWindow keeps a desk from being told of a grant whose window a thaw has shown to be over. The next tick expires the order.
+func (t *timekeeper) checkWindow(ctx context.Context, o *ledger.Order) (err error) {
+	if o.State != msg.State_ACCEPTED && o.State != msg.State_HELD {
+		return nil
+	}
+	told := t.tell()
+	if told.Premature {
+		told, err = t.await(ctx)
+	}
+	if err == nil && o.Start < told.CountedFrom {
+		return errWindowPassed
+	}
+	return err
 }

@@ -53,7 +53,7 @@ func TestAPlaceThatIsSeenOnlyWithinTheCutoffLacksAPass(t *testing.T) {
 	refusal := func(id string, wanted func([]orbit.Opportunity) bool) (reason msg.Reason) {
 		for i := range 36 * 17 {
 			r := &ledger.Request{Id: id, Target: &msg.Point{LonDeg: float64(i%36*10 - 180), LatDeg: float64(i/36*10 - 80)}, NotAfter: earliest + 60, DurationS: 4}
-			if wanted(n.sky.Opportunities(r.Target.LonDeg, r.Target.LatDeg, now, r.NotAfter, 1000)) {
+			if wanted(n.Sky().Opportunities(r.Target.LonDeg, r.Target.LatDeg, now, r.NotAfter, 1000)) {
 				until(t, "it is answered", func() bool {
 					o, err := n.Submit(t.Context(), r, "")
 					reason = o.GetReason()

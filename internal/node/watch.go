@@ -14,7 +14,15 @@ import (
 // from exactly then on, for reading only. The channel closes when ctx ends, or as soon as a change
 // would be missed.
 func (n *Node) Watch(ctx context.Context, id string) (*ledger.Order, <-chan []*ledger.Order, error) {
-	m := n.machine
+	return n.machine.watch(ctx, id, &n.machine.watchers)
+}
+
+// WatchData is Watch, and also has an ended order again whenever there is news of its data.
+func (n *Node) WatchData(ctx context.Context, id string) (*ledger.Order, <-chan []*ledger.Order, error) {
+	return n.machine.watch(ctx, id, &n.machine.dataWatchers)
+}
+
+func (m *machine) watch(ctx context.Context, id string, among *watchers) (*ledger.Order, <-chan []*ledger.Order, error) {
 	m.open.RLock()
 	defer m.open.RUnlock()
 	if m.db == nil {
@@ -22,7 +30,7 @@ func (n *Node) Watch(ctx context.Context, id string) (*ledger.Order, <-chan []*l
 	}
 	m.untold.RLock()
 	defer m.untold.RUnlock()
-	return ledger.Archive{Reader: disk.Reader(m.db)}.Find(id), m.watchers.add(ctx), nil
+	return ledger.Archive{Reader: disk.Reader(m.db)}.Find(id), among.add(ctx), nil
 }
 
 // A watcher may fall behind by so many batches, and so many orders. All watchers share the same

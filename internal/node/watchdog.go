@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"runtime/pprof"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,11 +69,30 @@ func (w *watchdog) stuck() (_ duty, stuck bool) {
 	return 0, false
 }
 
+// watchLock returns for how long the ledger has been found locked. When that gets too long it logs all stacks, since nothing else shows who holds it.
+func (n *Node) watchLock(locked time.Duration) time.Duration {
+	if n.replica.Status().Ready { // a busy ledger can be locked at every look, and still apply its log
+		return 0
+	}
+	if n.machine.mu.TryRLock() {
+		n.machine.mu.RUnlock()
+		return 0
+	}
+	if locked == stuckAfter {
+		var stacks strings.Builder
+		_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // a Builder takes all
+		n.log.Error("the ledger has stayed locked; restart this replica, and report this line", "stacks", stacks.String())
+	}
+	return locked + watchdogEvery
+}
+
 // watchDuties gives up the lead whenever a duty is stuck. It belongs to no term, and never takes
 // the ledger's lock, since either may be what is stuck.
 func (n *Node) watchDuties(ctx context.Context) {
 	warned, offers, members := false, 0, len(n.charter.Nations[n.Nation()].Replicas)
+	var locked time.Duration
 	clock.Every(ctx, watchdogEvery, func() {
+		locked = n.watchLock(locked)
 		if status := n.replica.Status(); status.Role != replica.Leader || !status.Ready {
 			return
 		}

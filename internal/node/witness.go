@@ -2,12 +2,12 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/platform/store/disk"
-	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -43,11 +43,11 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err := s.spend(ctx, deedsPerCall+paid); err != nil {
 		return nil, err
 	}
-	var mandates *escrow.Mandates
-	if err := n.Peek(func(l *ledger.Ledger) error { mandates = l.Mandates().Clone(); return nil }); err != nil {
+	mandates, err := n.mandates()
+	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	witness, bodies, err := ledger.OpenPlea(n.charter, mandates, plea)
+	witness, bodies, err := ledger.OpenPlea(n.Edition(), mandates, plea)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -72,6 +72,10 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 			answer.Signatures[i] = panel.Countersign(key, body)
 		}
 	}
+	if slices.Contains(recorded, false) {
+		n.look(func(l *ledger.Ledger) { answer.Holders = l.Holders(witness, recorded) })
+	}
+	n.deliver(panel, plea, answer.Signatures)
 	return answer, nil
 }
 
@@ -98,8 +102,9 @@ func (s *partnerService) Deeds(ctx context.Context, request *wire.DeedsRequest) 
 		return nil, err
 	}
 	fetched := new(wire.Fetched)
+	caller, _ := wire.Caller(ctx)
 	if err := s.node.Peek(func(l *ledger.Ledger) error {
-		fetched.Deeds = l.DeedsFor(int(request.Satellite), request.Held)
+		fetched.Deeds = l.DeedsFor(caller.Nation, int(request.Satellite), request.Held)
 		return nil
 	}); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

@@ -15,12 +15,10 @@ import (
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
-	"accord.example/boreal/internal/world/orbit"
+	"accord.example/boreal/internal/world/truth"
 )
 
 const (
-	// longestPassS is more than any near-Earth orbit stays in view.
-	longestPassS = 2 * 3600
 	// leastFrameBytes is what even an empty segment costs, so that a flood of
 	// them is held to the bit rate too.
 	leastFrameBytes = 128
@@ -34,6 +32,7 @@ const (
 
 // A link is one station's radio link. Each station has one at a time.
 type link struct {
+	station int
 	stream  wire.Satellite_PassServer
 	uplinks chan *wire.Uplink // closed if the stream fails
 	hangUp  context.CancelFunc
@@ -47,7 +46,7 @@ func (s *Satellite) Pass(stream wire.Satellite_PassServer) error {
 	}
 	ctx, hangUp := context.WithCancel(stream.Context())
 	defer hangUp()
-	l := &link{stream: stream, uplinks: make(chan *wire.Uplink), hangUp: hangUp}
+	l := &link{station: caller.Index, stream: stream, uplinks: make(chan *wire.Uplink), hangUp: hangUp}
 	defer s.register(caller.Index, l)()
 
 	// Both may block in the stream, which only returning from here ends.
@@ -74,8 +73,8 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 	if !ok {
 		return status.Error(codes.Aborted, "the link ended before it named a contact")
 	}
-	contact := first.GetContact()
-	if err := s.checkInView(caller.Index, contact); err != nil {
+	contact, err := s.inView(caller.Index, first.GetContact())
+	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	// The station is a witness to the time. All of one nation's stations count as one witness.
@@ -84,8 +83,11 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 		_, _ = s.step((*onboard.Computer).Advance) // or the next window would be awaited by a clock that the owners held back
 	}
 	marginS := max(leastMarginS, s.clock.Seconds(margin))
-	if now := s.clock.Now(); now < contact.Start-marginS || now >= contact.End {
-		return status.Errorf(codes.FailedPrecondition, "the contact is from %d to %d, and it is %d on board", contact.Start, contact.End, now)
+	switch now, claimed := s.clock.Now(), first.GetContact(); {
+	case now < claimed.Start-marginS || now >= claimed.End:
+		return status.Errorf(codes.FailedPrecondition, "the contact is from %d to %d, and it is %d on board", claimed.Start, claimed.End, now)
+	case now < contact.Start-marginS || now >= contact.End:
+		return status.Errorf(codes.InvalidArgument, "station %d sees this satellite only from %d to %d, and it is %d on board", caller.Index, contact.Start, contact.End, now)
 	}
 	if !s.clock.SleepUntil(ctx, contact.Start*1000, nil) {
 		return ctx.Err()
@@ -127,22 +129,18 @@ func (l *link) listen(ctx context.Context) {
 	}
 }
 
-// checkInView stands in for physics: no station can reach a satellite that is
-// below its horizon, whatever it claims.
-func (s *Satellite) checkInView(station int, contact *msg.Contact) error {
+// inView stands in for physics, and cuts a contact down to the true pass. No station can reach a
+// satellite that is below its horizon, whatever it claims.
+func (s *Satellite) inView(station int, contact *msg.Contact) (*msg.Contact, error) {
 	const lastStart = 1 << 38 // far from overflow
 	if contact == nil || int(contact.Station) != station || int(contact.Satellite) != s.config.Satellite ||
 		contact.Start < 0 || contact.Start > lastStart || contact.End <= contact.Start {
-		return errors.New("a link must begin with a contact between this station and this satellite")
+		return nil, errors.New("a link must begin with a contact between this station and this satellite")
 	}
-	site := s.endpoint.Charter().Station(station)
-	sites := []orbit.Site{{LonDeg: site.LonDeg, LatDeg: site.LatDeg, MaskDeg: site.MaskDeg}}
-	for _, pass := range s.flight.Passes(sites, contact.Start-longestPassS, contact.Start+leastMarginS) {
-		if contact.End <= pass.End+leastMarginS {
-			return nil
-		}
+	if start, end := truth.Audible(s.flight(contact.Start), s.endpoint.Charter().Station(station), contact.Start, contact.End); start < end {
+		return &msg.Contact{Start: start, End: end}, nil
 	}
-	return fmt.Errorf("station %d can't see this satellite from %d to %d", station, contact.Start, contact.End)
+	return nil, fmt.Errorf("station %d can't see this satellite from %d to %d", station, contact.Start, contact.End)
 }
 
 // talk takes segments and answers them until it is time to sign off. All that arrive during
@@ -183,8 +181,7 @@ func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
 		return errors.New("the station hung up")
 	}
 	return s.answer(l, func(c *onboard.Computer, m onboard.Moment) onboard.Output {
-		c.Downlink(signOff - opened/1000)
-		return c.Hail(m)
+		return c.SignOff(m, l.station, signOff-opened/1000)
 	})
 }
 

@@ -39,7 +39,7 @@ func TestAClockThatWasHeldBackAndIsThenSetMissesNoWindow(t *testing.T) {
 
 		s.config.Clock.Set(right)
 		site := s.config.Charter.Stations[0]
-		pass := s.flight.Passes([]orbit.Site{{LonDeg: site.LonDeg, LatDeg: site.LatDeg, MaskDeg: site.MaskDeg}}, now+3600, now+86400)[0]
+		pass := s.flight(0).Passes([]orbit.Site{{LonDeg: site.LonDeg, LatDeg: site.LatDeg, MaskDeg: site.MaskDeg}}, now+3600, now+86400)[0]
 		l := &link{stream: antenna{}, uplinks: make(chan *wire.Uplink, 1)}
 		l.uplinks <- &wire.Uplink{About: &wire.Uplink_Contact{Contact: &msg.Contact{Start: pass.Start, End: pass.End}}, MissionMs: now * 1000}
 		if err := s.serve(t.Context(), wire.Identity{Role: wire.Station}, l); err == nil || s.clock.Now() != now {

@@ -37,10 +37,11 @@ type line struct {
 	inflow *wire.Inflow
 
 	// These are guarded by the station's mu.
-	heardAt    time.Time // its last whole message
-	away       bool      // it has been silent for so long that its owner counts as absent
-	echoedAt   time.Time // when its heartbeat was last answered
-	turnedDown bool      // a message, which may have been too far ahead only by the station's own clock
+	heardAt    time.Time           // its last whole message
+	away       bool                // it has been silent for so long that its owner counts as absent
+	echoedAt   time.Time           // when its heartbeat was last answered
+	later      []*wire.FromStation // these go with the next message
+	turnedDown bool                // a message, which may have been too far ahead only by the station's own clock, or for a satellite that it had yet to hear of
 }
 
 // Attach serves one owner until its line fails or is replaced.
@@ -121,6 +122,7 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 	}
 	defer func() { l.turnedDown = l.turnedDown || errors.Is(err, ErrMalformed) }()
 	l.heardAt, l.away = time.Now(), false
+	s.followFleet()
 	now := s.clock.Now()
 	switch about := message.About.(type) {
 	case *wire.ToStation_Heartbeat:
@@ -249,10 +251,22 @@ func (s *Station) heartbeat() *wire.FromStation {
 // tell queues a message for an owner. It drops the message if the owner has no line or isn't
 // reading, which is safe because satellites repeat their reports. It needs mu.
 func (s *Station) tell(nation int, message *wire.FromStation) {
-	if l := s.lines[nation]; l != nil {
+	l := s.lines[nation]
+	if l == nil {
+		return
+	}
+	for _, message := range append(l.later, message) {
 		select {
 		case l.outbox <- message:
 		default:
 		}
+	}
+	l.later = nil
+}
+
+// tellLater is tell, for news that can wait for the next heartbeat and share its packet. It needs mu.
+func (s *Station) tellLater(nation int, message *wire.FromStation) {
+	if l := s.lines[nation]; l != nil {
+		l.later = append(l.later, message)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -37,4 +38,26 @@ func (p *Planner) Distrust(now int64, nation int) {
 			p.waiting[nation], p.unsaved[key.bookingKey(nation)] = load{p.waiting[nation].count - 1, p.waiting[nation].bytes - heldBytes(b)}, nil
 		}
 	}
+}
+
+var errFleetGrew = errors.New("the station has heard of new satellites; send everything again")
+
+// followFleet lets the planner take contacts with the satellites that rulings have added. It needs mu.
+func (s *Station) followFleet() {
+	if !s.planner.Follow(s.endpoint.Charter()) {
+		return
+	}
+	for _, l := range s.lines {
+		if l.turnedDown {
+			l.hangUp(errFleetGrew)
+		}
+	}
+}
+
+// Follow goes by a later edition of the charter if that has more satellites, and reports whether it has.
+func (p *Planner) Follow(c *charter.Charter) (grew bool) {
+	if grew = len(c.Satellites) > len(p.charter.Satellites); grew {
+		p.charter = c
+	}
+	return grew
 }

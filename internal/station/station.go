@@ -102,7 +102,7 @@ func Open(config Config) (*Station, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.planner = NewPlanner(config.Charter, config.Station, s.clock.Now(), saved)
+	s.planner = NewPlanner(endpoint.Charter(), config.Station, s.clock.Now(), saved)
 	s.opened, s.run = time.Now(), rand.Uint64()|1
 	s.excuse()
 	return s, nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,38 +23,58 @@ type gate struct {
 	sort  string
 	limit int64
 	// lasting is set for requests that may go on for as long as the client reads.
-	lasting              bool
+	lasting bool
+	// shared is set if even a full gate lets in a token that has less than an equal share. n tokens can then fill it to about ln n times its limit.
+	shared               bool
 	inFlight, turnedAway atomic.Int64
+
+	mu   sync.Mutex
+	held map[string]int64 // by token; only those with any
 }
 
-func (g *gate) enter() bool {
-	if g.inFlight.Add(1) > g.limit {
-		g.leave()
+func (g *gate) enter(token string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	held, tokens := g.held[token], int64(len(g.held))
+	if held == 0 {
+		tokens++
+	}
+	if g.inFlight.Load() >= g.limit && (!g.shared || held >= g.limit/tokens) {
 		g.turnedAway.Add(1)
 		return false
 	}
+	g.held[token]++
+	g.inFlight.Add(1)
 	return true
 }
 
-func (g *gate) leave() { g.inFlight.Add(-1) }
+func (g *gate) leave(token string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.held[token]--; g.held[token] == 0 {
+		delete(g.held, token)
+	}
+	g.inFlight.Add(-1)
+}
 
 // Each sort of request has its own gate. So readers can't crowd out orders, and callers with
 // unknown tokens can't crowd out anyone.
 type gates struct {
-	orderGate, batchGate, plainGate, listGate, changeGate, watchGate, backupGate, strangerGate *gate
+	orderGate, batchGate, plainGate, listGate, changeGate, orbitsGate, watchGate, backupGate, strangerGate *gate
 
 	all []*gate
 }
 
 func newGates() (g gates) {
 	add := func(sort string, limit int64) *gate {
-		g.all = append(g.all, &gate{sort: sort, limit: limit})
+		g.all = append(g.all, &gate{sort: sort, limit: limit, held: map[string]int64{}})
 		return g.all[len(g.all)-1]
 	}
 	g.orderGate, g.batchGate, g.plainGate, g.listGate = add("order", 8192), add("batch", 32), add("plain", 2048), add("list", 16)
 	g.watchGate, g.backupGate, g.strangerGate = add("watch", 256), add("backup", 1), add("stranger", 64)
-	g.changeGate = add("change", 16)
+	g.changeGate, g.orbitsGate = add("change", 16), add("orbits", 2)
 	g.watchGate.lasting, g.backupGate.lasting = true, true
+	g.orderGate.shared, g.batchGate.shared, g.plainGate.shared = true, true, true
 	return g
 }
 
@@ -78,14 +99,14 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 		case wrong != nil:
 		case who.Role < needed:
 			wrong = forbidden.say("this needs the role %s, and the token %s has only %s", to.role, who.Name, roles[who.Role])
-		case !through.enter():
+		case !through.enter(who.Name):
 			wrong = errOverloaded
 		}
 		if wrong != nil {
 			writeProblem(w, wrong)
 			return
 		}
-		defer through.leave()
+		defer through.leave(who.Name)
 
 		if leader := s.node.Replica().Status().Leader; leader >= 0 && leader != s.node.Endpoint().Self().Index {
 			if api := s.node.Rosters().Charter().Nations[s.nation].Replicas[leader].API; api != "" {
@@ -98,13 +119,11 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)
 			defer cancel()
 		}
-		if sent := r.Header[client.TimeHeader]; sent != nil {
-			unix, err := strconv.ParseInt(sent[0], 10, 40)
-			if err != nil {
-				writeProblem(w, invalid.about(client.TimeHeader, "give whole Unix seconds, or leave the header out"))
-				return
-			}
-			s.node.CheckTime(ctx, time.Unix(unix, 0))
+		if sent, wrong := clientsClock(r.Header); wrong != nil {
+			writeProblem(w, wrong)
+			return
+		} else if !sent.IsZero() {
+			s.node.CheckTime(ctx, sent)
 		}
 		if to.role == client.Read && !to.skipsTouchCheck {
 			if err := s.checkInTouch(ctx); err != nil {
@@ -114,6 +133,22 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 		}
 		handle(w, r.WithContext(ctx))
 	}
+}
+
+// clientsClock returns the time at which a request says that it was sent, or zero.
+func clientsClock(header http.Header) (time.Time, *problem) {
+	if sent := header[client.TimeHeader]; sent != nil {
+		unix, err := strconv.ParseInt(sent[0], 10, 40)
+		if err != nil {
+			return time.Time{}, invalid.about(client.TimeHeader, "give whole Unix seconds, or leave the header out")
+		}
+		return time.Unix(unix, 0), nil
+	}
+	var sent time.Time
+	if date := header["Date"]; date != nil {
+		sent, _ = http.ParseTime(date[0]) // the header is not ours, so a bad one refuses nothing
+	}
+	return sent, nil
 }
 
 // trustTokensFor is how long a replica that has lost its majority goes by the tokens that it knows.
@@ -169,10 +204,10 @@ func (s *server) authenticate(r *http.Request) (caller, *problem) {
 	}
 	if token == nil {
 		// It may have been made a moment ago, at another replica.
-		if !s.strangerGate.enter() {
+		if !s.strangerGate.enter("") {
 			return caller{}, errOverloaded
 		}
-		defer s.strangerGate.leave()
+		defer s.strangerGate.leave("")
 		ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
 		defer cancel()
 		if err := s.node.Barrier(ctx); err != nil {

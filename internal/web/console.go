@@ -48,7 +48,7 @@ func (s *server) getTracks(ctx context.Context, _ *struct{}) (client.Tracks, err
 	}
 	// Starting a step early serves a page whose clock is a little behind ours.
 	from := now - trackStepS
-	tracks := client.Tracks{From: moment(from), StepS: trackStepS, Satellites: make([][]client.Point, len(s.charter.Satellites))}
+	tracks := client.Tracks{From: moment(from), StepS: trackStepS, Satellites: make([][]client.Point, len(s.node.Edition().Satellites))}
 	for satellite := range tracks.Satellites {
 		for step := range int64(trackPoints + 1) {
 			at, err := s.node.Sky().Position(satellite, from+step*trackStepS)

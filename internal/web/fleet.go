@@ -32,12 +32,14 @@ func (s *server) listSatellites(ctx context.Context, _ *struct{}) (page client.P
 	if err != nil {
 		return page, err
 	}
-	for i, satellite := range s.charter.Satellites {
+	for i, satellite := range s.node.Edition().Satellites {
 		at, _ := s.node.Sky().Position(i, now) // one whose orbit has decayed is nowhere
 		page.Items = append(page.Items, client.Satellite{
 			Satellite: i, Name: satellite.Name, Kind: satellite.Kind.String(),
 			EnergyJ: satellite.Budget.EnergyJ, StorageMB: satellite.Budget.StorageMB,
 			Position: client.Point{at.LonDeg, at.LatDeg}, AltitudeKm: at.AltitudeKm,
+			Sensor: client.Sensor(satellite.Sensor.Word()), SlewS: satellite.SlewS, LeastJS: satellite.LeastRate.EnergyJ, LeastMBS: satellite.LeastRate.StorageMB,
+			RetiredAt: moment(satellite.RetiredAt),
 		})
 	}
 	return page, s.peek(func(l *ledger.Ledger) {
@@ -82,7 +84,7 @@ func (s *server) getQuota(ctx context.Context, q *quotaQuery) (client.Quota, err
 		return quota, err
 	}
 	from, _, wrong := SpanQuery{From: q.From}.span(now, 0)
-	if wrong := cmp.Or(wrong, checkIndex("satellite", q.Satellite, len(s.charter.Satellites))); wrong != nil {
+	if wrong := cmp.Or(wrong, checkIndex("satellite", q.Satellite, len(s.node.Edition().Satellites))); wrong != nil {
 		return quota, wrong
 	}
 	if err := s.catchUpOnQuota(ctx); err != nil {
@@ -167,7 +169,7 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 		return page, err
 	}
 	from, to, wrong := q.span(now, 3*escrow.HourS)
-	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.charter.Satellites)), q.Station.check("station", len(s.node.Rosters().Charter().Stations)),
+	if wrong := cmp.Or(wrong, q.Satellite.check("satellite", len(s.node.Edition().Satellites)), q.Station.check("station", len(s.node.Rosters().Charter().Stations)),
 		q.place(&first[0], &first[1], &first[2])); wrong != nil {
 		return page, wrong
 	}
@@ -182,7 +184,7 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 		for hour := max(from-escrow.HourS, int64(first[0]), s.charter.Start.Unix()) / escrow.HourS; hour*escrow.HourS < to; hour++ {
 			var contacts []*msg.Contact
 			for nation := range s.charter.Nations {
-				contacts = append(contacts, archive.Timetable(nation, hour).GetContacts()...)
+				contacts = append(contacts, archive.Flown(nation, hour).GetContacts()...)
 			}
 			if looks > maxLooks {
 				page.Next = cursorAt(uint64(hour*escrow.HourS), 0, 0)

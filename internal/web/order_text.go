@@ -24,8 +24,8 @@ func writeOrder(w http.ResponseWriter, status int, o client.Order) {
 
 func isPlainGrant(o *client.Order) bool {
 	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Note == "" &&
-		!o.Retryable && o.Missing == nil && o.Attempt == 0 && !o.OnSatellite &&
-		len(o.Epochs) == 0 && len(o.History) == 0 && !o.Borrowed && !o.Cancelling && !o.Overdue && !o.SatelliteSilent && o.Ran == "" && o.Started == nil
+		!o.Retryable && o.Missing == nil && o.Attempt == 0 && !o.OnSatellite && o.NextLight.IsZero() && o.View == nil && o.Image == (client.Image{}) &&
+		len(o.Epochs) == 0 && len(o.AwaitsLoansFrom) == 0 && len(o.History) == 0 && !o.Borrowed && !o.Cancelling && o.Spoiled == "" && !o.Overdue && !o.SatelliteSilent && isPlainData(o.Data) && o.Ran == "" && o.Started == nil
 }
 
 // appendPlainGrant gives the very bytes that writeJSON would; a test holds it to that.
@@ -52,10 +52,13 @@ func appendPlainGrant(b []byte, o *client.Order) []byte {
 	}
 	b = appendTime(b, `,"window":{"start":`, o.Window.Start)
 	b = append(appendTime(b, `,"end":`, o.Window.End), '}')
+	if o.SlewS != 0 {
+		b = appendNumber(b, `,"slew_s":`, o.SlewS)
+	}
 	if o.LaneNumber != 0 {
 		b = strconv.AppendUint(append(b, `,"lane_number":`...), o.LaneNumber, 10)
 	}
-	return append(appendNumber(b, `,"mandate":`, int64(o.Mandate)), "}\n"...)
+	return append(appendPlainData(appendNumber(b, `,"mandate":`, int64(o.Mandate)), o.Data), "}\n"...)
 }
 
 func appendText[Text ~string](b []byte, lead string, text Text) []byte {

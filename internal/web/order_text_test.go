@@ -15,6 +15,7 @@ func TestAnOrderIsWrittenAsTheLibraryWould(t *testing.T) {
 		ID: "a\"<é\xff", Nation: 2, Serial: 3, State: client.Accepted, Satellite: new(4), NotBefore: moment(5), NotAfter: moment(6),
 		DurationS: 7, EnergyJ: 8, StorageMB: 9, Acknowledge: client.Now, IfShort: client.Refuse,
 		Window: &client.Window{Start: moment(10), End: moment(11)}, LaneNumber: 12, Mandate: 13,
+		Data: &client.Data{State: client.DataExpected, Expected: &client.Downlink{Station: 14, At: moment(15)}},
 	}
 	if !isPlainGrant(&plain) {
 		t.Fatal("the plainest grant is left to the library")
@@ -49,6 +50,8 @@ func fill(t *testing.T, v reflect.Value) {
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 	case v.Type() == reflect.TypeOf(moment(1)):
 		v.Set(reflect.ValueOf(moment(1 << 31)))
+	case v.Kind() == reflect.Struct:
+		fill(t, v.Field(0))
 	default:
 		t.Fatalf("no way to fill a %v", v.Type())
 	}

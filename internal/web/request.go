@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -49,7 +50,11 @@ func checkRequest(c *charter.Charter, r *client.Request) (*ledger.Request, *prob
 	if r.Target != nil {
 		request.Target, request.OnSatellite = &msg.Point{LonDeg: r.Target[0], LatDeg: r.Target[1]}, r.Satellite != nil
 	}
-	usual := kind.Draw(r.DurationS)
+	var wrong *problem
+	if request.Image, wrong = checkImage(r.Image); wrong != nil {
+		return nil, wrong
+	}
+	usual := escrow.Most(kind.Draw(r.DurationS), request.SafeCost(c))
 	request.EnergyJ, request.StorageMb = orUsual(r.EnergyJ, r.ZeroEnergy, usual.EnergyJ), orUsual(r.StorageMB, r.ZeroStorage, usual.StorageMB)
 	if err := request.Check(c); err != nil {
 		return nil, explain(err)

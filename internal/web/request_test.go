@@ -34,7 +34,7 @@ func TestAnOrderTakesItsDefaultsOnlyForWhatItLeavesOut(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, text := range [][]byte{text, written} {
-			r, wrong := (&server{charter: c}).parseRequest(text)
+			r, wrong := parseRequest(c, text)
 			if got := [3]int64{r.GetDurationS(), r.GetEnergyJ(), r.GetStorageMb()}; wrong != nil || got != want {
 				t.Errorf("%s books %v (%v), want %v", text, got, wrong, want)
 			}

@@ -19,14 +19,15 @@ import (
 
 // A route is an operation, who may use it, and which gate it goes through.
 type route struct {
-	pattern string // as for http.ServeMux
-	id      string
-	role    client.Role // empty: anyone
-	gate    *gate       // by default the one for ordinary requests
-	tag     string
-	summary string
-	details string
-	status  int // of success; by default 200
+	pattern      string // as for http.ServeMux
+	id           string
+	role         client.Role // empty: anyone
+	gate         *gate       // by default the one for ordinary requests
+	tag          string
+	summary      string
+	details      string
+	status       int   // of success; by default 200
+	maxBodyBytes int64 // by default maxChangeBytes
 	// hasOwnDeadline is set if the handler answers in time by itself, and is spared a timer for each request.
 	hasOwnDeadline bool
 	// skipsTouchCheck is set for what operators need just when a replica has no majority, and if
@@ -103,7 +104,7 @@ func (r *router) operation(to route) huma.Operation {
 	method, path, _ := strings.Cut(to.pattern, " ")
 	op := huma.Operation{
 		Method: method, Path: path, OperationID: to.id, Tags: []string{to.tag}, Summary: to.summary, Description: to.details,
-		DefaultStatus: to.status, MaxBodyBytes: maxChangeBytes,
+		DefaultStatus: to.status, MaxBodyBytes: max(to.maxBodyBytes, maxChangeBytes),
 	}
 	if to.role != "" {
 		op.Security = []map[string][]string{{"token": {}}}

@@ -156,8 +156,17 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 		return nil, err
 	}
 	r := search.Request
-	during := SpanQuery{From: cmp.Or(r.NotBefore, s.charter.Start), To: cmp.Or(r.NotAfter, moment(endOfTime-1))}
-	r.NotBefore, r.NotAfter = time.Time{}, time.Time{}
+	r.ID, r.NotBefore, r.NotAfter = "trial", time.Time{}, time.Time{}
+	trial, wrong := checkRequest(s.node.Edition(), &r)
+	if wrong != nil && r.Satellite != nil { // a filter may name one that can't take the order, and then finds nothing
+		r.Satellite = nil
+		trial, wrong = checkRequest(s.node.Edition(), &r)
+	}
+	if wrong != nil {
+		return nil, wrong
+	}
+	search.Request.EnergyJ, search.Request.StorageMB = trial.EnergyJ, trial.StorageMb // links show what they would book
+	during := SpanQuery{From: cmp.Or(search.Request.NotBefore, s.charter.Start), To: cmp.Or(search.Request.NotAfter, moment(endOfTime-1))}
 	found := client.Page[client.Opportunity]{Next: search.Next}
 	for rounds := 1; rounds <= maxSearchRounds || len(found.Items) == 0; rounds++ {
 		round, cursors, err := s.findOpportunities(c.Context(), r, during, PageQuery{Limit: rounds * searchRound, Cursor: found.Next})
@@ -191,7 +200,7 @@ func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, wrong := checkRequest(s.charter, &in)
+	request, wrong := checkRequest(s.node.Edition(), &in)
 	if wrong != nil {
 		return nil, wrong
 	}
@@ -199,7 +208,7 @@ func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, explainID(err, in.ID)
 	}
-	view := s.shown(viewOrderWithHistory(order, s.nation, s.node.Now()))
+	view := s.shown(order, viewOrderWithHistory(order, s.nation, s.node.Now()))
 	if err := checkKnown(view); err != nil {
 		return nil, err
 	}
@@ -239,7 +248,7 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 	err = s.browseOrders(c.Context(), func(archive ledger.Archive) error {
 		orders, next := withTargets(archive.Orders(listing), query.Limit)
 		for _, o := range orders {
-			page.Items = append(page.Items, s.shown(viewOrderWithHistory(o, s.nation, s.node.Now())))
+			page.Items = append(page.Items, s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())))
 		}
 		page.Next = next
 		return checkKnown(page.Items...)
@@ -252,7 +261,7 @@ func withTargets(all iter.Seq[*ledger.Order], limit int) (page []*ledger.Order, 
 	looks := 0
 	for o := range all {
 		if looks++; looks > maxLooks && len(page) > 0 || o.Request.Target != nil && len(page) == limit {
-			return page, cursorAt(o.Serial)
+			return page, cursorAt(o.Filed())
 		}
 		if o.Request.Target != nil {
 			page = append(page, o)

@@ -60,6 +60,16 @@ func (s *server) mountPartners(r *router) {
 		summary: "Get one order of a partner's"}, s.getClaim)
 }
 
+func viewEarmarks(l *ledger.Ledger) (earmarks []client.Earmark) {
+	for holder, s := range l.Earmarks() {
+		e := s.Earmark
+		earmarks = append(earmarks, client.Earmark{
+			Holder: holder, Lender: int(e.Lender), Satellite: int(e.Satellite), Hour: moment(e.Hour * escrow.HourS), Since: moment(s.Since),
+		})
+	}
+	return earmarks
+}
+
 func (s *server) viewStatus() client.Status {
 	now, own := s.node.Status(), s.node.Feed().Partner(s.nation)
 	mission, known := s.node.GuessNow()
@@ -87,6 +97,7 @@ func (s *server) viewStatus() client.Status {
 	_ = s.peek(func(l *ledger.Ledger) {
 		_, status.Feeds.Orders, _ = l.Counts()
 		status.Feeds.Deeds, status.Life = l.LastDeed(s.nation), viewLife(l)
+		status.OrdersAwaitingLoans, status.Earmarks = l.OrdersOnPromises(), viewEarmarks(l)
 		status.Copy.Unread = s.node.UnreadKeepers(l)
 		for i, partner := range status.Partners {
 			status.Partners[i].Feeds.Deeds = l.DeedsGiven(partner.Nation)
@@ -98,7 +109,7 @@ func (s *server) viewStatus() client.Status {
 				status.StationsDown = append(status.StationsDown, i)
 			}
 		}
-		for satellite := range s.charter.Satellites {
+		for satellite := range s.node.Edition().Satellites {
 			if l.Silent(satellite) {
 				status.SilentSatellites = append(status.SilentSatellites, satellite)
 			}
@@ -108,6 +119,9 @@ func (s *server) viewStatus() client.Status {
 				status.KeyMissingOn++
 			}
 		}
+		flight := l.FlightSummary()
+		status.ClosedSatellites, status.ClosedStations, status.StaleOrbits = flight.ClosedSatellites, flight.ClosedStations, flight.StaleOrbits
+		status.StationsDown = slices.DeleteFunc(status.StationsDown, func(station int) bool { return slices.Contains(flight.ClosedStations, station) })
 		status.PendingDeeds = len(l.Pending())
 	})
 	return status
@@ -146,7 +160,7 @@ func (s *server) listClaims(ctx context.Context, q *claimQuery) (page client.Cla
 	const serialBits = 63 // a partner chooses its own serials, and may choose huge ones
 	var nation, serial uint64
 	_, _, wrong := q.span(0, endOfTime)
-	if wrong := cmp.Or(wrong, q.Nation.check("nation", len(s.charter.Nations)), q.Satellite.check("satellite", len(s.charter.Satellites)),
+	if wrong := cmp.Or(wrong, q.Nation.check("nation", len(s.charter.Nations)), q.Satellite.check("satellite", len(s.node.Edition().Satellites)),
 		q.placeWithBits(serialBits, &nation, &serial)); wrong != nil {
 		return page, wrong
 	}

@@ -26,6 +26,7 @@ func (s *server) mountWatch(r *router) {
 			parameters: []*huma.Param{
 				{Name: "id", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "Only this order, starting with how it stands"},
 				{Name: "satellite", In: "query", Schema: &huma.Schema{Type: huma.TypeInteger}},
+				{Name: "data", In: "query", Schema: &huma.Schema{Type: huma.TypeBoolean}, Description: "Send an ended order again whenever there is news of its data"},
 			},
 			answers: map[int]answer{http.StatusOK: {meaning: "Server-sent events called order", contentType: "text/event-stream", body: client.Order{}}},
 		}, s.watch)
@@ -34,6 +35,7 @@ func (s *server) mountWatch(r *router) {
 type watchFilter struct {
 	id        string
 	satellite pick
+	data      bool
 }
 
 func (f watchFilter) matches(o *ledger.Order) bool {
@@ -45,6 +47,11 @@ func (s *server) parseWatchFilter(query url.Values) (f watchFilter, _ *problem) 
 		switch name {
 		case "id":
 			f.id = values[0]
+		case "data":
+			var err error
+			if f.data, err = strconv.ParseBool(values[0]); err != nil {
+				return f, invalid.about(name, "give true or false")
+			}
 		case "satellite":
 			index, err := strconv.Atoi(values[0])
 			if err != nil {
@@ -53,7 +60,7 @@ func (s *server) parseWatchFilter(query url.Values) (f watchFilter, _ *problem) 
 			f.satellite = pick{index, true}
 		}
 	}
-	return f, f.satellite.check("satellite", len(s.charter.Satellites))
+	return f, f.satellite.check("satellite", len(s.node.Edition().Satellites))
 }
 
 func (s *server) watch(w http.ResponseWriter, r *http.Request) {
@@ -77,7 +84,7 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 			if !filter.matches(o) {
 				continue
 			}
-			data, _ := json.Marshal(s.shown(viewOrderWithHistory(o, s.nation, s.node.Now())), leniently)
+			data, _ := json.Marshal(s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())), leniently)
 			fmt.Fprintf(out, "event: order\ndata: %s\n\n", data)
 		}
 		if http.NewResponseController(w).Flush() != nil {
@@ -101,7 +108,11 @@ func (s *server) watchFrom(ctx context.Context, filter watchFilter) ([]*ledger.O
 	if err := s.node.Barrier(soon); err != nil {
 		return nil, nil, err
 	}
-	order, changes, err := s.node.Watch(ctx, filter.id)
+	watch := s.node.Watch
+	if filter.data {
+		watch = s.node.WatchData
+	}
+	order, changes, err := watch(ctx, filter.id)
 	switch err = cmp.Or(err, s.stillLive(ctx)); {
 	case err != nil || filter.id == "":
 		return nil, changes, err

@@ -182,11 +182,10 @@ func FuzzRequest(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	s := &server{charter: c}
 	f.Add(`{"id":"a","satellite":17,"not_before":"2027-01-01T01:00:00Z","not_after":"2027-01-01T02:00:00+01:00","duration_s":4,"energy_j":800}`)
 	f.Add(`{"id":"b","target":[18.9,-69.6],"duration_s":4,"storage_mb":400,"acknowledge":"in_turn","if_short":"queue","note":"<é>"}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		request, wrong := s.parseRequest([]byte(body))
+		request, wrong := parseRequest(c, []byte(body))
 		if wrong != nil {
 			if wrong.Status/100 != 4 {
 				t.Fatal(wrong)
@@ -269,6 +268,14 @@ func TestAClientsClockIsReadStrictlyAndRefusesNothing(t *testing.T) {
 		})
 		if w := ask(t.Context(), stamped, http.MethodGet, "/v1/orders", ""); w.Code != want {
 			t.Errorf("the time %s got %d %s", sent, w.Code, w.Body)
+		}
+	}
+}
+
+func TestAStandardDateGivesAClientsClockToo(t *testing.T) {
+	for date, want := range map[string]time.Time{"Fri, 08 Jan 2027 14:00:00 GMT": time.Date(2027, 1, 8, 14, 0, 0, 0, time.UTC), "noon": {}} {
+		if sent, wrong := clientsClock(http.Header{"Date": {date}}); wrong != nil || !sent.Equal(want) {
+			t.Errorf("%s was read as %v (%v)", date, sent, wrong)
 		}
 	}
 }

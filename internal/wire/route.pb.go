@@ -25,7 +25,8 @@ const (
 
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SentUs        int64                  `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"` // by the caller's own clock
+	SentUs        int64                  `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`            // by the caller's own clock
+	WantsNews     bool                   `protobuf:"varint,580,opt,name=wants_news,json=wantsNews,proto3" json:"wants_news,omitempty"` // the server may send an Echo unasked, when it begins to lead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,12 +68,22 @@ func (x *Ping) GetSentUs() int64 {
 	return 0
 }
 
+func (x *Ping) GetWantsNews() bool {
+	if x != nil {
+		return x.WantsNews
+	}
+	return false
+}
+
 type Echo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SentUs        int64                  `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
-	Leader        int32                  `protobuf:"zigzag32,2,opt,name=leader,proto3" json:"leader,omitempty"` // the replica that leads the server's nation, or -1
-	Hears         []*Leader              `protobuf:"bytes,3,rep,name=hears,proto3" json:"hears,omitempty"`      // those that the server hears without a go-between
-	Halted        bool                   `protobuf:"varint,4,opt,name=halted,proto3" json:"halted,omitempty"`   // the server's ledger is, so it neither lends nor countersigns
+	Leader        int32                  `protobuf:"zigzag32,2,opt,name=leader,proto3" json:"leader,omitempty"`           // the replica that leads the server's nation, or -1
+	Hears         []*Leader              `protobuf:"bytes,3,rep,name=hears,proto3" json:"hears,omitempty"`                // those that the server hears without a go-between
+	Halted        bool                   `protobuf:"varint,4,opt,name=halted,proto3" json:"halted,omitempty"`             // the server's ledger is, so it neither lends nor countersigns
+	Term          uint64                 `protobuf:"varint,580,opt,name=term,proto3" json:"term,omitempty"`               // Raft's. Of two replicas that both say that they lead, the one with the later term does
+	Unasked       bool                   `protobuf:"varint,581,opt,name=unasked,proto3" json:"unasked,omitempty"`         // it answers no Ping
+	Unwitnessed   bool                   `protobuf:"varint,582,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // too many of the server's witnesses are down for it to lend
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +142,27 @@ func (x *Echo) GetHears() []*Leader {
 func (x *Echo) GetHalted() bool {
 	if x != nil {
 		return x.Halted
+	}
+	return false
+}
+
+func (x *Echo) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Echo) GetUnasked() bool {
+	if x != nil {
+		return x.Unasked
+	}
+	return false
+}
+
+func (x *Echo) GetUnwitnessed() bool {
+	if x != nil {
+		return x.Unwitnessed
 	}
 	return false
 }
@@ -297,14 +329,19 @@ var File_internal_wire_route_proto protoreflect.FileDescriptor
 
 const file_internal_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/route.proto\x12\vboreal.wire\"\x1f\n" +
+	"\x19internal/wire/route.proto\x12\vboreal.wire\"?\n" +
 	"\x04Ping\x12\x17\n" +
-	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\"z\n" +
+	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x1e\n" +
+	"\n" +
+	"wants_news\x18\xc4\x04 \x01(\bR\twantsNews\"\xcd\x01\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x11R\x06leader\x12)\n" +
 	"\x05hears\x18\x03 \x03(\v2\x13.boreal.wire.LeaderR\x05hears\x12\x16\n" +
-	"\x06halted\x18\x04 \x01(\bR\x06halted\"^\n" +
+	"\x06halted\x18\x04 \x01(\bR\x06halted\x12\x13\n" +
+	"\x04term\x18\xc4\x04 \x01(\x04R\x04term\x12\x19\n" +
+	"\aunasked\x18\xc5\x04 \x01(\bR\aunasked\x12!\n" +
+	"\vunwitnessed\x18\xc6\x04 \x01(\bR\vunwitnessed\"^\n" +
 	"\x06Leader\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12\"\n" +

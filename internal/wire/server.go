@@ -59,17 +59,18 @@ func (e *Endpoint) NewServer(options ...grpc.ServerOption) *Server {
 	s := &Server{self: e.Self(), nations: len(e.Charter().Nations), admission: newAdmission(e), handshakeWithin: handshakeTimeout}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	for r, access := range e.accesses {
-		pongWithin := 2 * pingAfter
+		pings := keepalive.ServerParameters{Time: pingAfter, Timeout: 2 * pingAfter}
 		if access.patient {
-			pongWithin = health.HangUpAfter
+			pings = keepalive.ServerParameters{Time: restFor + deadAfter, Timeout: health.HangUpAfter}
 		}
 		s.doors[r] = &door{access: access, conns: make(chan net.Conn), stopped: s.stopped, server: grpc.NewServer(append([]grpc.ServerOption{
 			grpc.Creds(alreadyAdmitted{s.admission.tls}),
 			grpc.ForceServerCodecV2(codec{trusted: access.trusted}),
 			grpc.ConnectionTimeout(slowHandshakeTimeout),
-			grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pongWithin}),
+			grpc.KeepaliveParams(pings),
 			grpc.MaxRecvMsgSize(access.requestBytes),
 			grpc.MaxHeaderListSize(16 << 10),
+			grpc.ReadBufferSize(0), // TLS has one
 			grpc.MaxConcurrentStreams(uint32(min(4*(1+access.calls)+access.streamsPerNation*s.nations, maxStreamsPerConnection))),
 			grpc.StaticStreamWindowSize(int32(min(access.requestBytes, streamWindowBytes))),
 			grpc.StaticConnWindowSize(connectionWindowBytes),

@@ -16,11 +16,21 @@ import (
 // certificate, so two that have no version in common part at the handshake, before either can act on a word.
 var versions = fmt.Sprintf("%d-%d", release.OldestWire, release.Wire)
 
-// sharesVersion reads a peer's range. Programs before version 11 state only one number, and so have none.
-func sharesVersion(theirs string) bool {
+// sharedVersion reads a peer's range, and returns the newest version that both work with, or 0. Programs before
+// version 11 state only one number, and so have none.
+func sharedVersion(theirs string) int {
 	var oldest, newest int
-	_, err := fmt.Sscanf(theirs, "%d-%d", &oldest, &newest)
-	return err == nil && max(oldest, release.OldestWire) <= min(newest, release.Wire)
+	if _, err := fmt.Sscanf(theirs, "%d-%d", &oldest, &newest); err != nil || max(oldest, release.OldestWire) > min(newest, release.Wire) {
+		return 0
+	}
+	return min(newest, release.Wire)
+}
+
+// WireWith returns the newest version that this program shared with a peer at their last handshake, or 0.
+func (e *Endpoint) WireWith(peer Identity) int {
+	version, _ := e.versions.shared.Load(peer)
+	newest, _ := version.(int)
+	return newest
 }
 
 // ErrVersion means that a peer's program has no wire version in common with this one.
@@ -29,6 +39,8 @@ var ErrVersion = errors.New("unknown wire version")
 // A versionCheck turns away peers of other versions. It also logs that, since
 // callers take any failure to connect for a cut, and try again in silence.
 type versionCheck struct {
+	shared sync.Map // by Identity
+
 	mu     sync.Mutex
 	logged map[Identity]time.Time // guarded by mu
 }
@@ -36,7 +48,8 @@ type versionCheck struct {
 // admit is for a peer that has a certificate.
 func (v *versionCheck) admit(peer Identity, state tls.ConnectionState) error {
 	theirs := strings.Join(state.PeerCertificates[0].Subject.OrganizationalUnit, ",")
-	if sharesVersion(theirs) {
+	if version := sharedVersion(theirs); version != 0 {
+		v.shared.Store(peer, version)
 		return nil
 	}
 	err := fmt.Errorf("%w: %v speaks %.20q and this program speaks %q; upgrade the older one", ErrVersion, peer, theirs, versions)

@@ -87,7 +87,8 @@ func (x *Challenge) GetHops() uint32 {
 
 type Countersignatures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"` // one for each deed of the plea; empty if it is refused for now
+	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`       // one for each deed of the plea; empty if it is refused for now
+	Holders       []int32                `protobuf:"zigzag32,520,rep,packed,name=holders,proto3" json:"holders,omitempty"` // if an earmark bars any of those: for each, the nation that holds it, or -1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +130,49 @@ func (x *Countersignatures) GetSignatures() [][]byte {
 	return nil
 }
 
+func (x *Countersignatures) GetHolders() []int32 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+type Delivered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivered) Reset() {
+	*x = Delivered{}
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivered) ProtoMessage() {}
+
+func (x *Delivered) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
+func (*Delivered) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+}
+
 type DeedsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
@@ -139,7 +183,7 @@ type DeedsRequest struct {
 
 func (x *DeedsRequest) Reset() {
 	*x = DeedsRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +195,7 @@ func (x *DeedsRequest) String() string {
 func (*DeedsRequest) ProtoMessage() {}
 
 func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[2]
+	mi := &file_internal_wire_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +208,7 @@ func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedsRequest.ProtoReflect.Descriptor instead.
 func (*DeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeedsRequest) GetSatellite() int32 {
@@ -190,7 +234,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +246,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_wire_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +259,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fetched) GetDeeds() []*msg.Signed {
@@ -234,7 +278,7 @@ type CertificatesRequest struct {
 
 func (x *CertificatesRequest) Reset() {
 	*x = CertificatesRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +290,7 @@ func (x *CertificatesRequest) String() string {
 func (*CertificatesRequest) ProtoMessage() {}
 
 func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_wire_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +303,7 @@ func (x *CertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificatesRequest.ProtoReflect.Descriptor instead.
 func (*CertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CertificatesRequest) GetKnown() []byte {
@@ -281,7 +325,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +337,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_wire_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +350,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Carried) GetCertificates() []*msg.Certificate {
@@ -347,7 +391,7 @@ type KeyQuestion struct {
 
 func (x *KeyQuestion) Reset() {
 	*x = KeyQuestion{}
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +403,7 @@ func (x *KeyQuestion) String() string {
 func (*KeyQuestion) ProtoMessage() {}
 
 func (x *KeyQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +416,7 @@ func (x *KeyQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuestion.ProtoReflect.Descriptor instead.
 func (*KeyQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyQuestion) GetHeld() *msg.KeyHeld {
@@ -400,7 +444,7 @@ type KeySignatures struct {
 
 func (x *KeySignatures) Reset() {
 	*x = KeySignatures{}
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +456,7 @@ func (x *KeySignatures) String() string {
 func (*KeySignatures) ProtoMessage() {}
 
 func (x *KeySignatures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +469,7 @@ func (x *KeySignatures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySignatures.ProtoReflect.Descriptor instead.
 func (*KeySignatures) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeySignatures) GetByKey() []byte {
@@ -459,7 +503,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +515,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +528,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cursor) GetNation() int32 {
@@ -531,7 +575,7 @@ type Taken struct {
 
 func (x *Taken) Reset() {
 	*x = Taken{}
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +587,7 @@ func (x *Taken) String() string {
 func (*Taken) ProtoMessage() {}
 
 func (x *Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +600,7 @@ func (x *Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taken.ProtoReflect.Descriptor instead.
 func (*Taken) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Taken) GetAnswer() *msg.Answer {
@@ -581,7 +625,7 @@ type ToStation struct {
 
 func (x *ToStation) Reset() {
 	*x = ToStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +637,7 @@ func (x *ToStation) String() string {
 func (*ToStation) ProtoMessage() {}
 
 func (x *ToStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +650,7 @@ func (x *ToStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToStation.ProtoReflect.Descriptor instead.
 func (*ToStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ToStation) GetAbout() isToStation_About {
@@ -697,7 +741,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +753,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +766,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Booking) GetSatellite() int32 {
@@ -774,7 +818,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +830,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +843,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reply) GetSatellite() int32 {
@@ -846,7 +890,7 @@ type FromStation struct {
 
 func (x *FromStation) Reset() {
 	*x = FromStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +902,7 @@ func (x *FromStation) String() string {
 func (*FromStation) ProtoMessage() {}
 
 func (x *FromStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +915,7 @@ func (x *FromStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromStation.ProtoReflect.Descriptor instead.
 func (*FromStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FromStation) GetAbout() isFromStation_About {
@@ -991,7 +1035,7 @@ type Downlinked struct {
 
 func (x *Downlinked) Reset() {
 	*x = Downlinked{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1047,7 @@ func (x *Downlinked) String() string {
 func (*Downlinked) ProtoMessage() {}
 
 func (x *Downlinked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1060,7 @@ func (x *Downlinked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlinked.ProtoReflect.Descriptor instead.
 func (*Downlinked) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Downlinked) GetContactStart() int64 {
@@ -1045,7 +1089,7 @@ type Passed struct {
 
 func (x *Passed) Reset() {
 	*x = Passed{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1101,7 @@ func (x *Passed) String() string {
 func (*Passed) ProtoMessage() {}
 
 func (x *Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1114,7 @@ func (x *Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Passed.ProtoReflect.Descriptor instead.
 func (*Passed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Passed) GetSatellite() int32 {
@@ -1106,7 +1150,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1162,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1175,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -1169,7 +1213,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1225,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1238,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -1256,7 +1300,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1312,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1325,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -1306,7 +1350,7 @@ type FitRequest struct {
 
 func (x *FitRequest) Reset() {
 	*x = FitRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1362,7 @@ func (x *FitRequest) String() string {
 func (*FitRequest) ProtoMessage() {}
 
 func (x *FitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1375,7 @@ func (x *FitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
 func (*FitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 // Fitness says what a replica would lack as a leader.
@@ -1345,7 +1389,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1401,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1414,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fitness) GetKeyless() int32 {
@@ -1395,7 +1439,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1451,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,20 +1464,21 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 type Health struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`           // it has all that its group had committed a moment ago
-	Corroborated  bool                   `protobuf:"varint,3,opt,name=corroborated,proto3" json:"corroborated,omitempty"` // since it started, the nation's ledger has been compared with its copy
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Current           bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`                                                  // it has all that its group had committed a moment ago
+	Corroborated      bool                   `protobuf:"varint,3,opt,name=corroborated,proto3" json:"corroborated,omitempty"`                                        // since it started, the nation's ledger has been compared with its copy
+	HeardEveryStation bool                   `protobuf:"varint,580,opt,name=heard_every_station,json=heardEveryStation,proto3" json:"heard_every_station,omitempty"` // and with that at each station
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1490,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1503,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1475,6 +1520,13 @@ func (x *Health) GetCorroborated() bool {
 	return false
 }
 
+func (x *Health) GetHeardEveryStation() bool {
+	if x != nil {
+		return x.HeardEveryStation
+	}
+	return false
+}
+
 type Shelf struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
@@ -1485,7 +1537,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1549,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1562,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1537,7 +1589,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1601,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1614,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1589,7 +1641,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1653,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1666,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1639,7 +1691,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1703,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1716,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1682,7 +1734,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1746,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1759,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1764,7 +1816,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1828,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1841,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Count) GetBoot() uint64 {
@@ -1821,11 +1873,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\tChallenge\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04hops\x18\x03 \x01(\rR\x04hops\"9\n" +
+	"\x04hops\x18\x03 \x01(\rR\x04hops\"T\n" +
 	"\x11Countersignatures\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\fR\n" +
-	"signaturesJ\x04\b\x02\x10\x03\"S\n" +
+	"signatures\x12\x19\n" +
+	"\aholders\x18\x88\x04 \x03(\x11R\aholdersJ\x04\b\x02\x10\x03\"\v\n" +
+	"\tDelivered\"S\n" +
 	"\fDeedsRequest\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12%\n" +
 	"\x04held\x18\x02 \x01(\v2\x11.boreal.DeedsHeldR\x04held\"/\n" +
@@ -1913,10 +1967,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"mirrorless\x18\x02 \x01(\bR\n" +
 	"mirrorless\"\x10\n" +
-	"\x0eServingRequest\"L\n" +
+	"\x0eServingRequest\"}\n" +
 	"\x06Health\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\"\n" +
-	"\fcorroborated\x18\x03 \x01(\bR\fcorroboratedJ\x04\b\x02\x10\x03\"7\n" +
+	"\fcorroborated\x18\x03 \x01(\bR\fcorroborated\x12/\n" +
+	"\x13heard_every_station\x18\xc4\x04 \x01(\bR\x11heardEveryStationJ\x04\b\x02\x10\x03\"7\n" +
 	"\x05Shelf\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\rR\x06layout\";\n" +
@@ -1938,14 +1993,16 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Count\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tsteady_ms\x18\x02 \x01(\x03R\bsteadyMs\x12\x14\n" +
-	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xc2\x04\n" +
+	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xa2\x05\n" +
 	"\aPartner\x125\n" +
 	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
 	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
-	"\vCountersign\x12\x0e.boreal.Signed\x1a\x1e.boreal.wire.Countersignatures\x128\n" +
+	"\vCountersign\x12\x0e.boreal.Signed\x1a\x1e.boreal.wire.Countersignatures\x12)\n" +
+	"\aEarmark\x12\x0e.boreal.Signed\x1a\x0e.boreal.Signed\x123\n" +
+	"\aDeliver\x12\x10.boreal.Delivery\x1a\x16.boreal.wire.Delivered\x128\n" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
 	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
@@ -1977,120 +2034,126 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*Challenge)(nil),           // 0: boreal.wire.Challenge
 	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
-	(*DeedsRequest)(nil),        // 2: boreal.wire.DeedsRequest
-	(*Fetched)(nil),             // 3: boreal.wire.Fetched
-	(*CertificatesRequest)(nil), // 4: boreal.wire.CertificatesRequest
-	(*Carried)(nil),             // 5: boreal.wire.Carried
-	(*KeyQuestion)(nil),         // 6: boreal.wire.KeyQuestion
-	(*KeySignatures)(nil),       // 7: boreal.wire.KeySignatures
-	(*Cursor)(nil),              // 8: boreal.wire.Cursor
-	(*Taken)(nil),               // 9: boreal.wire.Taken
-	(*ToStation)(nil),           // 10: boreal.wire.ToStation
-	(*Booking)(nil),             // 11: boreal.wire.Booking
-	(*Reply)(nil),               // 12: boreal.wire.Reply
-	(*FromStation)(nil),         // 13: boreal.wire.FromStation
-	(*Downlinked)(nil),          // 14: boreal.wire.Downlinked
-	(*Passed)(nil),              // 15: boreal.wire.Passed
-	(*Plan)(nil),                // 16: boreal.wire.Plan
-	(*Uplink)(nil),              // 17: boreal.wire.Uplink
-	(*Downlink)(nil),            // 18: boreal.wire.Downlink
-	(*FitRequest)(nil),          // 19: boreal.wire.FitRequest
-	(*Fitness)(nil),             // 20: boreal.wire.Fitness
-	(*ServingRequest)(nil),      // 21: boreal.wire.ServingRequest
-	(*Health)(nil),              // 22: boreal.wire.Health
-	(*Shelf)(nil),               // 23: boreal.wire.Shelf
-	(*Reach)(nil),               // 24: boreal.wire.Reach
-	(*Records)(nil),             // 25: boreal.wire.Records
-	(*TimeRequest)(nil),         // 26: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 27: boreal.wire.Reading
-	(*Count)(nil),               // 28: boreal.wire.Count
-	(*msg.DeedsHeld)(nil),       // 29: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 30: boreal.Signed
-	(*msg.Certificate)(nil),     // 31: boreal.Certificate
-	(*msg.Assents)(nil),         // 32: boreal.Assents
-	(*msg.KeyHeld)(nil),         // 33: boreal.KeyHeld
-	(msg.Log)(0),                // 34: boreal.Log
-	(*msg.Answer)(nil),          // 35: boreal.Answer
-	(*msg.Timetable)(nil),       // 36: boreal.Timetable
-	(*msg.Contact)(nil),         // 37: boreal.Contact
-	(*KeepRequest)(nil),         // 38: boreal.wire.KeepRequest
-	(*KeptRequest)(nil),         // 39: boreal.wire.KeptRequest
-	(*msg.Ask)(nil),             // 40: boreal.Ask
-	(*Newest)(nil),              // 41: boreal.wire.Newest
-	(*KeptPieces)(nil),          // 42: boreal.wire.KeptPieces
-	(*msg.Chunk)(nil),           // 43: boreal.Chunk
+	(*Delivered)(nil),           // 2: boreal.wire.Delivered
+	(*DeedsRequest)(nil),        // 3: boreal.wire.DeedsRequest
+	(*Fetched)(nil),             // 4: boreal.wire.Fetched
+	(*CertificatesRequest)(nil), // 5: boreal.wire.CertificatesRequest
+	(*Carried)(nil),             // 6: boreal.wire.Carried
+	(*KeyQuestion)(nil),         // 7: boreal.wire.KeyQuestion
+	(*KeySignatures)(nil),       // 8: boreal.wire.KeySignatures
+	(*Cursor)(nil),              // 9: boreal.wire.Cursor
+	(*Taken)(nil),               // 10: boreal.wire.Taken
+	(*ToStation)(nil),           // 11: boreal.wire.ToStation
+	(*Booking)(nil),             // 12: boreal.wire.Booking
+	(*Reply)(nil),               // 13: boreal.wire.Reply
+	(*FromStation)(nil),         // 14: boreal.wire.FromStation
+	(*Downlinked)(nil),          // 15: boreal.wire.Downlinked
+	(*Passed)(nil),              // 16: boreal.wire.Passed
+	(*Plan)(nil),                // 17: boreal.wire.Plan
+	(*Uplink)(nil),              // 18: boreal.wire.Uplink
+	(*Downlink)(nil),            // 19: boreal.wire.Downlink
+	(*FitRequest)(nil),          // 20: boreal.wire.FitRequest
+	(*Fitness)(nil),             // 21: boreal.wire.Fitness
+	(*ServingRequest)(nil),      // 22: boreal.wire.ServingRequest
+	(*Health)(nil),              // 23: boreal.wire.Health
+	(*Shelf)(nil),               // 24: boreal.wire.Shelf
+	(*Reach)(nil),               // 25: boreal.wire.Reach
+	(*Records)(nil),             // 26: boreal.wire.Records
+	(*TimeRequest)(nil),         // 27: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 28: boreal.wire.Reading
+	(*Count)(nil),               // 29: boreal.wire.Count
+	(*msg.DeedsHeld)(nil),       // 30: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 31: boreal.Signed
+	(*msg.Certificate)(nil),     // 32: boreal.Certificate
+	(*msg.Assents)(nil),         // 33: boreal.Assents
+	(*msg.KeyHeld)(nil),         // 34: boreal.KeyHeld
+	(msg.Log)(0),                // 35: boreal.Log
+	(*msg.Answer)(nil),          // 36: boreal.Answer
+	(*msg.Timetable)(nil),       // 37: boreal.Timetable
+	(*msg.Contact)(nil),         // 38: boreal.Contact
+	(*KeepRequest)(nil),         // 39: boreal.wire.KeepRequest
+	(*KeptRequest)(nil),         // 40: boreal.wire.KeptRequest
+	(*msg.Ask)(nil),             // 41: boreal.Ask
+	(*msg.Delivery)(nil),        // 42: boreal.Delivery
+	(*Newest)(nil),              // 43: boreal.wire.Newest
+	(*KeptPieces)(nil),          // 44: boreal.wire.KeptPieces
+	(*msg.Chunk)(nil),           // 45: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	29, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	30, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	31, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	30, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	32, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
-	33, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
-	34, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
-	30, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	30, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	35, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
-	36, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
-	11, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	12, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	30, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	30, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	30, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	30, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
-	14, // 17: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	16, // 18: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	15, // 19: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
-	30, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	37, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	30, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	30, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	38, // 24: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
-	39, // 25: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
-	8,  // 26: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	30, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	31, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	32, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	31, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	33, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
+	34, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
+	35, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
+	31, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	31, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	36, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
+	37, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	12, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
+	13, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	31, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	31, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	31, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	31, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	15, // 17: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	17, // 18: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	16, // 19: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
+	31, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	38, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	31, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	31, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	39, // 24: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
+	40, // 25: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
+	9,  // 26: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
 	0,  // 27: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	40, // 28: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	30, // 29: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	2,  // 30: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	4,  // 31: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	6,  // 32: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	26, // 33: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	38, // 34: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
-	39, // 35: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
-	10, // 36: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	26, // 37: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
-	17, // 38: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	26, // 39: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	21, // 40: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	19, // 41: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	23, // 42: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	23, // 43: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	41, // 44: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
-	42, // 45: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
-	43, // 46: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	30, // 47: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	9,  // 48: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 49: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	3,  // 50: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	5,  // 51: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	7,  // 52: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	27, // 53: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	41, // 54: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
-	42, // 55: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
-	13, // 56: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	28, // 57: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	18, // 58: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	27, // 59: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	22, // 60: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	20, // 61: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	24, // 62: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	25, // 63: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	44, // [44:64] is the sub-list for method output_type
-	24, // [24:44] is the sub-list for method input_type
+	41, // 28: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	31, // 29: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	31, // 30: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
+	42, // 31: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
+	3,  // 32: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	5,  // 33: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	7,  // 34: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	27, // 35: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	39, // 36: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	40, // 37: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	11, // 38: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	27, // 39: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	18, // 40: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	27, // 41: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	22, // 42: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	20, // 43: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	24, // 44: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	24, // 45: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	43, // 46: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	44, // 47: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	45, // 48: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	31, // 49: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	10, // 50: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 51: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	31, // 52: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
+	2,  // 53: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
+	4,  // 54: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	6,  // 55: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	8,  // 56: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	28, // 57: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	43, // 58: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	44, // 59: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	14, // 60: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	29, // 61: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	19, // 62: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	28, // 63: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	23, // 64: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	21, // 65: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	25, // 66: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	26, // 67: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	46, // [46:68] is the sub-list for method output_type
+	24, // [24:46] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2102,19 +2165,19 @@ func file_internal_wire_wire_proto_init() {
 		return
 	}
 	file_internal_wire_keeper_proto_init()
-	file_internal_wire_wire_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[11].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),
 		(*ToStation_Reply)(nil),
 		(*ToStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[14].OneofWrappers = []any{
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
 		(*FromStation_Passed)(nil),
 		(*FromStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[17].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[18].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 	}
@@ -2124,7 +2187,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

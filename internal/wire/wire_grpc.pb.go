@@ -29,6 +29,8 @@ const (
 	Partner_Pulse_FullMethodName        = "/boreal.wire.Partner/Pulse"
 	Partner_Borrow_FullMethodName       = "/boreal.wire.Partner/Borrow"
 	Partner_Countersign_FullMethodName  = "/boreal.wire.Partner/Countersign"
+	Partner_Earmark_FullMethodName      = "/boreal.wire.Partner/Earmark"
+	Partner_Deliver_FullMethodName      = "/boreal.wire.Partner/Deliver"
 	Partner_Deeds_FullMethodName        = "/boreal.wire.Partner/Deeds"
 	Partner_Certificates_FullMethodName = "/boreal.wire.Partner/Certificates"
 	Partner_HoldsKey_FullMethodName     = "/boreal.wire.Partner/HoldsKey"
@@ -49,10 +51,14 @@ type PartnerClient interface {
 	Follow(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[msg.Chunk], error)
 	// Pulse gives a nation's signed Pulse: the server's own, or one that it fetches for the caller.
 	Pulse(ctx context.Context, in *Challenge, opts ...grpc.CallOption) (*msg.Signed, error)
-	// Borrow asks the nation for quota. It answers once the deeds are countersigned, or says that they are late.
+	// Borrow asks the nation for quota. It answers an early ask once it has debited the loans, and any other once they are countersigned or late.
 	Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error)
 	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
 	Countersign(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*Countersignatures, error)
+	// Earmark answers a signed Word of the caller's nation with signed Yeses.
+	Earmark(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*msg.Signed, error)
+	// Deliver brings the caller's countersignatures of deeds that the nation waits for.
+	Deliver(ctx context.Context, in *msg.Delivery, opts ...grpc.CallOption) (*Delivered, error)
 	// Deeds gives the first that the caller lacks of the nation's deeds for one hour of one
 	// satellite, and of all that those rest on.
 	Deeds(ctx context.Context, in *DeedsRequest, opts ...grpc.CallOption) (*Fetched, error)
@@ -142,6 +148,26 @@ func (c *partnerClient) Countersign(ctx context.Context, in *msg.Signed, opts ..
 	return out, nil
 }
 
+func (c *partnerClient) Earmark(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*msg.Signed, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(msg.Signed)
+	err := c.cc.Invoke(ctx, Partner_Earmark_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *partnerClient) Deliver(ctx context.Context, in *msg.Delivery, opts ...grpc.CallOption) (*Delivered, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Delivered)
+	err := c.cc.Invoke(ctx, Partner_Deliver_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *partnerClient) Deeds(ctx context.Context, in *DeedsRequest, opts ...grpc.CallOption) (*Fetched, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Fetched)
@@ -196,10 +222,14 @@ type PartnerServer interface {
 	Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error
 	// Pulse gives a nation's signed Pulse: the server's own, or one that it fetches for the caller.
 	Pulse(context.Context, *Challenge) (*msg.Signed, error)
-	// Borrow asks the nation for quota. It answers once the deeds are countersigned, or says that they are late.
+	// Borrow asks the nation for quota. It answers an early ask once it has debited the loans, and any other once they are countersigned or late.
 	Borrow(context.Context, *msg.Ask) (*Taken, error)
 	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
 	Countersign(context.Context, *msg.Signed) (*Countersignatures, error)
+	// Earmark answers a signed Word of the caller's nation with signed Yeses.
+	Earmark(context.Context, *msg.Signed) (*msg.Signed, error)
+	// Deliver brings the caller's countersignatures of deeds that the nation waits for.
+	Deliver(context.Context, *msg.Delivery) (*Delivered, error)
 	// Deeds gives the first that the caller lacks of the nation's deeds for one hour of one
 	// satellite, and of all that those rest on.
 	Deeds(context.Context, *DeedsRequest) (*Fetched, error)
@@ -237,6 +267,12 @@ func (UnimplementedPartnerServer) Borrow(context.Context, *msg.Ask) (*Taken, err
 }
 func (UnimplementedPartnerServer) Countersign(context.Context, *msg.Signed) (*Countersignatures, error) {
 	return nil, status.Error(codes.Unimplemented, "method Countersign not implemented")
+}
+func (UnimplementedPartnerServer) Earmark(context.Context, *msg.Signed) (*msg.Signed, error) {
+	return nil, status.Error(codes.Unimplemented, "method Earmark not implemented")
+}
+func (UnimplementedPartnerServer) Deliver(context.Context, *msg.Delivery) (*Delivered, error) {
+	return nil, status.Error(codes.Unimplemented, "method Deliver not implemented")
 }
 func (UnimplementedPartnerServer) Deeds(context.Context, *DeedsRequest) (*Fetched, error) {
 	return nil, status.Error(codes.Unimplemented, "method Deeds not implemented")
@@ -372,6 +408,42 @@ func _Partner_Countersign_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Partner_Earmark_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(msg.Signed)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Earmark(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Earmark_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Earmark(ctx, req.(*msg.Signed))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Partner_Deliver_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(msg.Delivery)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PartnerServer).Deliver(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Partner_Deliver_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PartnerServer).Deliver(ctx, req.(*msg.Delivery))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Partner_Deeds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeedsRequest)
 	if err := dec(in); err != nil {
@@ -470,6 +542,14 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Countersign",
 			Handler:    _Partner_Countersign_Handler,
+		},
+		{
+			MethodName: "Earmark",
+			Handler:    _Partner_Earmark_Handler,
+		},
+		{
+			MethodName: "Deliver",
+			Handler:    _Partner_Deliver_Handler,
 		},
 		{
 			MethodName: "Deeds",

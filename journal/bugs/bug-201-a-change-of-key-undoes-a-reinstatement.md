@@ -102,3 +102,11 @@ Both tests fail without the check, and passed 20 times. Nothing broke on real pr
 Of three rivals that were sent to three replicas at once, one was cast in each of 36 tries. Without the check, two or three were in 2 tries of 12.
 A vote for a grant, a revocation or a reinstatement was sent to twelve replicas at once, so that repeats crossed it and its ruling. Each got 200.
 Two grants that name no mandate and are put at once may get the same number. The later is now refused, and must be put again.
+
+## What is left is a limit
+Among three nations or fewer, a [sequence](../one-sequence-of-rulings.md) would need every nation's signature, so one that is cut off or hostile could block every reinstatement. We keep the majority there.
+Grants can then cross, and one more grant mends it. [The limits](../../docs/limits.md#rulings-and-stolen-keys) say so.
+
+## Open again
+Calling it a limit fixed nothing, so it is a known issue again. `TestAmongThreeNationsReinstatementsThatCrossLeaveTheNewKeyInCommand` and
+`TestAmongThreeNationsGrantsThatCrossBringNoOldKeyBack` are back unchanged, and are expected to fail.

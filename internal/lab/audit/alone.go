@@ -100,10 +100,13 @@ func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses
 		}
 	case e.barred(s.nation, *r.Satellite, s.sent, answer.Answered):
 		return 0, false
+	case o != nil && o.Reason == "timetable_pending" && *r.Satellite >= e.Charter.Founders() && s.sent < e.AdditionHeard[s.nation]+noticed:
+		return 0, false // the nation was still fitting the satellite into its timetables
 	case o != nil && o.Reason == "uncleared" && e.awaitsTestimony(s.nation, *r.Satellite, s.sent, answer.Answered):
 		return 0, false
 	}
-	return e.plainRoom(lanes.of(e, s.nation, *r.Satellite), s.sent, answer)
+	start, fits = e.plainRoom(lanes.of(e, s.nation, *r.Satellite), s.sent, answer)
+	return start, fits && !e.mayBeRetired(*r.Satellite, start+r.DurationS, answer.Answered)
 }
 
 // keyAway reports whether the record shows a nation without a new key, at some time between two others.
@@ -170,8 +173,8 @@ func (e *evidence) plainlyOpenFrom(lane *laneUse, sent time.Duration, answer *re
 func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.Exchange) (start int64, ok bool) {
 	r, from := answer.Request, e.plainlyOpenFrom(lane, sent, answer)
 	for block := range e.Charter.Dealt(lane.satellite, lane.nation, from, min(r.NotAfter, e.Run.Mission(sent)+e.Charter.HorizonS)) {
-		g := record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: r.DurationS}
-		if !g.Granted() || g.End() > block.End || g.Start/3600 != (g.End()-1)/3600 {
+		g := record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: e.slewS(lane.satellite) + r.DurationS} // with its slew
+		if r.DurationS <= 0 || !e.suits(r, lane.satellite) || g.End() > block.End || g.Start/3600 != (g.End()-1)/3600 {
 			continue
 		}
 		need := lane.spent[g.Start/3600]
@@ -187,7 +190,7 @@ func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.E
 				}
 			}
 		}
-		if !lent && !exceeds(need, e.Charter.Share(lane.satellite, lane.nation)) && e.uplinkHasRoom(lane, g.Start, sent, answer.Answered) {
+		if !lent && !e.closed(g, answer.Answered) && !exceeds(need, e.Charter.Share(lane.satellite, lane.nation)) && e.uplinkHasRoom(lane, g.Start, sent, answer.Answered) {
 			return g.Start, true
 		}
 	}
@@ -207,5 +210,5 @@ func (e *evidence) ownContactEnds(lane *laneUse, sent, answered time.Duration) i
 
 func (e *evidence) countsOn(nation int, c record.Contact, sent, answered time.Duration) bool {
 	return e.Charter.Stations[c.Station].Nation == nation && e.cutoff(c) >= answered+notice &&
-		!e.stationUpset[c.Station].touch(sent-promised, answered)
+		!e.stationUpset[c.Station].touch(sent-promised, answered) && e.agreeOn(nation, c, span{sent, e.Run.Wall(c.End)})
 }

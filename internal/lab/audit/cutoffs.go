@@ -56,7 +56,7 @@ func (e *evidence) lastChance(s *story) (record.Contact, bool) {
 		return record.Contact{}, false
 	}
 	contacts := e.contacts[s.last.Satellite]
-	contacts = contacts[:sort.Search(len(contacts), func(i int) bool { return contacts[i].End > s.last.Start })]
+	contacts = contacts[:sort.Search(len(contacts), func(i int) bool { return contacts[i].End > e.claimed(s.last.Grant).start })]
 	for i, c := range slices.Backward(contacts) {
 		if cutoff := e.cutoff(c); e.reaches(s.nation, c.Station, cutoff-notice, cutoff) {
 			hoped := slices.ContainsFunc(contacts[i+1:], func(later record.Contact) bool {

@@ -45,7 +45,7 @@ func (e *evidence) heardFrom(nation, satellite int, after time.Duration) time.Du
 	for _, c := range contacts[first:] {
 		from, to := e.cutoff(c)-notice, e.Run.Wall(c.End)+toSave
 		if from >= after && e.reaches(nation, c.Station, from, to) && !e.stationUpset[c.Station].touch(from, to) &&
-			!e.nationUpset[nation].touch(from, to) && !e.satelliteOut[satellite].touch(from, to) {
+			!e.nationUpset[nation].touch(from, to) && !e.satelliteOut[satellite].touch(from, to) && e.agreeOn(nation, c, span{from, to}) {
 			return to
 		}
 	}

@@ -22,6 +22,9 @@ type evidence struct {
 	contacts [][]record.Contact // by satellite, then by end
 	pulses   [][]*record.Pulse  // by nation, then by when they were answered
 
+	flights         []flight // by satellite
+	stationClosures []record.Notice
+
 	deeds map[deedID]*deed
 	hours map[satelliteHour]*hour // those that some deed is about
 
@@ -52,8 +55,11 @@ func gather(r *record.Record) *evidence {
 		entry := &r.SatelliteLog[i]
 		e.logs[entry.Satellite] = append(e.logs[entry.Satellite], entry)
 	}
+	e.gatherFlights()
 	for _, c := range r.Contacts {
-		e.contacts[c.Satellite] = append(e.contacts[c.Satellite], c)
+		if e.dependable(c) {
+			e.contacts[c.Satellite] = append(e.contacts[c.Satellite], c)
+		}
 	}
 	for _, contacts := range e.contacts {
 		slices.SortFunc(contacts, func(a, b record.Contact) int { return cmp.Compare(a.End, b.End) })
@@ -143,6 +149,8 @@ func continues(grant record.Motion, satellite int) uint32 {
 		return grant.Mandate
 	case len(grant.Continues) == 1:
 		return grant.Continues[0]
+	case len(grant.Satellites) == 0 && satellite >= len(grant.Continues): // it was added
+		return slices.Min(grant.Continues)
 	case len(grant.Satellites) == 0:
 		return grant.Continues[satellite]
 	}

@@ -46,10 +46,11 @@ type Fate struct {
 
 // Waits sums up some waits, in milliseconds of wall time.
 type Waits struct {
-	N   int     `json:"n"`
-	P50 float64 `json:"p50"`
-	P99 float64 `json:"p99"`
-	Max float64 `json:"max"`
+	N    int     `json:"n"`
+	P50  float64 `json:"p50"`
+	P99  float64 `json:"p99"`
+	P999 float64 `json:"p999"`
+	Max  float64 `json:"max"`
 }
 
 // SumUp sorts waits and takes their percentiles, by nearest rank.
@@ -58,10 +59,10 @@ func SumUp(waits []time.Duration) Waits {
 		return Waits{}
 	}
 	slices.Sort(waits)
-	at := func(percent int) float64 {
-		return math.Round(float64(waits[(len(waits)*percent+99)/100-1])/1e3) / 1e3
+	at := func(perMille int) float64 {
+		return math.Round(float64(waits[(len(waits)*perMille+999)/1000-1])/1e3) / 1e3
 	}
-	return Waits{N: len(waits), P50: at(50), P99: at(99), Max: at(100)}
+	return Waits{N: len(waits), P50: at(500), P99: at(990), P999: at(999), Max: at(1000)}
 }
 
 // ClassWaits has the waits of each class. Queued is no firm answer, so it has
@@ -158,7 +159,7 @@ func (e *evidence) borrowed() map[*story]bool {
 	borrowed := map[*story]bool{}
 	for _, grants := range e.grants {
 		for _, s := range grants {
-			for block := range e.Charter.Deal(s.last.Satellite, s.last.Start, s.last.End()) {
+			for block := range e.Charter.Deal(s.last.Satellite, e.claimed(s.last.Grant).start, s.last.End()) {
 				if block.Nation != s.nation {
 					borrowed[s] = true
 				}

@@ -22,7 +22,7 @@ func TestWaitsAreClassedByTheCharterAndCountFromWhenDue(t *testing.T) {
 
 	f := sc.audit(t).Figures
 	want := ClassWaits{
-		Own: Waits{2, 10, 1e9, 1e9}, Borrowed: Waits{2, 10, 100, 100}, Refused: Waits{1, 1010, 1010, 1010}, WorstP99: 1e9, Max: 1e9,
+		Own: Waits{2, 10, 1e9, 1e9, 1e9}, Borrowed: Waits{2, 10, 100, 100, 100}, Refused: Waits{1, 1010, 1010, 1010, 1010}, WorstP99: 1e9, Max: 1e9,
 	}
 	if f.WaitMs != want {
 		t.Errorf("waits are %+v, want %+v", f.WaitMs, want)
@@ -94,7 +94,7 @@ func TestAnOrderThatACatchUpDelaysDoesNotCountAsBefore(t *testing.T) {
 	sc.own(9000, 45*sec)
 	sc.order(1, 0, sc.dealt(0, 1, 9000), 49*sec).answer().Answered = 52 * sec
 	sc.own(9500, 54*sec) // when it is over
-	if got, want := sc.audit(t).Figures.CatchUp, (CatchUp{4, 10, 1, 3000, 1, Waits{1, 3000, 3000, 3000}}); got != want {
+	if got, want := sc.audit(t).Figures.CatchUp, (CatchUp{4, 10, 1, 3000, 1, Waits{1, 3000, 3000, 3000, 3000}}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

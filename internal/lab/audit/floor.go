@@ -8,8 +8,8 @@ import (
 )
 
 // A lender's floor is reckoned for each kind of satellite and hour, in typical orders. It counts
-// how many of each length would fit what the lender holds, claimed or not, on all satellites of that kind.
-// No loan may bring a count below a quarter of that for the charter share, or below half if
+// how many of each length would fit what the lender has left of its share and could still use alone, on all satellites of that kind.
+// No loan may bring a count below a quarter of that for the whole charter share, or below half if
 // the hour is more than farAheadS away. A loan that lowers no count is always allowed.
 const farAheadS = 6 * 3600
 
@@ -62,9 +62,22 @@ func windows(runs []run, from, durationS int64) (n int64) {
 // fitting counts how many of each typical order fit an account on a satellite from a time on.
 func (a account) fitting(model *charter.Satellite, from int64) (n counts) {
 	for i, o := range typical[model.Kind] {
-		n[i] = int32(max(0, min(windows(a.runs, from, o.durationS), a.held.EnergyJ/o.budget.EnergyJ, a.held.StorageMB/o.budget.StorageMB)))
+		n[i] = int32(max(0, min(windows(a.runs, from, model.SlewS+o.durationS), a.held.EnergyJ/o.budget.EnergyJ, a.held.StorageMB/o.budget.StorageMB)))
 	}
 	return n
+}
+
+// within returns what an account has left of a charter share. What partners have lent or given is no part of a floor.
+func (a account) within(share account) account {
+	left := account{held: lesser(a.held, share.held)}
+	for _, held := range a.runs {
+		for _, dealt := range share.runs {
+			if both := (run{max(held.start, dealt.start), min(held.end, dealt.end)}); both.start < both.end {
+				left.runs = append(left.runs, both)
+			}
+		}
+	}
+	return left
 }
 
 // usableAlone is the first second of a satellite that a nation could use if it were cut off.
@@ -102,7 +115,7 @@ func (h *holdings) replayFloor(key fleetHour) timeline[floorCounts] {
 		var before floorCounts
 		for _, at := range slices.Compact(moments) {
 			from := h.usableAlone(key.nation, satellite, max(at, -time.Minute))
-			if now := (floorCounts{accounts.at(at).fitting(model, from), accounts[0].value.fitting(model, from)}); now != before {
+			if now := (floorCounts{accounts.at(at).within(accounts[0].value).fitting(model, from), accounts[0].value.fitting(model, 0)}); now != before {
 				differences, before = append(differences, step[floorCounts]{at, now.plus(before, -1)}), now
 			}
 		}
@@ -122,14 +135,16 @@ type reserve struct {
 	kind    charter.Kind
 	account account
 	from    int64
+	slewS   int64
 }
 
 // reserve takes the lender's account as it was at the end of a span, and the least room that the
 // rest of the fleet gave it at any moment of that span.
 func (h *holdings) reserve(lender int, key satelliteHour, during span) reserve {
+	accounts := h.slot(key).accounts[lender]
 	r := reserve{
-		kind: h.Charter.Satellites[key.satellite].Kind, account: h.slot(key).accounts[lender].at(during.to),
-		from: h.usableAlone(lender, key.satellite, during.to),
+		kind: h.Charter.Satellites[key.satellite].Kind, account: accounts.at(during.to).within(accounts[0].value),
+		from: h.usableAlone(lender, key.satellite, during.to), slewS: h.slewS(key.satellite),
 	}
 	oneIn := int32(4)
 	if key.hour*3600-h.Run.Mission(during.from) > farAheadS {
@@ -162,7 +177,7 @@ func (r *reserve) spares(window run) bool {
 			if left >= r.orders[i] {
 				break
 			}
-			left += int32(windows([]run{{held.start, min(held.end, window.start)}, {max(held.start, window.end), held.end}}, r.from, o.durationS))
+			left += int32(windows([]run{{held.start, min(held.end, window.start)}, {max(held.start, window.end), held.end}}, r.from, r.slewS+o.durationS))
 		}
 		if left < r.orders[i] {
 			return false

@@ -175,7 +175,7 @@ func (h *holdings) replaySlot(key satelliteHour) *slot {
 		s.changes = append(s.changes, change{t.debited, t.Giver, -1, budget, t}, change{t.credited, t.Receiver, 1, budget, t})
 	}
 	for _, c := range h.claims[key.satellite] {
-		if c.Start < (key.hour+1)*3600 && c.End() > key.hour*3600 {
+		if h.claimed(c.Grant).start < (key.hour+1)*3600 && c.End() > key.hour*3600 {
 			s.claims = append(s.claims, c)
 		}
 		if c.Start/3600 == key.hour {

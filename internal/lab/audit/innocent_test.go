@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -151,6 +152,7 @@ var innocent = map[string]func(*scene){
 }
 
 func TestTheInnocentGoFree(t *testing.T) {
+	maps.Copy(innocent, withinPhysics)
 	for name, play := range innocent {
 		t.Run(name, func(t *testing.T) {
 			sc := newScene(t)

@@ -50,7 +50,7 @@ func (h *holdings) local(fates []Fate) Local {
 }
 
 func (h *holdings) heldSeconds(nation int, g record.Grant, at time.Duration) bool {
-	for t := g.Start; t < g.End(); {
+	for t := h.claimed(g).start; t < g.End(); {
 		runs := h.slot(satelliteHour{g.Satellite, t / 3600}).accounts[nation].at(at).runs
 		i := sort.Search(len(runs), func(i int) bool { return runs[i].end > t })
 		if i == len(runs) || runs[i].start > t {

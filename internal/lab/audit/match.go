@@ -37,7 +37,7 @@ func (e *evidence) fits(o *record.Order, r *record.Request) bool {
 		return o.State == record.Expired || o.State == record.Cancelled
 	case o.State == record.Held && r.Acknowledge != "in_turn", o.State == record.Accepted && o.LaneNumber == 0:
 		return false
-	case r.Satellite != nil && *r.Satellite != o.Satellite:
+	case !e.suits(r, o.Satellite):
 		return false
 	case r.Satellite == nil && e.Charter.Satellites[o.Satellite].Kind != charter.Imaging:
 		return false

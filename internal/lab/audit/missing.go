@@ -41,7 +41,7 @@ func misnamed(o *record.Order) string {
 	switch {
 	case mustName && len(named) == 0:
 		return "names nobody for its reason, " + o.Reason
-	case !waits && len(slices.Concat(m.Stations, m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses)) > 0:
+	case !waits && len(slices.Concat(m.Stations, m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses, m.Holders)) > 0:
 		return "names someone for a final reason, " + o.Reason
 	case o.Retryable != (waits && o.State == record.Refused):
 		return fmt.Sprintf("has retryable %v for its reason, %s", o.Retryable, o.Reason)
@@ -69,9 +69,9 @@ func (e *evidence) blamesTheBlameless(s *story, x *record.Exchange, from time.Du
 	}
 	// A nation publishes two days ahead, and takes some seconds to catch up on that after its founding or an outage.
 	const publishedS = 47 * 3600
-	if end := x.Request.NotAfter; end != 0 && end < e.Run.Mission(from)+publishedS && from > promised && !e.Run.InventedSky {
+	if end := x.Request.NotAfter; end != 0 && end < e.Run.Mission(from)+publishedS && from > promised && !e.Run.Simulated {
 		for _, nation := range m.Timetables {
-			if e.inTouch(s.nation, nation, from-promised, to) {
+			if e.inTouch(s.nation, nation, from-promised, to) && !e.anyAstray(s.nation, nation, span{from, to}) {
 				return fmt.Sprintf("names the timetable of nation %d, which nothing kept from coming", nation)
 			}
 		}
@@ -83,7 +83,7 @@ func (e *evidence) blamesTheBlameless(s *story, x *record.Exchange, from time.Du
 // That is in an hour in which the partner never granted or lent anything, and the order's nation had the energy and storage.
 func (e *evidence) heldByTheSilent(s *story, x *record.Exchange, lanes laneUses) (partner int, held bool) {
 	r := x.Request
-	if x.Order.State != record.Refused || x.Order.Reason != "no_time" || r.Satellite == nil || r.Target != nil || e.Run.Shared || e.Run.InventedSky || len(e.Votes) > 0 ||
+	if x.Order.State != record.Refused || x.Order.Reason != "no_time" || r.Satellite == nil || r.Target != nil || e.Run.Shared || e.Run.Simulated || len(e.Votes) > 0 ||
 		*r.Satellite < 0 || *r.Satellite >= len(e.grants) {
 		return 0, false // a simulated or shared Accord may have terms that rule a loan out, as may a ruling
 	}
@@ -98,7 +98,8 @@ func (e *evidence) heldByTheSilent(s *story, x *record.Exchange, lanes laneUses)
 			need.EnergyJ, need.StorageMB = need.EnergyJ+r.EnergyJ, need.StorageMB+r.StorageMB
 			_, used := lanes.of(e, partner, lane.satellite).spent[hour]
 			_, usedBefore := lanes.of(e, partner, lane.satellite).spent[hour-1]
-			if block.Start+r.DurationS <= min(block.End, (hour+1)*3600) && !used && !usedBefore && e.hours[satelliteHour{lane.satellite, hour}] == nil &&
+			if block.Start+e.slewS(lane.satellite)+r.DurationS <= min(block.End, (hour+1)*3600) && !used && !usedBefore && e.hours[satelliteHour{lane.satellite, hour}] == nil &&
+				!e.closed(record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: block.End - block.Start}, x.Answered) &&
 				!exceeds(need, e.Charter.Share(lane.satellite, s.nation)) && e.uplinkHasRoom(lane, block.Start, s.sent, x.Answered) {
 				return partner, true
 			}

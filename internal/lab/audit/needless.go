@@ -114,10 +114,7 @@ func (q *windowSearch) search() *chance {
 	case q.Target == nil || q.Run.InventedSky:
 		return nil
 	}
-	for _, s := range q.sky().Opportunities(q.Target[0], q.Target[1], from, to, math.MaxInt) {
-		if q.Satellite != nil && *q.Satellite != s.Satellite {
-			continue
-		}
+	for s := range q.usefulSightings(q.sky(), q.Request, from, to) {
 		if c := q.searchOn(s.Satellite, run{s.Start, s.End}); c != nil {
 			return c
 		}
@@ -130,7 +127,7 @@ func (q *windowSearch) searchOn(satellite int, within run) *chance {
 	for _, end := range q.laneEnds(satellite)[q.nation].during(q.span) {
 		within.start = max(within.start, end.value)
 	}
-	if within.end-within.start < q.DurationS || q.revoked(q.nation, satellite) {
+	if within.end-within.start < q.DurationS || !q.suits(q.Request, satellite) || q.revoked(q.nation, satellite) || q.astray(q.nation, satellite, span{-never, q.to}) {
 		return nil
 	}
 	linked := span{q.sent - noticed, q.to}
@@ -141,7 +138,7 @@ func (q *windowSearch) searchOn(satellite int, within run) *chance {
 	contact := q.nextContact(satellite, q.to, func(station int) bool {
 		return side[q.Charter.Stations[station].Nation] && !q.stationOut[station].touch(linked.from, linked.to)
 	})
-	for from := max(within.start, contact.End); from <= within.end-q.DurationS; from = (from/3600 + 1) * 3600 {
+	for from := max(within.start, min(contact.End, within.end)+q.slewS(satellite)); from <= within.end-q.DurationS; from = (from/3600 + 1) * 3600 {
 		lastStart := min(within.end-q.DurationS, from/3600*3600+3599)
 		if c := q.searchHour(satellite, side, run{from, lastStart + q.DurationS}); c != nil {
 			c.contact = contact
@@ -182,6 +179,8 @@ func (q *windowSearch) searchHour(satellite int, side []bool, within run) *chanc
 	if budget, _ := q.budget(first, side, nil); exceeds(need, budget) {
 		return nil
 	}
+	slewS := q.slewS(satellite)
+	within.start -= slewS
 	holders := q.holders(satellite, side, within)
 	var c *chance
 	reserves := map[int64][]reserve{}
@@ -195,7 +194,7 @@ func (q *windowSearch) searchHour(satellite int, side []bool, within run) *chanc
 		if free++; holders[i] == nobody {
 			free = 0
 		}
-		if free < q.DurationS {
+		if free < slewS+q.DurationS {
 			continue
 		}
 		if c == nil {
@@ -205,7 +204,7 @@ func (q *windowSearch) searchHour(satellite int, side []bool, within run) *chanc
 			}
 		}
 		c.start, c.holders = within.start+int64(i+1)-q.DurationS, c.holders[:0]
-		window, spared := run{c.start, c.start + q.DurationS}, true
+		window, spared := run{c.start - slewS, c.start + q.DurationS}, true
 		for t := window.start; t < window.end && spared; t++ {
 			if holder := int(holders[t-within.start]); t == window.start || t%3600 == 0 || holder != c.holders[len(c.holders)-1] {
 				c.holders, spared = append(c.holders, holder), reservesIn(t / 3600)[holder].spares(window)
@@ -327,8 +326,13 @@ func (q *windowSearch) holders(satellite int, side []bool, within run) []int16 {
 		}
 		for _, c := range s.claims {
 			if c.from <= q.to && c.to > q.from {
-				fill(part(max(c.Start, hour*3600), c.End()), nobody)
+				fill(part(max(q.claimed(c.Grant).start, hour*3600), c.End()), nobody)
 			}
+		}
+	}
+	for _, blackout := range q.flights[satellite].blackouts {
+		if blackout.Sent <= q.to {
+			fill(part(blackout.Closed[0], blackout.Closed[1]), nobody)
 		}
 	}
 	return holders

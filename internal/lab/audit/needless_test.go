@@ -202,26 +202,30 @@ func TestNeedlessAllowsForTheFloor(t *testing.T) {
 	// on satellite 0. So a quarter takes 19 more. For half, orders of 7 s bind first: it takes a whole
 	// share of another satellite and 31 more.
 	const quarterJ, halfJ, far = 19 * 1200, 31 * 1400, 8*3600 + 600
-	// If only three imagers count, a share holds 210 orders of 6 s, and 53 of them must stay.
-	const spareOfThreeJ = 84_000 - 53*1200
 	spendOthers := func(r refusal) {
 		r.spend(0, r.share.EnergyJ, sec)
 		r.spend(2, r.share.EnergyJ, sec)
 	}
-	closeLanes := func(r refusal, energyJ int64) {
+	// The lender keeps all of two more imagers, but could not use them alone. They still count in the share.
+	outOfReach := func(r refusal, keptJ int64) {
 		spendOthers(r)
-		r.drain()
+		r.drain(keptJ, 0, r.share.EnergyJ, r.share.EnergyJ)
+	}
+	closeLanes := func(r refusal, keptJ int64) {
+		outOfReach(r, keptJ)
 		r.order(1, 3, r.dealt(3, 1, 11_000), sec)
 		r.order(1, 4, r.dealt(4, 1, 11_000), sec)
-		r.EnergyJ = energyJ
 	}
-	missContacts := func(r refusal, energyJ int64) {
-		spendOthers(r)
-		r.drain()
+	missContacts := func(r refusal, keptJ int64) {
+		outOfReach(r, keptJ)
 		r.Contacts = slices.DeleteFunc(r.Contacts, func(c record.Contact) bool {
 			return c.Station == 1 && c.Satellite >= 3 && c.Start > r.Run.Began+1000
 		})
-		r.EnergyJ = energyJ
+	}
+	giftBeyondTheShare := func(r refusal, keptJ int64) {
+		spendOthers(r)
+		r.drain(r.share.EnergyJ, keptJ)
+		r.move(record.Deed{Giver: 2, Receiver: 1, Satellite: 1, Hour: r.start / 3600, EnergyJ: r.share.EnergyJ}, sec, 2*sec)
 	}
 	topUp := func(r refusal, credited time.Duration) {
 		spendOthers(r)
@@ -259,9 +263,11 @@ func TestNeedlessAllowsForTheFloor(t *testing.T) {
 		{name: "below it a lender may still lend what lowers no count", from: far,
 			needless: func(r refusal) { r.drain() }, innocent: func(r refusal) { r.drain(); spendOthers(r) }},
 		{name: "it counts nothing behind the lender's lanes",
-			needless: func(r refusal) { closeLanes(r, spareOfThreeJ) }, innocent: func(r refusal) { closeLanes(r, spareOfThreeJ+1) }},
+			needless: func(r refusal) { closeLanes(r, quarterJ) }, innocent: func(r refusal) { closeLanes(r, quarterJ-1) }},
 		{name: "nor what its own stations can no longer reach",
-			needless: func(r refusal) { missContacts(r, spareOfThreeJ) }, innocent: func(r refusal) { missContacts(r, spareOfThreeJ+1) }},
+			needless: func(r refusal) { missContacts(r, quarterJ) }, innocent: func(r refusal) { missContacts(r, quarterJ-1) }},
+		{name: "nor what a partner has given it", from: far,
+			needless: func(r refusal) { giftBeyondTheShare(r, halfJ) }, innocent: func(r refusal) { giftBeyondTheShare(r, halfJ-1) }},
 		{name: "it must allow the loan for the whole second before",
 			needless: func(r refusal) { topUp(r, 18900*milli) }, innocent: func(r refusal) { topUp(r, 19100*milli) }},
 		{name: "it keeps storage",

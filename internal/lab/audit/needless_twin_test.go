@@ -200,18 +200,19 @@ func (tw *twin) earliest(s *twinState, nation, satellite int, at time.Duration, 
 	return start - tw.first
 }
 
-// fit counts the orders of one duration that fit a nation's seconds of an hour, less a window, and some energy.
+// fit counts the orders of one duration that fit what a nation has left of its share of an hour, less a window, with some energy.
 func (tw *twin) fit(s *twinState, nation, satellite int, hour, from int64, less run, energyJ, durationS int64) (n int64) {
 	length := int64(0)
 	for t := max(from, hour*3600); t < (hour+1)*3600; t++ {
-		if length++; int(s.holder[satellite][t]) != nation || less.start <= t && t < less.end {
+		if length++; int(s.holder[satellite][t]) != nation || int(tw.states[0].holder[satellite][t]) != nation || less.start <= t && t < less.end {
 			length = 0
 		}
 		if length == durationS {
 			n, length = n+1, 0
 		}
 	}
-	return min(n, energyJ/(200*durationS), tw.Charter.Share(satellite, nation).StorageMB/(100*durationS))
+	share := tw.Charter.Share(satellite, nation)
+	return min(n, min(energyJ, share.EnergyJ)/(200*durationS), share.StorageMB/(100*durationS))
 }
 
 // mayLend reports whether a lender's floor allows a loan of a window and some energy.
@@ -227,7 +228,7 @@ func (tw *twin) mayLend(x *record.Exchange, lender int, hour int64, window run, 
 				s, dealt := tw.states[tick], tw.states[0]
 				from := tw.earliest(s, lender, each, tick*twinTick+milli, []int{lender})
 				held += tw.fit(s, lender, each, hour, from, run{}, s.held[each][hour][lender], durationS)
-				share += tw.fit(dealt, lender, each, hour, from, run{}, dealt.held[each][hour][lender], durationS)
+				share += tw.fit(dealt, lender, each, hour, 0, run{}, dealt.held[each][hour][lender], durationS)
 			}
 			if (held-lost)*oneIn < share {
 				return false

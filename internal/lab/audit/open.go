@@ -11,7 +11,9 @@ import (
 // This file has what the audit lets pass only because a known bug is still open. A check that fails for
 // such a reason calls excuse, so the report still tells of it. Whoever fixes a bug deletes its part.
 
-const bugRolledBack = 284 // a nation whose disks were all rolled back can spend what it has given, or give what it has spent
+// A rollback that nothing within reach shows lets a nation spend what it has given, which is a stated limit.
+// A record doesn't say what was within reach, so the audit excuses that after any rollback.
+const bugRolledBack = 60
 
 // An Excused is the violations of one check that are put down to one of the README's known issues.
 type Excused struct {

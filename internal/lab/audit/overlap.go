@@ -52,7 +52,7 @@ func (e *evidence) caughtOnBoard(s *story, f *Finding) {
 		} else {
 			f.violate(says, e.tell(s))
 		}
-	case "out_of_order", "malformed":
+	case "out_of_order", "malformed", "under_cost":
 		f.violate(says, e.tell(s))
 	}
 }

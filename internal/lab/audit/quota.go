@@ -45,7 +45,7 @@ func (s *story) hadRightTo(t second) bool {
 		return t.holder == s.nation
 	}
 	return t.dealtTo == s.nation || slices.ContainsFunc(t.hour.deeds, func(d *deed) bool {
-		return d.Receiver == s.nation && d.arrivedAfter <= s.grantedBy && d.moves(t.at)
+		return d.Receiver == s.nation && s.mayCountOn(d) && d.moves(t.at)
 	})
 }
 
@@ -55,11 +55,11 @@ func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, 
 		deeds = slices.DeleteFunc(slices.Clone(h.deeds), func(d *deed) bool { return d.Giver != nation && d.Receiver != nation })
 	}
 	share := e.Charter.Share(key.satellite, nation)
-	// most is the most that the nation can have held at a moment.
-	most := func(at time.Duration) charter.Budget {
+	// most is the most that the nation can have held at a moment, or that a grant can then have counted on.
+	most := func(at time.Duration, s *story) charter.Budget {
 		held := share
 		for _, d := range deeds {
-			if d.Receiver == nation && d.arrivedAfter <= at {
+			if d.Receiver == nation && (s == nil || s.mayCountOn(d)) {
 				held.EnergyJ, held.StorageMB = held.EnergyJ+d.EnergyJ, held.StorageMB+d.StorageMB
 			}
 			if d.Giver == nation && d.madeBy <= at {
@@ -69,7 +69,7 @@ func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, 
 		return held
 	}
 	for s, used := range claiming(grants) {
-		if held := most(s.grantedBy); s.grantedBy <= e.Run.Read && exceeds(used, held) {
+		if held := most(s.grantedBy, s); s.grantedBy <= e.Run.Read && exceeds(used, held) {
 			f.violate("nation %d held at most %+v of %s, but claimed %+v with %v", nation, held, e.hourName(key), used, e.tell(s))
 			return
 		}
@@ -80,7 +80,7 @@ func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, 
 			kept.EnergyJ, kept.StorageMB = kept.EnergyJ+s.last.EnergyJ, kept.StorageMB+s.last.StorageMB
 		}
 	}
-	if held := most(never); exceeds(kept, held) {
+	if held := most(never, nil); exceeds(kept, held) {
 		f.violate("nation %d holds %+v of %s after all deeds, but its orders claim %+v", nation, held, e.hourName(key), kept)
 	}
 }

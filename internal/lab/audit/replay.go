@@ -22,16 +22,17 @@ type deedID struct {
 // A deed is one that some nation listed.
 type deed struct {
 	*record.Deed
-	listedBy     []int
-	late         bool // its giver may have made it after the holdings were read
-	creditedLate bool // its receiver may have got it after that
-	awaited      bool // it arrived only during the final reading
-	applied      bool
-	pending      bool // its giver had not published it when its list was read
-	kept         bool // its giver's own list has it, just as it is here
-	madeAfter    time.Duration
-	madeBy       time.Duration
-	arrivedAfter time.Duration // its receiver can't have had it any sooner
+	listedBy      []int
+	late          bool // its giver may have made it after the holdings were read
+	creditedLate  bool // its receiver may have got it after that
+	awaited       bool // it arrived only during the final reading
+	applied       bool
+	pending       bool // its giver had not published it when its list was read
+	kept          bool // its giver's own list has it, just as it is here
+	madeAfter     time.Duration
+	madeBy        time.Duration
+	arrivedAfter  time.Duration // its receiver can't have had it any sooner
+	promisedAfter time.Duration // nor its giver's promise of it
 }
 
 // An hour is one hour of one satellite after all its deeds, as they were signed.
@@ -140,15 +141,16 @@ func (e *evidence) dateDeeds() {
 		if e.Run.DeedsRead > 0 {
 			d.madeBy = min(d.madeBy, e.Run.DeedsRead)
 		}
-		if d.arrivedAfter = d.madeAfter; d.pending {
-			d.arrivedAfter = max(d.madeAfter, e.Run.Read)
-		}
+		d.promisedAfter = d.madeAfter
 		for _, f := range e.Faults {
 			// A cut is sure only well inside the times that the record gives for it.
 			across := f.Do == record.Cut && slices.Contains(f.Nations, d.Giver) != slices.Contains(f.Nations, d.Receiver)
 			if across && f.From+time.Second <= d.madeAfter {
-				d.arrivedAfter = max(d.arrivedAfter, f.To-time.Second)
+				d.promisedAfter = max(d.promisedAfter, f.To-time.Second)
 			}
+		}
+		if d.arrivedAfter = d.promisedAfter; d.pending {
+			d.arrivedAfter = max(d.promisedAfter, e.Run.Read)
 		}
 	}
 }
@@ -238,8 +240,8 @@ type second struct {
 
 func (e *evidence) seconds(g record.Grant) iter.Seq[second] {
 	return func(yield func(second) bool) {
-		h := e.hours[satelliteHour{g.Satellite, g.Start / 3600}]
-		for block := range e.Charter.Deal(g.Satellite, g.Start, g.End()) {
+		h := e.hours[satelliteHour{g.Satellite, e.claimed(g).start / 3600}]
+		for block := range e.Charter.Deal(g.Satellite, e.claimed(g).start, g.End()) {
 			for t := block.Start; t < block.End; t++ {
 				if t%3600 == 0 {
 					h = e.hours[satelliteHour{g.Satellite, t / 3600}]
@@ -259,7 +261,7 @@ func (e *evidence) seconds(g record.Grant) iter.Seq[second] {
 // hoursOf yields the hours that a grant touches, if they have deeds.
 func (e *evidence) hoursOf(g record.Grant) iter.Seq[*hour] {
 	return func(yield func(*hour) bool) {
-		for at := g.Start / 3600; at <= (g.End()-1)/3600; at++ {
+		for at := e.claimed(g).start / 3600; at <= (g.End()-1)/3600; at++ {
 			if h := e.hours[satelliteHour{g.Satellite, at}]; h != nil && !yield(h) {
 				return
 			}

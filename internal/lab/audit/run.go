@@ -9,11 +9,13 @@ import (
 	"accord.example/boreal/internal/rules/onboard"
 )
 
+// On an uplink below ampleBitS, one lost contact leaves the others too little room.
+const ampleBitS = 32_000
+
 // grantsRun counts the grants that did not run though no fault stood in their way, since an Accord could
 // keep every other promise by expiring them all. It counts by nation, so that a small one can't hide among the rest.
 // Each may lose a tenth, or two: the record doesn't show when a busy host kept a station or a satellite from its work.
 func grantsRun(e *evidence, f *Finding) {
-	const ampleBitS = 32_000 // on a thinner uplink, one lost contact leaves the others too little room
 	if e.Charter.UplinkBitS < ampleBitS {
 		return
 	}
@@ -87,5 +89,5 @@ func (e *evidence) deliverable(s *story) bool {
 			}
 		}
 	}
-	return s.grantedBy < start && e.heardFrom(s.nation, satellite, s.grantedBy) < start
+	return s.grantedBy < start && e.heardFrom(s.nation, satellite, s.grantedBy) < start && !e.spoiled(s)
 }

@@ -190,12 +190,13 @@ func (s *story) endingOnBoard() *onboard.Entry {
 	return nil
 }
 
-// doomed reports whether a revocation ended the order, or is bound to.
+// doomed reports whether a revocation or a retirement ended the order, or is bound to.
 func (e *evidence) doomed(s *story) bool {
 	if s.last == nil || s.ran != nil || s.last.State == record.Executed {
 		return false
 	}
-	return s.last.Reason == "revoked" || s.last.Reason == "superseded" || s.granted() && e.votedAgainst(s.nation, s.last.Mandate, s.last.Satellite)
+	return s.last.Reason == "revoked" || s.last.Reason == "superseded" || s.last.Reason == "retired" || s.last.Spoiled == "retired" ||
+		s.granted() && e.votedAgainst(s.nation, s.last.Mandate, s.last.Satellite)
 }
 
 // told is an order's story in one line. It is put together only if it is printed.

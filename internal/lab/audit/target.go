@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -20,16 +21,17 @@ const (
 // the start of the window to its end, and to be run on that point. Only the
 // satellite's position is taken from the system.
 func targetsInView(e *evidence, f *Finding) {
-	for satellite, grants := range e.grants {
-		flight := orbit.NewPropagator(e.Charter.Satellites[satellite].Orbit)
+	for _, grants := range e.grants {
 		for _, s := range grants {
-			target := s.target()
-			if target == nil {
+			r := s.aimedRequest()
+			if r == nil {
 				continue
 			}
+			target := r.Target
 			f.Judged++
+			flight := e.grantedBy(s, *target)
 			for t := s.last.Start; t <= s.last.End() && !e.Run.InventedSky; t++ {
-				if angle := offNadirDeg(flight, t, *target); angle > reachDeg+roundingDeg {
+				if angle := offNadirDeg(flight, t, *target); angle > maxOffNadirDeg(r)+roundingDeg {
 					f.violate("%v is for %v, which at t=%d is out of view: %.2f degrees off nadir", e.tell(s), *target, t-e.Run.Began, angle)
 					break
 				}
@@ -41,17 +43,21 @@ func targetsInView(e *evidence, f *Finding) {
 	}
 }
 
-// target is that of the request which made the order. If none was answered, it is
-// that of one which may have.
-func (s *story) target() *[2]float64 {
+func maxOffNadirDeg(r *record.Request) float64 {
+	return min(reachDeg, *cmp.Or(r.MaxOffNadirDeg, new(float64(reachDeg))))
+}
+
+// aimedRequest is the request which made the order, if that has a target. If none was answered, it is
+// one which may have.
+func (s *story) aimedRequest() *record.Request {
 	i := slices.IndexFunc(s.exchanges, func(x *record.Exchange) bool { return x.Verb == record.Submit && x.Order != nil })
 	if i < 0 {
 		i = slices.IndexFunc(s.exchanges, func(x *record.Exchange) bool { return x.Verb == record.Submit && !x.Rejected() })
 	}
-	if i < 0 {
+	if i < 0 || s.exchanges[i].Request.Target == nil {
 		return nil
 	}
-	return s.exchanges[i].Request.Target
+	return s.exchanges[i].Request
 }
 
 // offNadirDeg is the angle at a satellite between the Earth's centre and a point

@@ -18,7 +18,7 @@ func endingsAreTrue(e *evidence, f *Finding) {
 		for l := range e.looks(s) {
 			lie := e.untruth(s, l)
 			if lie == "" {
-				lie = untrueRan(s, l.State, l.Reason, l.Ran) + e.mistimed(s, l)
+				lie = untrueRan(s, l.State, l.Reason, l.Ran) + e.mistimed(s, l) + e.untrueSpoilage(s, l) + e.untrueAwaiting(s, l)
 			}
 			if lie != "" {
 				f.violate("%v %s", e.tell(s), lie)

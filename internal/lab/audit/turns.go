@@ -56,7 +56,9 @@ func (e *evidence) secondsInTurn(s *story, f *Finding) {
 	if !known {
 		return
 	}
-	overlaps := func(run record.Seconds) bool { return run.Start < s.last.End() && s.last.Start < run.Start+run.LengthS }
+	overlaps := func(run record.Seconds) bool {
+		return run.Start < s.last.End() && e.claimed(s.last.Grant).start < run.Start+run.LengthS
+	}
 	for h := range e.hoursOf(s.last.Grant) {
 		for _, d := range h.deeds {
 			if d.Giver == s.nation && granted.Deeds < d.Number && d.Number <= freed.Deeds && slices.ContainsFunc(d.Time, overlaps) {
@@ -104,9 +106,16 @@ func (e *evidence) budgetInTurn(key satelliteHour, nation int, grants []*story, 
 		}
 		had := share
 		for _, d := range credits {
-			if s.grant != nil && d.arrivedAfter <= s.grant.grantedBy || s.deed != nil && d.arrivedAfter <= s.deed.madeBy {
+			if s.grant != nil && s.grant.mayCountOn(d) || s.deed != nil && d.arrivedAfter <= s.deed.madeBy {
 				had.EnergyJ, had.StorageMB = had.EnergyJ+d.EnergyJ, had.StorageMB+d.StorageMB
 			}
+		}
+		// An order that awaits a loan may have overdrawn the hour. A deed is then to blame only for what it adds to that.
+		if s.deed != nil && s.takes.EnergyJ == 0 {
+			had.EnergyJ = taken.EnergyJ
+		}
+		if s.deed != nil && s.takes.StorageMB == 0 {
+			had.StorageMB = taken.StorageMB
 		}
 		if exceeds(taken, had) {
 			var last any = e.tell(s.grant)

@@ -65,9 +65,12 @@ func (p *Panel) Serve(ctx context.Context, accord *launch.Accord, report func(do
 	routes.HandleFunc("GET /{secret}/status", func(w http.ResponseWriter, r *http.Request) {
 		reply(w, http.StatusOK, p.status(r.Context()))
 	})
+	routes.HandleFunc("GET /{secret}/elements", p.serveElements)
+	p.crises.Go(func() { p.trackDaily(report) })
 	for name, control := range map[string]func(context.Context, Request) (string, error){
 		"cut": p.cut, "slow": p.slow, "heal": p.heal, "crisis": p.startCrisis,
 		"kill": p.kill, "pause": p.pause, "resume": p.resume, "restart": p.restart,
+		"burn": p.burn,
 	} {
 		routes.HandleFunc("POST /{secret}/"+name, func(w http.ResponseWriter, r *http.Request) {
 			var done string

@@ -31,6 +31,12 @@ func (r Remote) Status(ctx context.Context) (status Status, err error) {
 	return status, err
 }
 
+// Elements returns a file of OMMs that says where every satellite truly is.
+func (r Remote) Elements(ctx context.Context) (text json.RawMessage, err error) {
+	err = r.call(ctx, http.MethodGet, "elements", nil, &text)
+	return text, err
+}
+
 func (r Remote) call(ctx context.Context, method, path string, body []byte, into any) error {
 	request, err := http.NewRequestWithContext(ctx, method, string(r)+"/"+path, bytes.NewReader(body))
 	if err != nil {

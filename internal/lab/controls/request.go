@@ -30,6 +30,8 @@ type Request struct {
 	Replica   Name `json:"replica,omitempty"` // a number, "leader" or "all"
 	Station   Name `json:"station,omitempty"`
 	Satellite Name `json:"satellite,omitempty"`
+
+	MS float64 `json:"m_s,omitempty"` // of a burn
 }
 
 // A Name is a name from the charter, or a number, quoted or not.

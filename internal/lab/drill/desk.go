@@ -18,7 +18,7 @@ type desk struct {
 	nation   int
 	client   *client.Client   // goes to the leader, and fails over
 	replicas []*client.Client // each makes one attempt at one replica
-	lines    chan struct{}    // holds a token for each request under way
+	limiter  callLimiter
 
 	pulses     []atomic.Pointer[record.Pulse] // the latest, by replica
 	working    atomic.Int64                   // when a replica last said that it takes orders
@@ -81,11 +81,17 @@ func (d *drill) observe(ctx context.Context, k *desk, replica int, a client.Atte
 
 func recordedOrder(o *client.Order) record.Order {
 	order := record.Order{
-		Nation: o.Nation, ID: o.ID, Serial: o.Serial, State: record.State(o.State), Reason: o.Reason,
+		Nation: o.Nation, ID: o.ID, Serial: o.Serial, State: record.State(o.State), Reason: o.Reason, Spoiled: o.Spoiled,
 		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
 	}
 	if order.Ran = string(o.Ran); o.Started != nil {
 		order.Started = [2]int64{o.Started.Earliest.Unix(), o.Started.Latest.Unix()}
+	}
+	order.AwaitsLoansFrom = o.AwaitsLoansFrom
+	if d := o.Data; d != nil && o.State.Ended() {
+		if order.Data = (record.Data{State: string(d.State), Reason: d.Reason}); d.Came != nil {
+			order.Data.Station, order.Data.At = d.Came.Station, d.Came.At.Unix()
+		}
 	}
 	if order.Retryable = o.Retryable; o.Missing != nil {
 		order.Missing = record.Missing(*o.Missing)
@@ -110,7 +116,6 @@ func recordedOrder(o *client.Order) record.Order {
 // when it is back. A call to a nation that is merely slow is never given up, since dialling
 // again would slow the nation more.
 func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call func(context.Context) (client.Order, error)) (client.Order, error) {
-	begun.Ready = d.now()
 	// The attempts themselves may outlive the record.
 	abandon := func(sent time.Duration) (client.Order, error) {
 		x := begun
@@ -118,18 +123,9 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 		d.note(func(r *record.Record) { r.Exchanges = append(r.Exchanges, x) })
 		return client.Order{}, ctx.Err()
 	}
-	select {
-	case k.lines <- struct{}{}:
-	default:
-		select {
-		case k.lines <- struct{}{}:
-			begun.HeldBack = d.now() - begun.Ready
-		case <-ctx.Done():
-			begun.HeldBack = d.now() - begun.Ready
-			return abandon(d.now())
-		}
+	if ctx.Err() != nil {
+		return abandon(d.now())
 	}
-	defer func() { <-k.lines }()
 	const look = time.Second / 2
 	sent := d.now()
 	for ctx = context.WithValue(ctx, purpose{}, &begun); ; {

@@ -100,10 +100,15 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	breaking, heal := context.WithCancel(ctx)
 	defer heal()
 	for _, event := range d.workload.Events {
-		if event.Fault != nil && d.played(event) {
+		switch {
+		case event.Fault == nil || !d.played(event):
+		case event.Fault.OfFlight():
+			faults.Go(func() { d.announce(breaking, event.At, event.Fault) })
+		default:
 			faults.Go(func() { d.suffer(ctx, breaking, event.At, event.Fault) })
 		}
 	}
+	watchers.Go(func() { d.trackDaily(scoring) })
 	calling, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	d.send(calling, &calls)

@@ -55,8 +55,9 @@ func TestSmoke(t *testing.T) {
 		t.Errorf("the drill should have borrowed, cut and killed; it had %d borrowed grants, a catch-up of %v s and faults %+v",
 			report.WaitMs.Borrowed.N, report.CatchUpS, result.Record.Faults)
 	}
+	beyondSmoke := []string{"revocations_hold", "lost_ledger_halts", "targets_are_lit", "darkness_is_true", "time_to_slew", "blackouts_hold", "outages_hold"}
 	for _, check := range report.Checks {
-		if check.Judged == 0 && check.Check != "revocations_hold" && check.Check != "lost_ledger_halts" {
+		if check.Judged == 0 && !slices.Contains(beyondSmoke, check.Check) {
 			t.Errorf("%s had nothing to judge", check.Check)
 		}
 	}

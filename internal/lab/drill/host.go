@@ -37,8 +37,8 @@ func spreadConfig(w *workload.Workload, spread launch.Spread, dir, binary string
 		return launch.Config{}, errors.New("a workload for several machines must say when it ends")
 	}
 	for _, e := range w.Events {
-		if f := e.Fault; f != nil && f.Do != workload.Cut && f.Do != workload.CutLink && f.Do != workload.Slow && f.Do != workload.Revoke {
-			return launch.Config{}, fmt.Errorf("the workload has a %s, and the faults of an Accord on several machines are cut, cut_link, slow and revoke", f.Do)
+		if f := e.Fault; f != nil && f.Do != workload.Cut && f.Do != workload.CutLink && f.Do != workload.Slow && f.Do != workload.Revoke && !f.OfFlight() {
+			return launch.Config{}, fmt.Errorf("the workload has a %s, and the faults of an Accord on several machines are cut, cut_link, slow, revoke, blackout, outage and burn", f.Do)
 		}
 	}
 	config := launchConfig(w, dir, binary)
@@ -115,7 +115,7 @@ func (d *drill) keepSchedule(ctx context.Context, accord *launch.Accord) error {
 	var cuts sync.WaitGroup
 	errs := make([]error, len(d.workload.Events))
 	for i, e := range d.workload.Events {
-		if e.Fault == nil || e.Fault.Do == workload.Revoke || !d.played(e) {
+		if e.Fault == nil || e.Fault.Do == workload.Revoke || e.Fault.OfFlight() || !d.played(e) {
 			continue
 		}
 		cuts.Go(func() {

@@ -130,11 +130,12 @@ func launchConfig(w *workload.Workload, dir, binary string) launch.Config {
 	config := launch.Config{
 		Dir: filepath.Join(dir, "accord"), Binary: binary, Speed: h.Speed,
 		Size:                 h.Size(),
+		Burns:                w.Truth(0).Burns,
 		UnevenLinks:          func(way links.Way) links.Conditions { return conditions(h.Link(way.From, way.To)) },
 		SatellitesPerProcess: (h.Satellites + mostProcesses - 1) / mostProcesses,
 	}
 	for _, event := range w.Events {
-		if f := event.Fault; f != nil && f.Satellite != nil && !slices.Contains(config.Alone, *f.Satellite) {
+		if f := event.Fault; f != nil && f.Satellite != nil && !f.OfFlight() && !slices.Contains(config.Alone, *f.Satellite) {
 			config.Alone = append(config.Alone, *f.Satellite)
 		}
 	}
@@ -166,7 +167,12 @@ func Running(ctx context.Context, w *workload.Workload, c *charter.Charter, prof
 		return nil, fmt.Errorf("the workload is for %d nations, %d satellites and %d stations, but the charter has %d, %d and %d",
 			h.Nations, h.Satellites, h.Stations, len(c.Nations), len(c.Satellites), len(c.Stations))
 	}
-	if options.FaultCommand == "" && slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Fault != nil && e.Fault.Do != workload.Revoke }) {
+	if w.Truth(0).Burns != nil {
+		return nil, errors.New("the workload has a burn, and the drill can't move satellites that it did not start")
+	}
+	if options.FaultCommand == "" && slices.ContainsFunc(w.Events, func(e workload.Event) bool {
+		return e.Fault != nil && e.Fault.Do != workload.Revoke && !e.Fault.OfFlight()
+	}) {
 		return nil, errors.New("the workload has faults, and the drill can't break an Accord that it did not start: give --fault-command")
 	}
 	d, err := newDrill(w, c, profile, options)
@@ -223,11 +229,11 @@ func newDrill(w *workload.Workload, c *charter.Charter, profile client.Profile, 
 // begin fixes the workload's time 0 on both clocks.
 func (d *drill) begin(wall time.Time, mission int64) {
 	for _, k := range d.desks {
-		k.lines = make(chan struct{}, d.linesFor(k.nation))
+		k.limiter.free = d.linesFor(k.nation)
 	}
 	now := time.Now()
 	d.began = now.Add(wall.Sub(now)) // with a monotonic reading
-	d.run.BeganUnixMs, d.run.Began = wall.UnixMilli(), mission
+	d.run.BeganUnixMs, d.run.Began, d.run.Truth = wall.UnixMilli(), mission, d.workload.Truth(mission)
 	d.record.Run = d.run
 }
 

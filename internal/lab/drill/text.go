@@ -17,9 +17,9 @@ type line struct{ Name, Value string }
 
 // A waitRow is one class of answers.
 type waitRow struct {
-	Name          string
-	N             int
-	P50, P99, Max string
+	Name                string
+	N                   int
+	P50, P99, P999, Max string
 }
 
 func (r *Report) verdict() string {
@@ -32,9 +32,9 @@ func (r *Report) verdict() string {
 func (r *Report) waitRows() []waitRow {
 	row := func(name string, w audit.Waits) waitRow {
 		if w.N == 0 {
-			return waitRow{name, 0, "-", "-", "-"}
+			return waitRow{name, 0, "-", "-", "-", "-"}
 		}
-		return waitRow{name, w.N, milliseconds(w.P50), milliseconds(w.P99), milliseconds(w.Max)}
+		return waitRow{name, w.N, milliseconds(w.P50), milliseconds(w.P99), milliseconds(w.P999), milliseconds(w.Max)}
 	}
 	w := r.WaitMs
 	return []waitRow{row("own", w.Own), row("borrowed", w.Borrowed), row("refused", w.Refused), row("queued", w.Queued)}
@@ -101,9 +101,9 @@ func byReason(counts map[string]int) string {
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(to io.Writer) error {
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "\nwait\tn\tp50\tp99\tmax\n")
+	fmt.Fprintf(w, "\nwait\tn\tp50\tp99\tp99.9\tmax\n")
 	for _, row := range r.waitRows() {
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", row.Name, row.N, row.P50, row.P99, row.Max)
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\n", row.Name, row.N, row.P50, row.P99, row.P999, row.Max)
 	}
 	fmt.Fprintln(w)
 	for _, l := range r.lines() {

@@ -27,6 +27,7 @@ import (
 	"accord.example/boreal/internal/satellite"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // Config says what to run and where. Only Dir is required.
@@ -38,7 +39,8 @@ type Config struct {
 
 	// These are fixed when the Accord is founded. To resume, leave them zero or
 	// give them again.
-	Size charter.Size
+	Size  charter.Size
+	Burns []truth.Burn // that are known beforehand, in seconds since the charter's start; Burn makes others
 	// SatellitesPerProcess above 1 saves processes and their memory; how much was not measured. It is
 	// off because satellites that share a process fail together. Raise it if a fleet of thousands
 	// must fit on one machine. See journal/a-whole-accord-on-one-machine.md.
@@ -224,7 +226,7 @@ func (a *Accord) RunAt(wall time.Time) (clock.Setting, error) {
 	}
 	go a.folder.keepAlive(a.stopping)
 	a.clock.Set(setting)
-	for _, p := range slices.Concat(a.processes, a.rosters.stations(false)) {
+	for _, p := range slices.Concat(a.processes, a.rosters.processes(false)) {
 		err = errors.Join(err, p.change(p.retime))
 	}
 	time.Sleep(time.Until(setting.Wall))
@@ -242,7 +244,7 @@ func (a *Accord) Advance(by time.Duration) error {
 		return err
 	}
 	a.clock.Set(setting)
-	for _, p := range slices.Concat(a.processes, a.rosters.stations(false)) {
+	for _, p := range slices.Concat(a.processes, a.rosters.processes(false)) {
 		err = errors.Join(err, p.change(p.retime))
 	}
 	return err
@@ -255,7 +257,7 @@ func (a *Accord) Stop() error { return a.stop() }
 func (a *Accord) shutDown() error {
 	close(a.stopping)
 	var ending sync.WaitGroup
-	for _, p := range slices.Concat(a.processes, a.rosters.stations(true)) {
+	for _, p := range slices.Concat(a.processes, a.rosters.processes(true)) {
 		ending.Go(p.retire)
 	}
 	ending.Wait()
@@ -281,7 +283,7 @@ func (a *Accord) Clock() *clock.Clock { return a.clock }
 // APIs returns the base URL of each of a nation's replicas.
 func (a *Accord) APIs(nation int) []string {
 	var urls []string
-	for _, replica := range a.edition().Nations[nation].Replicas {
+	for _, replica := range a.Edition().Nations[nation].Replicas {
 		urls = append(urls, "http://"+replica.API)
 	}
 	return urls

@@ -21,6 +21,7 @@ import (
 const (
 	memoFile     = "accord.json"
 	charterFile  = "charter.yaml"
+	truthFile    = "truth.json" // only if satellites can leave the charter's orbits
 	lockFile     = "accord.lock"
 	keysDir      = "keys"
 	dataDir      = "data"
@@ -114,7 +115,7 @@ func (f *folder) claim(ctx context.Context) (err error) {
 	}
 	if _, err := os.Stat(f.path(lockFile)); errors.Is(err, fs.ErrNotExist) {
 		// Founding clears these, so they must not be somebody else's.
-		for _, name := range []string{memoFile, charterFile, keysDir, dataDir, logsDir, clocksDir, snapshotsDir} {
+		for _, name := range []string{memoFile, charterFile, truthFile, keysDir, dataDir, logsDir, clocksDir, snapshotsDir} {
 			if _, err := os.Lstat(f.path(name)); err == nil {
 				return fmt.Errorf("%s is not an Accord's folder but has %q in it; choose an empty one", f.dir, name)
 			}

@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/durable"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 func (f *folder) found(config Config) error {
@@ -29,6 +30,15 @@ func (f *folder) found(config Config) error {
 	}
 	if err := f.saveSecrets(keys); err != nil {
 		return err
+	}
+	if config.Size.Physical || config.Burns != nil {
+		fleet := truth.Truth{Drifts: config.Size.Physical, Burns: slices.Clone(config.Burns)}
+		for i := range fleet.Burns {
+			fleet.Burns[i].At += c.Start.Unix()
+		}
+		if err := fleet.Save(f.path(truthFile)); err != nil {
+			return err
+		}
 	}
 	f.charter = c
 	f.memo = memo{

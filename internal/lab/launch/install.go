@@ -34,8 +34,9 @@ func (a *Accord) installAll() (err error) {
 	return err
 }
 
+// program has no link of its own for a station or satellite that was added.
 func (p *process) program() string {
-	if !p.accord.config.Upgradable {
+	if !p.accord.config.Upgradable || p.accord.hosts[p.id()] == nil {
 		return p.accord.config.Binary
 	}
 	return p.accord.folder.path(programsDir, filepath.Base(p.dataDir), filepath.Base(p.accord.config.Binary))

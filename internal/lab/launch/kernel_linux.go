@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,13 +20,15 @@ func boundToParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
-// makeThreadPatient gives the calling thread looser timers and a lower priority, which a child
-// that it forks inherits. Timers that may be a few milliseconds late share their wake-ups. The
-// lower priority lets the launcher, which carries every link, and the user's own commands go
-// first. Both only save time, so it doesn't matter if the kernel refuses.
-func makeThreadPatient() {
-	const slackNs, niceness = 5_000_000, 5
-	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, slackNs, 0)
+// loosenTimers lets the timers of the calling thread, and of a child that it forks, be so late. They then share their
+// wake-ups, and Go's monitor thread polls less. It only saves time, so it doesn't matter if the kernel refuses.
+func loosenTimers(slack time.Duration) {
+	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0)
+}
+
+// lowerPriority is inherited in the same way. It lets the launcher, which carries every link, and the user's own commands go first.
+func lowerPriority() {
+	const niceness = 5
 	if raw, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
 		_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, 20-raw+niceness) // the kernel reports 20 less the niceness
 	}

@@ -5,6 +5,7 @@ package launch
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // Only Linux can kill a child with its parent and show what another process is
@@ -13,7 +14,9 @@ import (
 
 func boundToParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func makeThreadPatient() {}
+func loosenTimers(time.Duration) {}
+
+func lowerPriority() {}
 
 func hasStopped(int) bool { return true }
 

@@ -54,7 +54,7 @@ func (a *Accord) layOut() {
 			numbers = append(numbers, strconv.Itoa(i))
 		}
 		add(a.newProcess("satellite-"+numbers[0], min(len(satellites), 2), hosted, addresses,
-			"satellite", "--satellite", strings.Join(numbers, ","), "--keys", f.satelliteKeys(), "--log-dir", a.LogDir()))
+			f.withTruth("satellite", "--satellite", strings.Join(numbers, ","), "--keys", f.satelliteKeys(), "--log-dir", a.LogDir())...))
 	}
 }
 
@@ -72,6 +72,9 @@ func (a *Accord) newStation(i int, address string) *process {
 	return a.newProcess(fmt.Sprintf("station-%d", i), 1, []wire.Identity{Station(i).Identity()}, []string{address},
 		"station", "--station", strconv.Itoa(i), "--key", a.folder.stationKey(i), "--log-dir", a.LogDir())
 }
+
+// large reports whether the Accord has so many processes that their wake-ups are worth saving.
+func (a *Accord) large() bool { return len(a.Charter.Stations)+len(a.folder.Hosts) > 100 }
 
 // crowded reports whether merely waking the processes takes much of the machine.
 func (a *Accord) crowded() bool {

@@ -162,7 +162,11 @@ func (p *process) spawn() error {
 		// keep that thread for as long as the child lives. It ends with us.
 		runtime.LockOSThread()
 		if p.accord.crowded() {
-			makeThreadPatient()
+			loosenTimers(5 * time.Millisecond)
+			lowerPriority()
+		} else if p.accord.large() {
+			loosenTimers(3 * time.Millisecond)
+			lowerPriority()
 		}
 		var err error
 		if p.cores != nil {

@@ -11,11 +11,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"accord.example/boreal/internal/rules/roster"
+	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -23,24 +25,24 @@ import (
 const addedKeysDir = "added"
 
 // A rosterFollower does what a nation's operators would, once they have saved rosters in the charter's file:
-// it restarts each process that has a new key or address, starts the new stations and stops the removed ones.
+// it restarts each process that has a new key or address, starts the new stations and satellites, and stops the removed stations.
 type rosterFollower struct {
 	accord  *Accord
 	edition atomic.Pointer[charter.Charter]
 
-	mu    sync.Mutex       // guards the rest
-	saved time.Time        // the file that has been followed
-	added map[int]*process // by station
+	mu    sync.Mutex // guards the rest
+	saved time.Time  // the file that has been followed
+	added map[wire.Identity]*process
 }
 
-// edition returns the charter as the rosters in its file have changed it.
-func (a *Accord) edition() *charter.Charter { return cmp.Or(a.rosters.edition.Load(), a.Charter) }
+// Edition returns the charter as the rosters in its file have changed it.
+func (a *Accord) Edition() *charter.Charter { return cmp.Or(a.rosters.edition.Load(), a.Charter) }
 
 func (a *Accord) followRosters() error {
 	if a.config.Spread != nil {
 		return nil
 	}
-	a.rosters.accord, a.rosters.added = a, map[int]*process{}
+	a.rosters.accord, a.rosters.added = a, map[wire.Identity]*process{}
 	go a.rosters.watch()
 	return a.rosters.follow()
 }
@@ -87,16 +89,24 @@ func (f *rosterFollower) follow() error {
 	for i, station := range now.Stations {
 		p := a.hosts[Station(i).Identity()]
 		if i >= len(c.Stations) {
-			if f.added[i] == nil && !station.OutOfService {
-				f.added[i] = a.newStation(i, station.Address)
+			if f.added[Station(i).Identity()] == nil && !station.OutOfService {
+				f.added[Station(i).Identity()] = a.newStation(i, station.Address)
 			}
-			p = f.added[i]
+			p = f.added[Station(i).Identity()]
 		}
 		if !station.OutOfService {
 			err = errors.Join(err, f.relist(p, station.Key, station.Address))
 		} else if p != nil {
 			err = errors.Join(err, p.change(func() error { p.removed = true; return nil }))
 		}
+	}
+	for i := now.Founders(); i < len(now.Satellites); i++ {
+		id, satellite := Satellite(i).Identity(), now.Satellites[i]
+		if f.added[id] == nil {
+			f.added[id] = a.newProcess(fmt.Sprintf("satellite-%d", i), 1, []wire.Identity{id}, []string{satellite.Address},
+				a.folder.withTruth("satellite", "--satellite", strconv.Itoa(i), "--key", "", "--log-dir", a.LogDir())...)
+		}
+		err = errors.Join(err, f.relist(f.added[id], satellite.Key, satellite.Address))
 	}
 	return err
 }
@@ -131,8 +141,8 @@ func (f *rosterFollower) findKey(public ed25519.PublicKey, present string) (stri
 	return "", fmt.Errorf("its key is not in %s: put it there, and save the rosters again", filepath.Join(keys, addedKeysDir))
 }
 
-// stations returns the processes of those that rosters have added. With forGood, it adds no more.
-func (f *rosterFollower) stations(forGood bool) []*process {
+// processes returns those of the stations and satellites that have been added. With forGood, it adds no more.
+func (f *rosterFollower) processes(forGood bool) []*process {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	added := slices.Collect(maps.Values(f.added))

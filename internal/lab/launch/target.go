@@ -72,7 +72,7 @@ func (a *Accord) Describe(id wire.Identity) string {
 	case wire.Replica:
 		return fmt.Sprintf("replica %d of %s", id.Index, a.Charter.Nations[id.Nation].Name)
 	case wire.Station:
-		return fmt.Sprintf("%v (%s)", id, a.edition().Station(id.Index).Name)
+		return fmt.Sprintf("%v (%s)", id, a.Edition().Station(id.Index).Name)
 	}
 	return id.String()
 }

@@ -17,8 +17,9 @@ const maxHeldBytes = 8 << 20
 // of arrival and writing waits for it, so any number of writes are in flight at
 // once and each is delayed by the same amount.
 type pipe struct {
-	link          *link
-	filled, freed clock.Bell
+	link    *link
+	arrival *time.Timer // set for the first parcel in flight
+	freed   clock.Bell
 
 	mu        sync.Mutex // guards all below
 	inFlight  []parcel
@@ -34,7 +35,8 @@ type parcel struct {
 // carry copies from src to dst over a link. It returns once the end of src has
 // arrived, or ctx ends; the caller then closes both.
 func carry(ctx context.Context, over *link, dst io.Writer, src io.Reader) {
-	p := &pipe{link: over, filled: clock.NewBell(), freed: clock.NewBell()}
+	p := &pipe{link: over, arrival: time.NewTimer(time.Hour), freed: clock.NewBell()}
+	p.arrival.Stop()
 	go p.send(ctx, src)
 	p.deliver(ctx, dst)
 }
@@ -73,7 +75,7 @@ func (p *pipe) send(ctx context.Context, src io.Reader) {
 func (p *pipe) deliver(ctx context.Context, dst io.Writer) {
 	for {
 		next, ok := p.pop(ctx)
-		if !ok || !clock.Pause(ctx, time.Until(next.arrives)) || !p.link.awaitOpen(ctx) || next.bytes == nil {
+		if !ok || !p.link.awaitOpen(ctx) || next.bytes == nil {
 			return
 		}
 		// If dst is gone, the other direction reads that and brings the news
@@ -87,7 +89,9 @@ func (p *pipe) push(ctx context.Context, next parcel) bool {
 	defer p.mu.Unlock()
 	p.inFlight = append(p.inFlight, next)
 	p.heldBytes += len(next.bytes)
-	p.filled.Ring()
+	if len(p.inFlight) == 1 {
+		p.arrival.Reset(time.Until(next.arrives))
+	}
 	for p.heldBytes > maxHeldBytes {
 		if !p.await(ctx, p.freed) {
 			return false
@@ -96,17 +100,20 @@ func (p *pipe) push(ctx context.Context, next parcel) bool {
 	return true
 }
 
+// pop returns the first parcel once it has arrived.
 func (p *pipe) pop(ctx context.Context) (parcel, bool) {
+	select {
+	case <-p.arrival.C:
+	case <-ctx.Done():
+		return parcel{}, false
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for len(p.inFlight) == 0 {
-		if !p.await(ctx, p.filled) {
-			return parcel{}, false
-		}
-	}
 	next := p.inFlight[0]
 	p.inFlight[0] = parcel{}
-	p.inFlight = p.inFlight[1:]
+	if p.inFlight = p.inFlight[1:]; len(p.inFlight) > 0 {
+		p.arrival.Reset(time.Until(p.inFlight[0].arrives))
+	}
 	p.heldBytes -= len(next.bytes)
 	p.freed.Ring()
 	return next, true

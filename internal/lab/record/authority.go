@@ -97,3 +97,11 @@ type DeedID struct {
 	Mandate uint32 `json:"mandate"`
 	Number  uint64 `json:"number"`
 }
+
+// A Retirement is a proposal to retire a satellite. Only the simulator makes any, so they are not saved.
+type Retirement struct {
+	Satellite int
+	At        int64
+	Proposed  time.Duration
+	Heard     map[int]time.Duration // by nation: when its ledger had the ruling
+}

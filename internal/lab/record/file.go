@@ -15,7 +15,10 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-const charterFile = "charter.yaml"
+const (
+	charterFile = "charter.yaml"
+	noticesFile = "notices.jsonl" // which the records of earlier releases lack
+)
 
 // A list is one of a record's slices, with the file that keeps it.
 type list struct {
@@ -42,6 +45,7 @@ func (r *Record) lists(runs *[]Run) []list {
 		listOf("sightings.jsonl", &r.Sightings),
 		listOf("pulses.jsonl", &r.Pulses),
 		listOf("mishaps.jsonl", &r.Mishaps),
+		listOf(noticesFile, &r.Notices),
 		listOf("orders.jsonl", &r.Orders),
 		listOf("deeds.jsonl", &r.Deeds),
 		listOf("holdings.jsonl", &r.Holdings),
@@ -81,7 +85,12 @@ func Load(dir string) (*Record, error) {
 	var runs []Run
 	var files errgroup.Group
 	for _, l := range r.lists(&runs) {
-		files.Go(func() error { return readFile(filepath.Join(dir, l.file), l.read) })
+		files.Go(func() error {
+			if err := readFile(filepath.Join(dir, l.file), l.read); l.file != noticesFile || !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		})
 	}
 	if err := files.Wait(); err != nil {
 		return nil, err

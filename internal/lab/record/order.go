@@ -56,6 +56,15 @@ type Request struct {
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge string      `json:"acknowledge,omitempty"`
 	IfShort     string      `json:"if_short,omitempty"`
+	Image
+}
+
+// An Image is what a request with a target may add.
+type Image struct {
+	Sensor         string   `json:"sensor,omitempty"`
+	MinSunDeg      *float64 `json:"min_sun_deg,omitempty"`
+	MaxOffNadirDeg *float64 `json:"max_off_nadir_deg,omitempty"`
+	Prefer         string   `json:"prefer,omitempty"`
 }
 
 // An Order is an order as its owner showed it.
@@ -65,10 +74,13 @@ type Order struct {
 	Serial uint64 `json:"serial"`
 	State  State  `json:"state"`
 	Reason string `json:"reason,omitempty"`
-	Ran    string `json:"ran,omitempty"`
+	// Spoiled is why a sealed order is being withdrawn, if it is.
+	Spoiled string `json:"spoiled,omitempty"`
+	Ran     string `json:"ran,omitempty"`
 
-	Retryable bool    `json:"retryable,omitempty"`
-	Missing   Missing `json:"missing,omitzero"`
+	AwaitsLoansFrom []int   `json:"awaits_loans_from,omitempty"`
+	Retryable       bool    `json:"retryable,omitempty"`
+	Missing         Missing `json:"missing,omitzero"`
 
 	Grant      `json:"grant,omitzero"`
 	Mandate    uint32 `json:"mandate,omitempty"`
@@ -76,11 +88,21 @@ type Order struct {
 
 	Started [2]int64 `json:"started,omitzero"` // the earliest and the latest, if it is not known to have run on time
 
+	Data Data `json:"data,omitzero"` // once it has ended
+
 	// Zero if the answer had no history, or the grant or its ending has yet to come.
 	GrantTurn Turn `json:"grant_turn,omitzero"`
 	EndTurn   Turn `json:"end_turn,omitzero"`
 
 	Dates Dates `json:"dates,omitzero"` // likewise
+}
+
+// Data is where an ended order's data was said to be.
+type Data struct {
+	State   string `json:"state"`
+	Reason  string `json:"reason,omitempty"`
+	Station int    `json:"station,omitempty"` // and At: if it is down
+	At      int64  `json:"at,omitempty"`
 }
 
 // Dates are from an order's history, by its ledger's clock. A step that it never took is zero.
@@ -111,6 +133,7 @@ type Missing struct {
 	Timetables  []int `json:"timetables,omitempty"`
 	Witnesses   []int `json:"witnesses,omitempty"`
 	Satellites  []int `json:"satellites,omitempty"`
+	Holders     []int `json:"holders,omitempty"`
 }
 
 // A Turn is how many grants and deeds a nation had made at some event in its ledger, that event included.

@@ -13,6 +13,7 @@ import (
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/truth"
 )
 
 // A Record is one run. Its lists may be in any order, except that each
@@ -25,15 +26,18 @@ type Record struct {
 	Script []Scripted
 
 	// While the workload played.
-	Exchanges    []Exchange
-	Faults       []Fault
-	Votes        []Vote
-	Certificates []Certificate
-	Sightings    []Sighting
-	Pulses       []Pulse
-	Mishaps      []Mishap
-	LateKeys     []LateKey
-	KeysAway     []LateKey // from when any new key was proposed until its nation had it, if that was later
+	Exchanges     []Exchange
+	Faults        []Fault
+	Votes         []Vote
+	Certificates  []Certificate
+	Retirements   []Retirement
+	AdditionHeard map[int]time.Duration // by nation: when its ledger had the satellite that the simulator adds
+	Sightings     []Sighting
+	Pulses        []Pulse
+	Mishaps       []Mishap
+	Notices       []Notice
+	LateKeys      []LateKey
+	KeysAway      []LateKey // from when any new key was proposed until its nation had it, if that was later
 
 	// Read through the API from Run.Read on.
 	Orders   []Order // every order of every nation
@@ -75,6 +79,11 @@ type Run struct {
 	// ClockSlack is how far the clocks that date the logs may be from the drill's. It is zero on one machine.
 	ClockSlack time.Duration `json:"clock_slack_ns,omitempty"`
 
+	// Truth says how the satellites left the charter's orbits.
+	Truth truth.Truth `json:"truth,omitzero"`
+
+	// Simulated means that the run had delays and lending terms which the record does not show.
+	Simulated bool `json:"-"`
 	// InventedSky means that the ledgers were told at random which satellite sees a
 	// target. Only the simulator does that.
 	InventedSky bool `json:"-"`
@@ -147,6 +156,7 @@ type Fault struct {
 
 	DiskFrom   time.Duration `json:"disk_from_ns,omitempty"` // for a rollback, when the old disk was copied
 	Frozen     time.Duration `json:"frozen_ns,omitempty"`    // a skew began with all of a satellite's clocks standing still for so long
+	AheadS     int64         `json:"ahead_s,omitempty"`      // how far a simulated skew put the clock ahead
 	MirrorLost bool          `json:"mirror_lost,omitempty"`  // a killed replica kept its ledger, but not its copies of partners' claims
 	Told       bool          `json:"told,omitempty"`         // the drill did not inject it
 }

@@ -22,7 +22,7 @@ func (r *Record) Validate() error {
 		if e.Order != nil {
 			v.grant("an answer", e.Order.Grant)
 			m := e.Order.Missing
-			v.nations("an answer", slices.Concat(m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses)...)
+			v.nations("an answer", slices.Concat(m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses, m.Holders)...)
 			v.within("an answer", "station", len(r.Charter.Stations), m.Stations...)
 		}
 	}
@@ -33,6 +33,7 @@ func (r *Record) Validate() error {
 	for _, f := range r.Faults {
 		v.fault(f)
 	}
+	v.notices()
 	for _, vote := range r.Votes {
 		v.nations("a vote", vote.Nation, vote.Voter)
 	}

@@ -18,6 +18,7 @@ type calendar struct {
 	bookings  []booking                  // in order of time
 	laneEnds  []int64                    // by nation
 	spent     map[int64][]charter.Budget // by hour, then by nation
+	blackouts [][2]int64
 }
 
 type booking struct {
@@ -40,6 +41,9 @@ func (c *calendar) after(t int64) int {
 // earliest finds the first start in [from, to) that is behind the owner's lane,
 // free, and within a side's quota. Each obstacle says how far to skip.
 func (c *calendar) earliest(order *workload.Order, quota side, from, to int64) int64 {
+	if !c.suits(order) {
+		return never
+	}
 	start := max(from, c.laneEnds[order.Nation])
 	for start <= to-order.DurationS {
 		nextHour := (start/3600 + 1) * 3600
@@ -48,7 +52,7 @@ func (c *calendar) earliest(order *workload.Order, quota side, from, to int64) i
 			continue
 		}
 		for start < nextHour && start <= to-order.DurationS {
-			next := c.pastForeignSeconds(quota, c.firstGap(start, order.DurationS), order.DurationS)
+			next := c.pastForeignSeconds(quota, c.firstGap(c.pastBlackouts(start, order.DurationS), order.DurationS), order.DurationS)
 			if next == start {
 				return start
 			}
@@ -59,22 +63,22 @@ func (c *calendar) earliest(order *workload.Order, quota side, from, to int64) i
 }
 
 func (c *calendar) firstGap(start, durationS int64) int64 {
-	for _, b := range c.bookings[c.after(start):] {
-		if b.start >= start+durationS {
+	for _, b := range c.bookings[c.after(start-c.slewS()):] {
+		if b.start-c.slewS() >= start+durationS {
 			break
 		}
-		start = b.end
+		start = b.end + c.slewS()
 	}
 	return start
 }
 
-// pastForeignSeconds is the end of the window's last block that is dealt outside
-// the side, or its start if there is none.
+// pastForeignSeconds is a slew after the claim's last block that is dealt outside
+// the side, or the window's start if there is none.
 func (c *calendar) pastForeignSeconds(quota side, start, durationS int64) int64 {
 	next := start
-	for block := range c.charter.Deal(c.satellite, start, start+durationS) {
+	for block := range c.charter.Deal(c.satellite, start-c.slewS(), start+durationS) {
 		if !quota[block.Nation] {
-			next = block.End
+			next = block.End + c.slewS()
 		}
 	}
 	return next

@@ -17,6 +17,7 @@ type contacts struct {
 	byNation    [][]antenna.Contact
 	bySatellite [][]antenna.Contact // in order of their starts
 	plannedTo   int64               // every contact that starts before this is known
+	outages     [][][2]int64        // by station
 }
 
 func newContacts(c *charter.Charter) *contacts {
@@ -24,6 +25,7 @@ func newContacts(c *charter.Charter) *contacts {
 		charter: c, plannedTo: c.Start.Unix(),
 		byNation:    make([][]antenna.Contact, len(c.Nations)),
 		bySatellite: make([][]antenna.Contact, len(c.Satellites)),
+		outages:     make([][][2]int64, len(c.Stations)),
 	}
 	for nation := range c.Nations {
 		cs.planners = append(cs.planners, antenna.NewPlanner(c, nation))
@@ -43,7 +45,7 @@ func (cs *contacts) soonestEnd(satellite int, reached side, now, limit int64) in
 			if contact.Start >= end {
 				break
 			}
-			if reached[cs.charter.Stations[contact.Station].Nation] {
+			if reached[cs.charter.Stations[contact.Station].Nation] && !cs.calledOff(contact) {
 				end = min(end, contact.End)
 			}
 		}

@@ -31,6 +31,9 @@ func (s *scheduler) advance(at float64) {
 func (s *scheduler) setClock(at float64) { s.now = s.charter.Start.Unix() + int64(at) }
 
 func (s *scheduler) begin(at float64, f *workload.Fault) {
+	if f.Do == workload.Blackout || f.Do == workload.Outage {
+		s.close(f, f.Closed(at, s.charter.Start.Unix()))
+	}
 	if f.Do != workload.Cut && f.Do != workload.CutLink && f.Do != workload.Revoke {
 		return
 	}

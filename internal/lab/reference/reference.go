@@ -155,7 +155,7 @@ func (s *scheduler) earliest(order *workload.Order, satellite int, from, to int6
 		quota = s.alone[order.Nation]
 	}
 	loaded := s.contacts.soonestEnd(satellite, reached, s.now, to)
-	return s.satellites[satellite].earliest(order, quota, max(from, loaded), to)
+	return s.satellites[satellite].earliest(order, quota, max(from, min(loaded, to)+s.satellites[satellite].slewS()), to)
 }
 
 // earliestOverTarget looks at ever more chances to see the point, until the next
@@ -168,6 +168,7 @@ func (s *scheduler) earliestOverTarget(order *workload.Order, from, to int64) (s
 			if chance.Start >= start {
 				return satellite, start
 			}
+			chance = s.useful(order, chance)
 			if at := s.earliest(order, chance.Satellite, chance.Start, chance.End); at < start {
 				satellite, start = chance.Satellite, at
 			}
@@ -192,7 +193,7 @@ func (s *scheduler) cancel(key workload.Key) {
 }
 
 func (s *scheduler) pastLastCutoff(satellite, nation int, start int64) bool {
-	return s.contacts.soonestEnd(satellite, s.sides[nation], s.now, start) > start
+	return s.contacts.soonestEnd(satellite, s.sides[nation], s.now, start) > start-s.satellites[satellite].slewS()
 }
 
 // serveQueues gives the waiters of queues [from, to) another try, in the order of their arrival.

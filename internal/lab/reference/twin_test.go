@@ -43,7 +43,7 @@ func (tw *twin) reaches(a, b int) bool {
 
 func (tw *twin) canLoad(nation, satellite int, start int64) bool {
 	return slices.ContainsFunc(tw.contacts, func(c antenna.Contact) bool {
-		return c.Satellite == satellite && c.End <= start && float64(c.Start-tw.c.CutoffS-tw.origin()) > tw.now &&
+		return c.Satellite == satellite && c.End+tw.c.Satellites[satellite].SlewS <= start && float64(c.Start-tw.c.CutoffS-tw.origin()) > tw.now &&
 			tw.reaches(nation, tw.c.Stations[c.Station].Nation)
 	})
 }
@@ -52,6 +52,7 @@ func (tw *twin) fits(o *twinOrder, satellite int, start int64) bool {
 	pooled := func(nation int) bool {
 		return nation == o.Nation || tw.mode == Pooled && tw.reaches(o.Nation, nation)
 	}
+	slewS := tw.c.Satellites[satellite].SlewS
 	var side, all [2]int64
 	count := func(nation int, energyJ, storageMB int64) {
 		all = [2]int64{all[0] + energyJ, all[1] + storageMB}
@@ -64,7 +65,7 @@ func (tw *twin) fits(o *twinOrder, satellite int, start int64) bool {
 			continue
 		}
 		behind := other.Nation == o.Nation && other.acknowledged
-		if start < other.Start+other.DurationS && (behind || other.Start < start+o.DurationS) {
+		if start-slewS < other.Start+other.DurationS && (behind || other.Start-slewS < start+o.DurationS) {
 			return false
 		}
 		if other.Start/3600 == start/3600 {
@@ -75,7 +76,7 @@ func (tw *twin) fits(o *twinOrder, satellite int, start int64) bool {
 		share := tw.c.Share(satellite, nation)
 		count(nation, share.EnergyJ, share.StorageMB)
 	}
-	for block := range tw.c.Deal(satellite, start, start+o.DurationS) {
+	for block := range tw.c.Deal(satellite, start-slewS, start+o.DurationS) {
 		if !pooled(block.Nation) {
 			return false
 		}
@@ -212,7 +213,15 @@ func jumble(seed uint64) *workload.Workload {
 }
 
 func TestScheduleAgreesWithItsNaiveTwin(t *testing.T) {
+	t.Run("with no slew", func(t *testing.T) { compareWithTwin(t, 0) })
+	t.Run("with slew", func(t *testing.T) { compareWithTwin(t, 3) })
+}
+
+func compareWithTwin(t *testing.T, slewS int64) {
 	c := draft(t, jumble(0).Header)
+	for i := range c.Satellites {
+		c.Satellites[i].SlewS = slewS
+	}
 	var contacts []antenna.Contact
 	for nation := range c.Nations {
 		planner := antenna.NewPlanner(c, nation)
@@ -232,7 +241,10 @@ func TestScheduleAgreesWithItsNaiveTwin(t *testing.T) {
 			tw.play(event)
 		}
 		tw.advance(w.Header.Ends)
-		plan := schedule(t, w, mode)
+		plan, err := Schedule(c, w, mode)
+		if err != nil {
+			t.Fatal(err)
+		}
 		for _, o := range tw.orders {
 			if got := plan.Outcomes[o.Key()]; got != o.Outcome {
 				t.Fatalf("seed %d: %+v came to %+v, and in the twin to %+v", seed, o.Order, got, o.Outcome)

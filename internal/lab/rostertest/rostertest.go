@@ -6,7 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"accord.example/boreal/internal/rules/fleet"
 	"accord.example/boreal/internal/rules/roster"
+	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -84,4 +86,16 @@ func (n *Nation) NewCharterKey(mandate uint32) *msg.RosterChange {
 	}
 	n.Key = n.NewKey
 	return &msg.RosterChange{Does: &msg.RosterChange_Grant{Grant: grant}}
+}
+
+// AddSatellite returns the first change of the fleet, which adds a copy of its first satellite, as all nations have signed it.
+func AddSatellite(c *charter.Charter, keys *charter.Keyring) *msg.RosterChain {
+	added := c.Satellites[0]
+	added.Name, added.Pilot, added.Key = "Added", new(0), make([]byte, ed25519.PublicKeySize)
+	change := &msg.FleetChange{Number: 1, Add: []*msg.AddedSatellite{fleet.Listing(added)}}
+	ruling := &msg.Assents{Place: 1, Ballot: 1, Step: msg.Assents_COMMIT, Subject: fleet.Subject(change), Voices: make([][]byte, len(c.Nations))}
+	for nation, key := range keys.Nations {
+		sequence.Sign(c.Fingerprint(), ruling, nation, key)
+	}
+	return roster.FleetChain(ruling)
 }

@@ -52,6 +52,12 @@ func (w *world) sound() []*nation {
 
 func (w *world) faultInBooks(slot escrow.Slot) string {
 	sound := w.sound()
+	knows := func(n *nation) bool { return slot.Satellite < len(n.known()) }
+	if ignorant := slices.DeleteFunc(slices.Clone(sound), knows); len(ignorant) == len(sound) {
+		return "" // its addition has not carried
+	} else if len(ignorant) > 0 {
+		return fmt.Sprintf("nation %d has not heard of the satellite", ignorant[0].index)
+	}
 	var books []*escrow.Book
 	for i, a := range sound {
 		for _, d := range a.ledger.Book().Deeds(slot.Satellite, slot.Hour) {

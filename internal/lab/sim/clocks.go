@@ -20,12 +20,32 @@ func (w *world) skew(length time.Duration) {
 		p := &pick(w, w.stations...).process
 		w.setWrong(p, record.Fault{Stations: []int{p.index}}, byS, length)
 	default:
-		if s := pick(w, w.satellites...); byS < 0 && byS%2 == 0 && !s.down {
-			w.freeze(s, min(-byS, int64(length.Seconds()*speed/2)), length)
+		if s := pick(w, w.satellites...); (byS < 0 && byS%2 == 0 || byS%4 == 0) && byS != 0 && !s.down {
+			w.freezeBeforeRun(s, min(max(byS, -byS), int64(length.Seconds()*speed/2)), length)
 		} else {
 			w.setWrong(&s.process, record.Fault{Satellites: []int{s.index}}, byS, length)
 		}
 	}
+}
+
+// freezeBeforeRun freezes the satellite that has the soonest work, just before that is due, since a freeze is
+// hardest to notice if no contact comes between it and a run. If none has any in time, it freezes the given one now.
+func (w *world) freezeBeforeRun(chosen *satellite, forS int64, length time.Duration) {
+	soonest, delay := w.closing-length-w.now, time.Duration(0)
+	for _, s := range w.satellites {
+		if s.down {
+			continue
+		}
+		if at, ok := s.computer.Next(); ok && w.wall(max(at-s.clock()-1, 0)) < soonest {
+			delay = w.wall(max(at-s.clock()-1, 0))
+			chosen, soonest = s, delay
+		}
+	}
+	w.after(delay, func() {
+		if !chosen.down {
+			w.freeze(chosen, forS, length)
+		}
+	})
 }
 
 // freeze stops a satellite and all of its clocks, as a hypervisor can. Its uptime never makes that up.
@@ -90,7 +110,7 @@ func (w *world) setWrong(p *process, f record.Fault, byS int64, length time.Dura
 	if len(f.Satellites) == 0 { // time in a ledger never goes back, so it stays ahead until the truth has caught up
 		lingers = w.wall(max(byS, 0))
 	}
-	f.Do, p.skewS, w.skewedTo = record.Skew, byS, w.now+length+lingers
+	f.Do, f.AheadS, p.skewS, w.skewedTo = record.Skew, max(byS, 0), byS, w.now+length+lingers
 	w.after(length, func() { p.skewS = 0 })
 	w.note("wrong clocks", f, length+lingers, func() {})
 	w.tell("that clock is off by %d s", byS)

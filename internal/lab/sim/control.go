@@ -89,15 +89,17 @@ func (r *replica) step(event control.Event) {
 		case control.Ask:
 			r.ask(a)
 		case control.Answer:
-			r.calls[a.Call](a.Answer)
+			answer := a.Sign(r.accord, r.privateKey)
+			r.calls[a.Call](answer)
+			r.betray(answer)
+		case control.Tell:
+			r.sendWord(a)
 		case control.Plead:
 			r.plead(a)
 		case control.Publish:
 			r.publish(a)
 		case control.Sight:
-			// The ledger takes the proposer's word for sightings, and these are made up. See drawRequest.
-			all := r.sightings[a.Request.Id]
-			r.after(r.between(0, 30*time.Millisecond), func() { r.step(control.Sighted{ID: a.ID, Sightings: all[:min(len(all), a.Limit)]}) })
+			r.after(r.between(0, 30*time.Millisecond), func() { r.step(r.sight(a)) })
 		}
 	}
 }
@@ -156,9 +158,12 @@ func (r *replica) plead(a control.Plead) {
 	}
 	witness, plea := r.nations[a.Witness], r.accord.Sign(key, a.Plea)
 	r.send(r.index, a.Witness, witness.whileUp(func() {
-		witness.countersign(plea, func(signatures [][]byte) {
+		if r.treachery.withholds(a.Plea) {
+			return
+		}
+		witness.countersign(plea, func(signatures [][]byte, holders []int32) {
 			r.send(a.Witness, r.index, func() {
-				pleaded := a.Open(signatures)
+				pleaded := a.Open(signatures, holders...)
 				r.countSigners(a, pleaded)
 				r.step(pleaded)
 			}, nil)

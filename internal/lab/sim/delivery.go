@@ -27,7 +27,7 @@ func (n *nation) checkDelivered(o *ledger.Order) {
 	ended := run.Wall(o.History[len(o.History)-1].At)
 	for _, c := range n.record.Contacts {
 		from, to := run.Wall(c.Start-n.charter.CutoffS)-margin, run.Wall(c.End)
-		if c.Satellite != satellite || c.End > o.Start || from < run.Wall(o.History[sealed].At) ||
+		if c.Satellite != satellite || c.End > o.Start || n.offCourse(c) || from < run.Wall(o.History[sealed].At) ||
 			slices.Contains(n.satellites[satellite].decoyed, c.Start) { // its station lied
 			continue
 		}

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
@@ -60,7 +62,14 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	n.sightings[id] = sightings
 	serve := func(answer func(ledger.Result)) {
-		n.submit(&ledger.Admit{Request: r, Sightings: sightings[:min(len(sightings), ledger.FewSightings)]}, answer)
+		// A replica searches as the request arrives, and by then a restore may have taken a satellite from its fleet.
+		seen := slices.DeleteFunc(slices.Clone(sightings), func(s *ledger.Sighting) bool { return int(s.Satellite) >= len(n.known()) })
+		n.sightings[id] = seen
+		admit := &ledger.Admit{Request: r, Sightings: seen[:min(len(seen), ledger.FewSightings)]}
+		if n.physical() && r.Target != nil {
+			admit = control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
+		}
+		n.submit(admit, answer)
 	}
 	n.call(submit, serve)
 
@@ -85,7 +94,7 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 }
 
 func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sighting) {
-	satellite := pick(n.world, 0, n.random.IntN(len(n.satellites)))
+	satellite := pick(n.world, 0, n.random.IntN(len(n.known())))
 	budget, reachS := n.charter.Satellites[satellite].Budget, n.charter.HorizonS-escrow.HourS/2
 	r := &ledger.Request{
 		Id: id, Satellite: int32(satellite), DurationS: n.number(1, pick(n.world, 15, h.longestS)), Queue: n.chance(h.queue),
@@ -99,6 +108,10 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 		}
 	}
 	r.NotAfter = min(r.NotBefore+n.number(0, pick(n.world, escrow.HourS/2, reachS, reachS, reachS)), n.mission()+reachS) + r.DurationS
+	if n.physical() {
+		n.makePhysical(r, n.chance(0.2+h.aimed))
+		return r, nil
+	}
 	if !n.chance(h.aimed) {
 		return r, nil
 	}
@@ -107,7 +120,7 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 	r.Satellite, r.Target = 0, &msg.Point{LonDeg: float64(n.number(-180, 180)), LatDeg: float64(n.number(-90, 90))}
 	var sightings []*ledger.Sighting
 	for start := r.NotBefore; start < r.NotAfter; start += n.number(300, 2400) {
-		if imager := n.random.IntN(len(n.satellites)); n.charter.Satellites[imager].Kind == charter.Imaging {
+		if imager := n.random.IntN(len(n.known())); n.charter.Satellites[imager].Kind == charter.Imaging {
 			sightings = append(sightings, &ledger.Sighting{Satellite: int32(imager), Start: start, End: start + n.number(60, 600)})
 		}
 	}
@@ -116,6 +129,9 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 
 // submit answers an order at once, or when the leader has decided it.
 func (n *nation) submit(admit *ledger.Admit, answer func(ledger.Result)) {
+	if r := admit.Request; r.Target == nil && r.Check(n.ledger.Charter()) == nil && n.archive().Find(r.Id) == nil {
+		n.replicas[0].step(control.Coming{Request: r})
+	}
 	n.propose(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}, func(r ledger.Result) {
 		if r.Waits != 0 {
 			n.released[r.Waits] = append(n.released[r.Waits], answer)
@@ -187,7 +203,7 @@ func (n *nation) answerOf(r ledger.Result) (status int, order *record.Order) {
 func (n *nation) giveByHand(receiver int) {
 	gift := &ledger.Give{
 		Id: n.newID(), Receiver: int32(receiver),
-		Satellite: int32(pick(n.world, 0, n.random.IntN(len(n.satellites)))), Hour: n.hour() + n.number(0, 2),
+		Satellite: int32(pick(n.world, 0, n.random.IntN(len(n.known())))), Hour: n.hour() + n.number(0, 2),
 	}
 	free := n.twin.Free(int(gift.Satellite), gift.Hour)
 	part := func(whole int64) int64 { return pick(n.world, 0, n.number(0, whole), whole) }
@@ -207,8 +223,12 @@ func requestOf(r *ledger.Request) *record.Request {
 	}
 	if r.Target != nil {
 		request.Target = &[2]float64{r.Target.LonDeg, r.Target.LatDeg}
-	} else {
+	}
+	if r.Target == nil || r.OnSatellite {
 		request.Satellite = new(int(r.Satellite))
+	}
+	if i := r.Image; i != nil {
+		request.Image = record.Image{Sensor: charter.Sensor(i.Sensor).Word(), MinSunDeg: i.MinSunDeg, MaxOffNadirDeg: i.MaxOffNadirDeg}
 	}
 	if r.Acknowledge != ledger.Request_UNSTATED {
 		request.Acknowledge = strings.ToLower(r.Acknowledge.String())
@@ -221,9 +241,14 @@ func requestOf(r *ledger.Request) *record.Request {
 
 func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	order := &record.Order{
-		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(),
-		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
+		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(), Spoiled: o.Spoiled.Word(),
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber, AwaitsLoansFrom: o.AwaitedLenders(),
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
+	}
+	if d := o.DataStanding(); o.State.Ended() {
+		if order.Data = (record.Data{State: d.State, Reason: d.Reason}); o.Data.GetFate() == msg.Data_DOWN {
+			order.Data.Station, order.Data.At = int(o.Data.Station), o.Data.At
+		}
 	}
 	order.Retryable, order.Missing = o.Retryable(), missingOf(o.Missing)
 	if r := o.Request; o.Start != 0 {
@@ -244,6 +269,6 @@ func missingOf(m *ledger.Missing) record.Missing {
 	}
 	return record.Missing{
 		Stations: ints(m.GetStations()), Partners: ints(m.GetPartners()), Unwitnessed: ints(m.GetUnwitnessed()),
-		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()),
+		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()), Holders: ints(m.GetHolders()),
 	}
 }

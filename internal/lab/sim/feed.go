@@ -98,6 +98,9 @@ func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
 			}
 		}
 		hear := &ledger.Hear{Nation: int32(f.Nation), Chunk: chunk}
+		if len(n.record.Notices) > 0 {
+			hear.Doubtful = ledger.Doubtful(n.ledger.Charter(), n.ledger.Sky(), n.ledger.FliesFresh(), chunk)
+		}
 		n.propose(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}, func(r ledger.Result) { check(r.Err) })
 	}), nil)
 }

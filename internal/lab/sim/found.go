@@ -16,7 +16,10 @@ const ampleBitS = 32_000
 // everyone's orders, deeds and faults meet on the same few satellites.
 func (w *world) found() {
 	nations := pick(w, 2, 3, 3, 3, 4, 5)
-	size := charter.Size{Nations: nations, Replicas: 1, Stations: nations + w.random.IntN(3), Satellites: pick(w, 2, 2, 3)}
+	if w.treacherous() {
+		nations = 7
+	}
+	size := charter.Size{Nations: nations, Replicas: 1, Stations: nations + w.random.IntN(3), Satellites: pick(w, 2, 2, 3), Physical: w.physical()}
 	for range nations {
 		size.Shares = append(size.Shares, pick[int64](w, 1, 1, 2, 3))
 	}
@@ -24,6 +27,9 @@ func (w *world) found() {
 	must(err)
 	c.HorizonS = pick[int64](w, 3, 3, 4, 4, 8) * escrow.HourS
 	c.UplinkBitS = pick[int64](w, ampleBitS, ampleBitS, 2_000, 600)
+	if w.Seed%4 == 1 { // so that data waits its turn, and some is erased
+		c.DownlinkBitS, c.Satellites[0].RetentionS = 40_000_000, 2*escrow.HourS
+	}
 
 	keys := new(charter.Keyring)
 	for i := range c.Nations {
@@ -39,10 +45,11 @@ func (w *world) found() {
 		c.Satellites[i].Key, c.Satellites[i].SealKey = public(key), charter.SealKey(key).PublicKey().Bytes()
 	}
 	must(keys.SignAll(c))
+	w.founding, c = c, w.withSpare(c, keys)
 
 	// Another part of the orbits gives other passes, and some runs cross midnight.
 	began := c.Start.Unix() + w.number(0, 48*escrow.HourS)
-	w.charter, w.accord = c, c.Fingerprint()
+	w.charter, w.accord, w.sky = c, c.Fingerprint(), c.NewSky()
 	w.record = &record.Record{Charter: c, Run: record.Run{Name: "simulation", Began: began, BeganUnixMs: began * 1000, Speed: speed}}
 	w.tell("shares %v, %d stations, %d satellites, a horizon of %d h, %d bit/s up",
 		size.Shares, size.Stations, size.Satellites, c.HorizonS/escrow.HourS, c.UplinkBitS)

@@ -26,9 +26,10 @@ func (w *world) atRest() bool {
 // look inside it, and asks the auditor for the rest.
 func (w *world) judge() {
 	w.record.Run.Ended, w.record.Run.Read = w.now, w.now
-	w.record.Run.InventedSky = true
+	w.record.Run.InventedSky = !w.physical()
+	w.record.Run.Simulated = true
 	for _, n := range w.nations {
-		for _, c := range n.contacts {
+		for _, c := range n.plannedContacts() {
 			w.record.Contacts = append(w.record.Contacts, record.Contact{Station: c.Station, Satellite: c.Satellite, Start: c.Start, End: c.End})
 		}
 	}
@@ -38,6 +39,7 @@ func (w *world) judge() {
 		n.readOrders()
 		n.readDeeds()
 		n.readMirrors()
+		n.checkNoEarmarks()
 		if why := n.ledger.Halted(); why != "" && w.whole(n.index) {
 			w.fail("honest_is_believed", "nation %d has halted: %s", n.index, why)
 		} else if why != "" {
@@ -67,6 +69,12 @@ func (n *nation) readOrders() {
 	for o := range n.archive().Orders(ledger.Listing{}) {
 		n.record.Orders = append(n.record.Orders, *n.orderOf(o))
 		n.Tally[strings.TrimSpace("orders "+o.State.Word()+" "+o.Reason.Word())]++
+		if data := o.DataStanding(); data.State != "" && o.State == msg.State_EXECUTED {
+			n.Tally["executed orders with data "+data.State]++
+		}
+		if int(o.Satellite) >= n.charter.Founders() && o.State == msg.State_EXECUTED {
+			n.Tally["orders executed on an added satellite"]++
+		}
 		if o.Borrowed && o.State == msg.State_EXECUTED {
 			n.Tally["orders executed on borrowed quota"]++
 		}

@@ -15,9 +15,10 @@ import (
 // A line is a nation's stream to one station. Any loss breaks it, and a new one
 // starts with all that the station should have.
 type line struct {
-	stream uint64 // 0 while there is none
-	life   int    // the station's
-	toldTo int64  // the first hour whose timetable is not sent
+	stream  uint64 // 0 while there is none
+	life    int    // the station's
+	toldTo  int64  // the first hour whose timetable is not sent
+	replans uint64 // the ledger's OwnReplans, when the others were
 }
 
 // lines is a leader's streams to the stations, with the real booker and failure detector.
@@ -71,8 +72,11 @@ func (n *nation) sendTimetables(s *groundStation) {
 		return
 	}
 	ln, now := &n.lines.to[s.index], n.clock()/escrow.HourS
+	if ln.replans != n.ledger.OwnReplans() {
+		ln.replans, ln.toldTo = n.ledger.OwnReplans(), 0
+	}
 	for hour := max(ln.toldTo, now-1); hour <= now+timetableHours; hour++ {
-		if t := n.archive().Timetable(n.index, hour); t != nil {
+		if t := n.archive().Flown(n.index, hour); t != nil {
 			t.Contacts = slices.DeleteFunc(t.Contacts, func(c *msg.Contact) bool { return int(c.Station) != s.index })
 			ln.toldTo = hour + 1
 			n.sendTo(s, func() { must(s.planner.Timetable(s.clock(), t)) })
@@ -121,6 +125,9 @@ func (n *nation) sign(draft ledger.Draft) *msg.Signed {
 func (n *nation) takeReport(s *groundStation, contact *msg.Contact, signed *msg.Signed) {
 	report := new(msg.Report)
 	must(n.accord.Open(signed, report, func() (ed25519.PublicKey, error) { return n.charter.Satellites[report.Satellite].Key, nil }))
+	if int(report.Satellite) >= len(n.known()) {
+		return // a node would lack its key
+	}
 	downlink := &ledger.Downlink{Report: report, Pass: &ledger.Pass{Station: contact.Station, Start: contact.Start}}
 	n.propose(&ledger.Command{Does: &ledger.Command_Downlink{Downlink: downlink}}, func(r ledger.Result) {
 		if !r.Reply {

@@ -16,11 +16,14 @@ import (
 // someSatellites returns those that a motion names. None means all.
 func (w *world) someSatellites() (satellites []int32) {
 	if w.chance(0.5) {
-		for i := range w.satellites {
+		for i := range w.charter.Founders() {
 			if i == 0 || w.chance(0.3) {
 				satellites = append(satellites, int32(i))
 			}
 		}
+	}
+	if len(satellites) == w.charter.Founders() && len(satellites) < len(w.satellites) {
+		return nil // which is what that means, and the auditor knows of no founders
 	}
 	return satellites
 }
@@ -176,7 +179,7 @@ func (n *nation) installKey(mandate uint32, key ed25519.PrivateKey) {
 	n.keys[string(public(key))] = key
 	for _, c := range n.record.Certificates {
 		m := c.Motion
-		if !m.Revokes && m.Nation == n.index && m.Mandate == mandate && len(m.Satellites)%len(n.satellites) == 0 {
+		if !m.Revokes && m.Nation == n.index && m.Mandate == mandate && len(m.Satellites)%n.charter.Founders() == 0 {
 			n.record.LateKeys = append(n.record.LateKeys, record.LateKey{Nation: n.index, From: c.Seen, To: n.now})
 			n.tell("nation %d: has its new key only now", n.index)
 			return

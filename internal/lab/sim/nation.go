@@ -10,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/control"
+	"accord.example/boreal/internal/rules/control/tracking"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
@@ -36,7 +37,6 @@ type nation struct {
 
 	mirrorDisk *store.Memory
 	mirror     *mirror.Mirror
-	antennas   *antenna.Planner
 	contacts   []antenna.Contact
 
 	// A crash loses these.
@@ -47,6 +47,8 @@ type nation struct {
 	released   map[uint64][]func(ledger.Result) // by turn: the desks that wait
 	lacked     map[ledger.Lack]bool             // at the last look
 	lines      *lines
+	tracker    tracking.Tracker
+	tracking   int // its commands that have yet to be committed
 	fetched    map[feed]fetch
 	atNextWork func() // a crash that waits for a batch with more than a tick in it
 
@@ -64,7 +66,7 @@ func (w *world) newNation(index int, key ed25519.PrivateKey) *nation {
 	n := &nation{
 		process: process{world: w, index: index}, key: key, keys: map[string]ed25519.PrivateKey{string(public(key)): key},
 		disk: store.NewMemory(), twinDisk: store.NewMemory(), mirrorDisk: store.NewMemory(),
-		antennas: antenna.NewPlanner(w.charter, index), rulingsSeen: map[msg.Digest]bool{},
+		rulingsSeen: map[msg.Digest]bool{},
 	}
 	n.twin = n.load(n.twinDisk)
 	n.start()
@@ -76,17 +78,18 @@ func (w *world) newNation(index int, key ed25519.PrivateKey) *nation {
 }
 
 func (n *nation) load(disk *store.Memory) *ledger.Ledger {
-	l, err := ledger.Load(n.charter, n.index, disk)
+	l, err := ledger.Load(n.founding, n.index, disk)
 	must(err)
 	return l
 }
 
 func (n *nation) start() {
 	n.ledger = n.load(n.disk)
-	n.mirror = mirror.New(n.charter, n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
+	n.mirror = mirror.New(n.ledger.Charter(), n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
 	n.down, n.proposals, n.atNextWork = false, nil, nil
 	n.lacked = map[ledger.Lack]bool{}
 	n.lines = n.newLines()
+	n.tracker, n.tracking = tracking.Tracker{}, 0
 	n.fetched = map[feed]fetch{}
 	n.startReplicas()
 }
@@ -158,6 +161,7 @@ func (n *nation) apply(entry []byte) *ledger.Outcome {
 	}
 	outcome := n.ledger.Apply(n.disk, decode())
 	n.twin.Apply(n.twinDisk, decode())
+	n.followFleet()
 	n.witness(outcome)
 	return outcome
 }
@@ -178,7 +182,9 @@ func (n *nation) compareWithTwin() {
 }
 
 func (n *nation) tick() {
-	n.schedule()
+	if !n.schedule() {
+		n.track()
+	}
 	tick := n.newTick()
 	for _, key := range slices.Sorted(maps.Keys(n.keys)) {
 		tick.Keys = append(tick.Keys, []byte(key))
@@ -193,14 +199,16 @@ func (n *nation) tick() {
 	n.signRulings()
 }
 
-// schedule publishes timetables only as far as this run's orders can need them.
-func (n *nation) schedule() {
+// schedule publishes timetables only as far as this run's orders can need them, and reports whether any was due.
+func (n *nation) schedule() (due bool) {
 	now := n.clock() / escrow.HourS
 	for hour := max(n.ledger.ScheduledTo(), now); hour <= now+n.charter.HorizonS/escrow.HourS+3; hour++ {
 		n.contacts = slices.DeleteFunc(n.contacts, func(c antenna.Contact) bool { return c.Start/escrow.HourS >= hour })
-		contacts := n.antennas.Hour(hour, n.contacts)
+		contacts := antenna.NewPlanner(n.ledger.Charter(), n.index).Flying(n.ledger.Sky()).Hour(hour, n.contacts)
 		n.contacts = append(n.contacts, contacts...)
 		timetable := antenna.Timetable(hour, contacts)
+		due, timetable.Refitted = true, n.ledger.FliesFresh()
 		n.propose(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}}, nil)
 	}
+	return due
 }

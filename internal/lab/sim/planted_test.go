@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -113,6 +114,10 @@ var bugs = []bug{{
 	old: "kind).Lost(l.store, l.charter, head,", new: "kind).Lost(l.store, l.charter, nil,",
 	foundBy: []string{"lost_ledger_halts"},
 }, {
+	name: "a partner's blackouts are ignored", file: "ledger/closures.go",
+	old: "l.setClosures(nation, bare)", new: "_ = bare",
+	foundBy: []string{"blackouts_hold", "outages_hold"},
+}, {
 	name: "a restart forgets the lane's count", file: "ledger/ledger.go",
 	old: "l.touchAll()", new: "l.lanes[0].LastNumber = 0; l.touchAll()",
 	foundBy: []string{"replicas_agree"},
@@ -122,11 +127,15 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	if !long() {
 		t.Skip("each bug needs a build of its own; set BOREAL_LONG=1")
 	}
-	for _, b := range bugs {
+	for i, b := range slices.Concat(bugs, earmarkBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel() // most of each is compiling, on one core
+			from := "1"
+			if i >= len(bugs) {
+				from = fmt.Sprint(firstTreacherousSeed)
+			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.plant(t), "-vet=off", "-count=1",
-				"-run", "^TestHunt$", "-args", "-hunt", strings.Join(b.foundBy, ",")).CombinedOutput()
+				"-run", "^TestHunt$", "-args", "-hunt-from", from, "-hunt", strings.Join(b.foundBy, ",")).CombinedOutput()
 			found := regexp.MustCompile(`found by seed \d+: \w+`).Find(output)
 			if found == nil {
 				t.Fatalf("none of %v found it:\n%s", b.foundBy, output)
@@ -158,6 +167,7 @@ func (b bug) plant(t *testing.T) string {
 }
 
 var hunt = flag.String("hunt", "", "run seeds until one of these checks, joined by commas, fails")
+var huntFrom = flag.Uint64("hunt-from", 1, "the first of those seeds")
 
 // TestHunt is the half of TestPlantedBugsAreFound that runs with the bug in it.
 // It has as many seeds as TestNewSeeds.
@@ -165,7 +175,7 @@ func TestHunt(t *testing.T) {
 	if *hunt == "" {
 		t.Skip("TestPlantedBugsAreFound runs it")
 	}
-	for result := range RunMany(t.Context(), 1, newSeeds) {
+	for result := range RunMany(t.Context(), *huntFrom, newSeeds) {
 		for _, f := range result.Failures {
 			if slices.Contains(strings.Split(*hunt, ","), f.Check) {
 				t.Fatalf("found by seed %d: %s: %s", result.Seed, f.Check, f.What)

@@ -7,13 +7,14 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
 
 // countersign answers a plea, once its record is committed.
-func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte)) {
+func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte, holders []int32)) {
 	witness, bodies, err := ledger.OpenPlea(n.charter, n.ledger.Mandates(), plea)
 	if err != nil {
 		return // it may not have heard of that mandate yet
@@ -31,7 +32,8 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 				signatures[i] = panel.Countersign(key, bodies[i])
 			}
 		}
-		answer(signatures)
+		answer(signatures, n.ledger.Holders(witness, recorded))
+		n.deliverCountersignatures(plea, signatures)
 	}
 	if recorded, more := n.ledger.Witnessed(n.disk, witness); more {
 		n.propose(&ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}, func(r ledger.Result) { sign(r.Witnessed) })
@@ -40,9 +42,21 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 	}
 }
 
+func (n *nation) deliverCountersignatures(plea *msg.Signed, signatures [][]byte) {
+	for to, delivery := range control.Deliveries(len(n.nations), plea, signatures) {
+		if receiver := n.nations[to]; delivery != nil {
+			n.send(n.index, to, receiver.whileUp(func() {
+				n.Tally["deliveries by witnesses"]++
+				receiver.replicas[0].step(control.OpenDelivery(receiver.ledger.Mandates().Panel(int(delivery.Giver)), n.index, delivery))
+			}), nil)
+		}
+	}
+}
+
 // checkOneChain wants no two rivals to get a quorum, even from a giver that has forgotten the first.
 func (w *world) checkOneChain(signed *msg.Signed, pleadedUnder uint32) {
-	d, err := w.nations[0].ledger.Book().Parse(signed)
+	bestInformed := slices.MaxFunc(w.nations, func(a, b *nation) int { return len(a.known()) - len(b.known()) })
+	d, err := bestInformed.twin.Book().Parse(signed)
 	must(err)
 	for _, other := range w.countersigned[d.Slot()] {
 		if other.ID.Giver == d.ID.Giver && other.After.Number < d.ID.Number && d.After.Number < other.ID.Number && !bytes.Equal(other.Signed.Body, signed.Body) {
@@ -76,7 +90,10 @@ func (n *nation) mayStayPending(d *escrow.Deed) bool {
 			return v.Voter == w.index && v.Motion.Revokes && v.Motion.Nation == n.index &&
 				(len(v.Motion.Satellites) == 0 || slices.Contains(v.Motion.Satellites, d.Satellite))
 		})
-		return !stopped && !opposes
+		// A halted nation can't know whether it has granted on its earmarks, and so releases none.
+		r := n.restored
+		barred := r != nil && r.ledger.Halted() != "" && w.keepsEarmark(r.index, int32(n.index), d.Slot())
+		return !stopped && !opposes && !barred
 	}))
 }
 
@@ -96,7 +113,7 @@ func (n *nation) fetchDeeds() {
 		}
 		giver, held := n.nations[lack.Giver], n.ledger.Holds(lack.Slot)
 		n.send(n.index, giver.index, giver.whileUp(func() {
-			fetched := &ledger.Fetched{Deeds: giver.ledger.DeedsFor(lack.Satellite, held)}
+			fetched := &ledger.Fetched{Deeds: giver.ledger.DeedsFor(n.index, lack.Satellite, held)}
 			if len(fetched.Deeds) == 0 {
 				return
 			}

@@ -82,9 +82,10 @@ func (n *nation) aboardSince(serial uint64) (satellite int32, found bool) {
 // reuseSerials tries to have a lost order's receipt taken for a new order's. Before anyone can
 // halt the nation, its desks use up the lost serials with orders that are easy to grant.
 func (n *nation) reuseSerials(count uint64, satellite int32) {
+	least := n.charter.Satellites[satellite].LeastRate
 	for range count {
 		n.pursue(&ledger.Request{
-			Id: n.newID(), Satellite: satellite, DurationS: 1, Acknowledge: ledger.Request_IN_TURN,
+			Id: n.newID(), Satellite: satellite, DurationS: 1, EnergyJ: least.EnergyJ, StorageMb: least.StorageMB, Acknowledge: ledger.Request_IN_TURN,
 			NotBefore: n.mission(), NotAfter: n.mission() + n.charter.HorizonS - escrow.HourS/2,
 		}, nil)
 	}

@@ -69,6 +69,10 @@ func (s *satellite) advance() { s.carryOut(s.computer.Advance(s.moment())) }
 
 func (s *satellite) hail() []onboard.Report { return s.carryOut(s.computer.Hail(s.moment())) }
 
+func (s *satellite) signOff(station int, linkS int64) []onboard.Report {
+	return s.carryOut(s.computer.SignOff(s.moment(), station, linkS))
+}
+
 func (s *satellite) receive(segment *msg.Signed) []onboard.Report {
 	out := s.computer.Receive(s.moment(), segment)
 	reports := s.carryOut(out)
@@ -139,9 +143,12 @@ func (s *satellite) tryStaleCommand(applied onboard.Entry) {
 	if n.keys[string(key)] == nil {
 		return
 	}
+	model := &s.charter.Satellites[s.index]
+	cost := model.LeastCost(seconds.LengthS - model.SlewS)
 	segment := s.accord.Sign(n.keys[string(key)], &msg.Segment{
 		Nation: int32(n.index), Mandate: mandate, Satellite: int32(s.index), Written: s.clock(), Commands: []*msg.Command{{
-			Order: math.MaxUint32, Mandate: mandate, Start: seconds.Start, DurationS: seconds.LengthS,
+			Order: math.MaxUint32, Mandate: mandate, Start: seconds.Start + model.SlewS, DurationS: seconds.LengthS - model.SlewS,
+			EnergyJ: cost.EnergyJ, StorageMb: cost.StorageMB,
 			Epochs: []*msg.Stretch{{LengthS: seconds.LengthS, Epoch: seconds.Epoch - 1}},
 		}},
 	})

@@ -28,6 +28,7 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // Every time.Duration here is wall time, as the auditor counts it, and every
@@ -77,8 +78,10 @@ type world struct {
 	planned uint64
 	closing time.Duration // when desks fall silent, and the last fault is mended
 
-	charter    *charter.Charter
+	founding   *charter.Charter
+	charter    *charter.Charter // with any satellite that is to be added
 	accord     msg.Accord
+	sky        *orbit.Sky
 	links      [][]link // from one nation to another
 	nations    []*nation
 	stations   []*groundStation
@@ -88,6 +91,7 @@ type world struct {
 	sightings  map[string][]*ledger.Sighting // by order
 	restored   *nation                       // from a backup, if any has been
 	skewedTo   time.Duration
+	treachery  treachery
 	// marked has some nation restored as "boreal restore" does it, and not by a rollback that it can't notice.
 	marked      bool
 	grantedKept uint64          // how many grants its backup had
@@ -128,8 +132,14 @@ func (w *world) run() (result *Result) {
 	}()
 	w.found()
 	w.closing = w.between(2*hour, 4*hour)
+	if w.treacherous() {
+		w.runTreacherously()
+		return result
+	}
 	w.planDesks()
 	w.planFaults()
+	w.planFlights()
+	w.planFleet()
 	w.runUntil(w.closing + settling)
 	w.readHoldings()
 	w.compareBooks()

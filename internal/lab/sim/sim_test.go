@@ -31,6 +31,12 @@ func play(t *testing.T, first uint64, count int) (tally map[string]int) {
 
 func TestAFewSeeds(t *testing.T) { play(t, 1, 12) }
 
+func TestAFewSeedsOfThePhysicalFleet(t *testing.T) {
+	for i := range uint64(3) {
+		play(t, 1_000_002+4*i, 1)
+	}
+}
+
 // TestNewSeeds also makes sure that the runs still reach what they are meant to try.
 func TestNewSeeds(t *testing.T) {
 	if !long() {
@@ -41,11 +47,12 @@ func TestNewSeeds(t *testing.T) {
 	tally := play(t, first, newSeeds)
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
-		"deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
+		"deliveries by witnesses", "deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
 		"changes of leader while orders waited",
+		"orders expired blackout", "orders expired station_outage", "orders expired new_orbit", "hours replanned",
 		"stale commands refused", "segments cut short", "chunks relayed", "assents to rulings", "orders run under a new key",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",
-		"orders executed time_unsure", "satellites hoodwinked", "satellites with their disks swapped",
+		"orders refused no_light", "orders executed time_unsure", "satellites hoodwinked", "satellites with their disks swapped",
 	} {
 		// The rarest comes only about ten times in 500 seeds, and several at once, so the first ones may well lack it.
 		for ; tally[what] == 0 && played < mostSeeds; played += moreSeeds {

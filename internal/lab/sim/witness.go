@@ -12,13 +12,16 @@ import (
 // witness looks at each batch as it is applied, which no drill can.
 func (n *nation) witness(outcome *ledger.Outcome) {
 	for _, incident := range outcome.Incidents {
-		if n.whole(n.index, incident.Nation) {
+		if n.whole(n.index, incident.Nation) && !n.treacherous() {
 			n.fail("honest_is_believed", "nation %d blames nation %d: %v", n.index, incident.Nation, incident.Err)
 		}
 	}
 	for _, o := range outcome.Changed {
 		if o.State == msg.State_ON_BOARD && n.whole(n.index) {
 			n.checkBootsWord(o.Serial)
+		}
+		if n.treacherous() && o.State.Claims() {
+			n.checkGrantedOnce(o)
 		}
 		if n.story != nil {
 			n.tell("nation %d: order %d (%s) is %s %s #%d, satellite %d, t=%d+%d", n.index, o.Serial, o.Request.Id,
@@ -31,6 +34,13 @@ func (n *nation) witness(outcome *ledger.Outcome) {
 				n.index, d.ID, d.Receiver, d.Satellite, d.Hour, d.Seconds(), d.Budget, d.After, d.FundedBy)
 		}
 	}
+	for _, released := range outcome.Released {
+		if o := released.Order; len(o.GetAwaits()) > 0 {
+			n.Tally["orders granted on a promise"]++
+			n.strikeBorrower()
+		}
+	}
+	n.checkPromises()
 	for _, slot := range outcome.Credited {
 		n.checkConserved(slot)
 	}
@@ -77,6 +87,9 @@ func (w *world) checkConserved(slot escrow.Slot) {
 		if slot.Hour < n.twin.Now()/escrow.HourS-1 {
 			return // it has forgotten that hour's deeds
 		}
+		if slot.Satellite >= len(n.known()) {
+			continue
+		}
 		book := n.twin.Book()
 		total = escrow.Plus(total, book.Balance(slot.Satellite, slot.Hour, n.index))
 		own := book.Held(slot.Satellite, slot.Hour, n.index)
@@ -108,6 +121,9 @@ func (w *world) readHoldings() {
 		for hour := w.hour(); hour <= w.hour()+w.charter.HorizonS/escrow.HourS; hour++ {
 			w.checkConserved(escrow.Slot{Satellite: satellite, Hour: hour})
 			for _, n := range w.nations {
+				if satellite >= len(n.known()) {
+					continue
+				}
 				book := n.ledger.Book()
 				balance := book.Balance(satellite, hour, n.index)
 				for _, d := range book.Deeds(satellite, hour) {

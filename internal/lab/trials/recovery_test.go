@@ -157,3 +157,35 @@ func TestAReplicaThatRestartsWhileItsStationsAreDownTakesItsSiblingsWord(t *test
 	tr.kill(launch.Replica(0, 1))()
 	deniesAnID(1)
 }
+
+// Only one station of three gets the first order, and that one is down when the old disks start.
+func TestBothOrdersUnderOneSerialAreFoundWhenTheLastStationReturns(t *testing.T) {
+	long(t)
+	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Stations: 3, Replicas: 1}})
+	tr.awaitCopy(0)
+	old, err := tr.accord.Snapshot(tr.ctx(), launch.AllReplicas(0))
+	tr.must(err)
+	restarts := []func(){tr.kill(launch.Station(0))}
+	first := tr.granted(0, during("first", tr.hour(30), tr.shareJ()))
+	tr.awaitCopy(0)
+	restartLast := tr.kill(launch.Station(2))
+	restartNation := tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), old))
+	for _, restart := range append(restarts, tr.fault(tr.accord.Wipe(tr.ctx(), launch.Station(1))), restartNation) {
+		restart()
+	}
+
+	tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready && s.Copy.Reached == 2 })
+	if order, err := tr.desks[0].Order(tr.ctx(), "first"); client.CodeOf(err) != client.CodeUnknown {
+		t.Errorf("asked for the order that it has lost, it says %+v, %v", order, err)
+	}
+	if second := tr.granted(0, during("second", tr.hour(30), tr.shareJ())); second.Serial != first.Serial {
+		t.Fatalf("the two are %+v, and %+v", first, second)
+	}
+	restartLast()
+	tr.awaitStatus(0, "that it has read its copy", func(s client.Status) bool { return s.Halted != "" && !s.Life.ReadingCopy })
+	for _, id := range []string{"first", "second"} {
+		if order, err := tr.desks[0].Order(tr.ctx(), id); err != nil || order.Serial != first.Serial || *order.Window != *first.Window {
+			t.Errorf("%s is %+v, %v", id, order, err)
+		}
+	}
+}

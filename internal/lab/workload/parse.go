@@ -75,6 +75,7 @@ func (h Header) check() error {
 		within("replicas", h.Replicas, 0, maxReplicas),
 		within("antennas", h.Antennas, 0, maxSatellites),
 		h.checkLinks(),
+		oneOf("fleet", cmp.Or(h.Fleet, Reference), Reference, Physical),
 		within("ends", h.Ends, 0, maxSeconds),
 	)
 }
@@ -102,6 +103,7 @@ type orderLine struct {
 	StorageMB   *float64  `json:"storage_mb"`
 	Acknowledge string    `json:"acknowledge"`
 	IfShort     string    `json:"if_short"`
+	Image
 }
 
 type faultLine struct {
@@ -144,6 +146,7 @@ func (o *orderLine) order(h Header) (*Order, error) {
 	if err := cmp.Or(
 		checkKey(o.ID, o.Nation, h),
 		o.checkPlace(h),
+		o.checkImage(h),
 		required("not_before", o.NotBefore, -maxSeconds, maxSeconds),
 		required("not_after", o.NotAfter, -maxSeconds, maxSeconds),
 		whole("duration_s", o.DurationS, 1, maxSeconds),
@@ -159,7 +162,7 @@ func (o *orderLine) order(h Header) (*Order, error) {
 		// Only the whole seconds inside the range are of use.
 		NotBefore: int64(math.Ceil(*o.NotBefore)), NotAfter: int64(math.Floor(*o.NotAfter)),
 		DurationS: int64(*o.DurationS), EnergyJ: int64(*o.EnergyJ), StorageMB: int64(*o.StorageMB),
-		Acknowledge: acknowledge, IfShort: ifShort,
+		Acknowledge: acknowledge, IfShort: ifShort, Image: o.Image,
 	}
 	if order.NotAfter < order.NotBefore {
 		return nil, errors.New("not_after is before not_before")
@@ -197,6 +200,9 @@ func (f *faultLine) fault(h Header) (*Fault, error) {
 	fault.For = *f.For
 	if f.Do != Slow && (f.RTTMs != 0 || f.MbitS != 0) {
 		return nil, errors.New("rtt_ms and mbit_s are only for slow")
+	}
+	if !f.OfFlight() && (f.Notice != 0 || f.MS != 0) {
+		return nil, errors.New("notice is only for a blackout or an outage, and m_s for a burn")
 	}
 	switch f.Do {
 	case Slow:
@@ -236,8 +242,10 @@ func (f *faultLine) checkSubject(h Header) error {
 		return required("nation", f.Nation, 0, h.Nations-1)
 	case Kill, Pause, Wipe, Rollback, Skew:
 		return f.checkProcess(h)
+	case Blackout, Outage, Burn:
+		return f.checkFlight(h)
 	}
-	return oneOf("do", f.Do, Cut, CutLink, Slow, Kill, Pause, Wipe, Rollback, Skew, Revoke)
+	return oneOf("do", f.Do, Cut, CutLink, Slow, Kill, Pause, Wipe, Rollback, Skew, Revoke, Blackout, Outage, Burn)
 }
 
 func (f *faultLine) checkProcess(h Header) error {

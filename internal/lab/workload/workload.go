@@ -37,6 +37,7 @@ type Header struct {
 	Shares     []int   `json:"shares,omitempty"`
 	Replicas   int     `json:"replicas,omitempty"`
 	Antennas   int     `json:"antennas,omitempty"` // a station
+	Fleet      string  `json:"fleet,omitempty"`    // Physical, or else the reference fleet
 	// Regions, if given, has each nation's region, and RegionRTTMs takes the place of RTTMs. See Link.
 	Regions     []int        `json:"regions,omitempty"`
 	RegionRTTMs [][]float64  `json:"region_rtt_ms,omitempty"`
@@ -48,6 +49,12 @@ type Header struct {
 	Ends float64 `json:"ends,omitempty"`
 }
 
+// The values of Header.Fleet.
+const (
+	Reference = "reference"
+	Physical  = "physical"
+)
+
 // Scored reports whether an order first sent at the given time counts.
 func (h Header) Scored(at float64) bool {
 	return h.Score == nil || h.Score[0] <= at && at <= h.Score[1]
@@ -58,7 +65,7 @@ func (h Header) Imagers() int { return h.Satellites * 5 / 6 }
 
 // Size is the Accord to draft for the workload.
 func (h Header) Size() charter.Size {
-	size := charter.Size{Nations: h.Nations, Replicas: h.Replicas, Stations: h.Stations, Satellites: h.Satellites, Antennas: h.Antennas}
+	size := charter.Size{Nations: h.Nations, Replicas: h.Replicas, Stations: h.Stations, Satellites: h.Satellites, Antennas: h.Antennas, Physical: h.Fleet == Physical}
 	for _, share := range h.Shares {
 		size.Shares = append(size.Shares, int64(share))
 	}
@@ -108,6 +115,7 @@ type Order struct {
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge string      `json:"acknowledge,omitempty"` // Now or InTurn; Read fills in Now
 	IfShort     string      `json:"if_short,omitempty"`    // Refuse or Queue; Read fills in Refuse
+	Image
 }
 
 // The values of Order.Acknowledge and Order.IfShort.
@@ -129,6 +137,7 @@ func (o *Order) Request(id string, began int64) client.Request {
 		NotBefore: time.Unix(began+o.NotBefore, 0).UTC(), NotAfter: time.Unix(began+o.NotAfter, 0).UTC(),
 		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
 		Acknowledge: client.Acknowledge(o.Acknowledge), IfShort: client.IfShort(o.IfShort),
+		Image: client.Image{Sensor: client.Sensor(o.Sensor), MinSunDeg: o.MinSunDeg, MaxOffNadirDeg: o.MaxOffNadirDeg, Prefer: client.Prefer(o.Prefer)},
 	}.Exact()
 }
 
@@ -155,6 +164,8 @@ type Fault struct {
 	By        float64  `json:"by,omitempty"`     // Skew: how far the clock is off
 	RTTMs     float64  `json:"rtt_ms,omitempty"` // Slow
 	MbitS     float64  `json:"mbit_s,omitempty"` // Slow; 0 leaves it as it is
+	Notice    float64  `json:"notice,omitempty"` // Blackout and Outage
+	MS        float64  `json:"m_s,omitempty"`    // Burn
 	For       float64  `json:"for"`
 }
 

@@ -36,12 +36,27 @@ func (e *edition) once(write func()) {
 	<-e.written
 }
 
+// repeatFor is how long a heartbeat is sent again as it is, which spares each reader the check of a signature.
+// A repeat shows life only on the owner's own connection, so there are none while a link seems to be cut.
+const repeatFor = 5 * heartbeatEvery / 2
+
+type signedHeartbeat struct {
+	chunk *msg.Chunk
+	at    time.Time
+}
+
+func (f *Feed) hearsAllDirectly() bool {
+	return !slices.ContainsFunc(f.partners(), func(nation int) bool { return !f.direct(nation) })
+}
+
 // A press holds the editions of a log for a moment.
 type press struct {
 	mu       sync.Mutex
 	editions map[uint64]*edition // by the place of their readers
 	begun    time.Time
 	grown    <-chan struct{} // closed if the log has had urgent news since
+
+	signed atomic.Pointer[signedHeartbeat] // the last
 
 	// backIssues are editions that stop short of the log's end. They carry no time, so they can be
 	// kept for longer. After a cut, every partner's replica wants the same ones.
@@ -77,8 +92,16 @@ func (f *Feed) write(e *edition, log chain.Log, doubts doubts, after uint64) {
 	}
 	f.view(log, func(r store.Reader) {
 		doubts.settle(r, f.config.Charter, f.voice(log))
-		e.chunk = log.PublishLagging(r, f.config.Charter, f.config.Key, after, wallMs, lagMs, f.config.Voicing.Own()...)
 		e.end, _ = log.End(r)
+		signed, isHeartbeat := &f.presses[log.Kind].signed, e.current && after == e.end
+		if last := signed.Load(); isHeartbeat && last != nil && last.chunk.After == after && time.Since(last.at) < repeatFor && f.hearsAllDirectly() {
+			e.chunk = last.chunk
+			return
+		}
+		e.chunk = log.PublishLagging(r, f.config.Charter, f.config.Key, after, wallMs, lagMs, f.config.Voicing.Own()...)
+		if isHeartbeat && e.chunk != nil {
+			signed.Store(&signedHeartbeat{e.chunk, time.Now()})
+		}
 	})
 	if entries := uint64(len(e.chunk.GetEntries())); entries > 0 && after+entries < e.end {
 		f.presses[log.Kind].backIssues.note(time.Now(), after, e)

@@ -299,7 +299,10 @@ func (f *Feed) takeClaims(ctx context.Context, log chain.Log, chunk *msg.Chunk) 
 	}
 	var e *chain.Extension
 	var refused, err error
-	if damaged := f.WithMirror(func(m *mirror.Mirror) { e, refused, err = m.Accept(log.Nation, chunk, f.voiceToTake(ctx, log)...) }); damaged != nil {
+	if damaged := f.WithMirror(func(m *mirror.Mirror) {
+		m.Follow(f.config.Endpoint.Charter())
+		e, refused, err = m.Accept(log.Nation, chunk, f.voiceToTake(ctx, log)...)
+	}); damaged != nil {
 		return nil, damaged
 	}
 	if refused != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -15,17 +16,19 @@ const packingName = "zstd"
 // packing compresses claims on the wire. Each is published whole at every
 // change of state, and after a long cut they must all cross one slow link.
 type packing struct {
-	encoder *zstd.Encoder
-	decoder *zstd.Decoder
-	packed  *shortMemory[[sha256.Size]byte, []byte] // by the hash of what was packed
+	encoders *sync.Pool // each takes a third of a megabyte, and most processes need none
+	decoder  *zstd.Decoder
+	packed   *shortMemory[[sha256.Size]byte, []byte] // by the hash of what was packed
 }
 
 func init() {
 	// Neither fails with these options.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
-	encoder.EncodeAll([]byte{0}, nil) // its first use makes a channel, which must not belong to one test's virtual time
+	encoders := &sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
+		return encoder
+	}}
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxChunkMessageBytes))
-	encoding.RegisterCompressor(packing{encoder, decoder, new(shortMemory[[sha256.Size]byte, []byte])})
+	encoding.RegisterCompressor(packing{encoders, decoder, new(shortMemory[[sha256.Size]byte, []byte])})
 }
 
 func (packing) Name() string { return packingName }
@@ -38,16 +41,39 @@ func (p packing) Compress(w io.Writer) (io.WriteCloser, error) {
 // get the same chunk, and hashing takes a tenth as long.
 func (p packing) pack(plain []byte) []byte {
 	const leastRememberedBytes = 64 << 10
-	if len(plain) < leastRememberedBytes {
-		return p.encoder.EncodeAll(plain, nil)
+	if len(plain) < leastPackedBytes {
+		return stored(plain)
+	} else if len(plain) < leastRememberedBytes {
+		return p.encode(plain)
 	}
 	hash := sha256.Sum256(plain)
 	packed, ok := p.packed.recall(time.Now(), hash)
 	if !ok {
-		packed = p.encoder.EncodeAll(plain, nil)
+		packed = p.encode(plain)
 		p.packed.note(time.Now(), hash, packed)
 	}
 	return packed
+}
+
+// encode avoids EncodeAll, which makes a channel that must not belong to one test's virtual time.
+func (p packing) encode(plain []byte) []byte {
+	encoder := p.encoders.Get().(*zstd.Encoder)
+	defer p.encoders.Put(encoder)
+	var packed bytes.Buffer
+	encoder.ResetContentSize(&packed, int64(len(plain)))
+	_, _ = encoder.Write(plain) // a buffer takes all
+	_ = encoder.Close()
+	return packed.Bytes()
+}
+
+// leastPackedBytes is more than a heartbeat, whose hashes and signature don't shrink.
+const leastPackedBytes = 512
+
+// stored returns a zstd frame with one raw block (RFC 8878, section 3.1.1).
+func stored(plain []byte) []byte {
+	const noOptions, leastWindow, lastRawBlock = 0, 0, 1
+	block := len(plain)<<3 | lastRawBlock
+	return append([]byte{0x28, 0xb5, 0x2f, 0xfd, noOptions, leastWindow, byte(block), byte(block >> 8), 0}, plain...)
 }
 
 func (p packing) Decompress(r io.Reader) (io.Reader, error) {

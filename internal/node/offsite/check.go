@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -14,82 +15,147 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// Checked is closed once Check has heard enough. Until then the replica must decide and deny nothing.
+// Checked is closed once Check has heard all that it waits for. Until then the replica must decide and deny nothing.
 func (c *Copy) Checked() <-chan struct{} { return c.checked }
 
-// HeardEnough reports whether this start has compared the ledger with half of the counted keepers, or has none.
-// Any half has one of every majority, and so all that Progress has reported.
+// HeardEnough reports whether this start has compared the ledger with half of the counted keepers, and with every other
+// keeper and partner within reach. Any half has one of every majority, and so all that Progress has reported.
 func (c *Copy) HeardEnough() bool { return c.heardEnough.Load() || c.Keepers() == 0 }
 
+// HeardEvery reports whether it has been compared with every counted keeper. Until then one of them may hold an order that the ledger lacks.
+func (c *Copy) HeardEvery() bool { return c.heardEvery.Load() || c.Keepers() == 0 }
+
+// TakeWord is for the word of a sibling that is current, and has heard enough. It shares the ledger.
+func (c *Copy) TakeWord(heardEvery bool) {
+	c.heardEvery.CompareAndSwap(false, heardEvery)
+	c.heardEnough.Store(true)
+	c.endWait()
+}
+
 // Check is for a replica that has just started. All the nation's disks may have gone back in time, which no roll call
-// shows. So it asks the keepers for their newest heads, and has the ledger halt if it lacks one.
+// shows. So it asks the keepers and all partners for their newest heads, and has the ledger halt if it lacks one.
 //
-// It waits for most of the counted keepers, but only for answerWithin, so that the nation can still be administered.
-// The leader judges each of the others as soon as that answers. Check returns only once it has HeardEnough.
+// It waits answerWithin for those that are silent. If too few have answered by then, the nation can at least be administered.
+// The leader and the feeds judge each of the others as soon as that answers. Check returns only once it has HeardEvery.
 func (c *Copy) Check(ctx context.Context) {
-	checked, heardAll := sync.OnceFunc(func() { close(c.checked) }), sync.OnceFunc(func() { close(c.heardAll) })
-	for again := true; again; again = !c.HeardEnough() && ctx.Err() == nil {
-		c.checkWith(ctx, c.keepers(), checked, heardAll)
+	for again := true; again; again = !c.HeardEvery() && ctx.Err() == nil {
+		c.checkWith(ctx, c.keepers())
 	}
 }
 
-// checkWith gives up on hearing enough only if a roster changes the keepers.
-func (c *Copy) checkWith(ctx context.Context, keepers *keeperList, checked, heardAll func()) {
+// An answer is what one of those that a start asks has to show. Each gives one, and before that perhaps one that is refused.
+type answer struct {
+	from    *keeper
+	heads   []*msg.Signed
+	refused bool // the first call failed, so it is not within reach
+	absent  bool // the charter gives it no address, and so it keeps nothing
+}
+
+// A poll is how far a start has got.
+type poll struct {
+	unheard        map[*keeper]bool // true if it has refused a call
+	heard, counted int              // of the counted keepers
+	// returning says that one has answered which had refused. The others that did may be about to, as when a site gets its power back.
+	returning bool
+}
+
+func (p *poll) take(a answer, counts bool) {
+	if a.refused {
+		p.unheard[a.from] = true
+		return
+	}
+	p.returning = p.returning || p.unheard[a.from]
+	if delete(p.unheard, a.from); counts && a.absent {
+		p.counted--
+	} else if counts {
+		p.heard++
+	}
+}
+
+// expectsMore reports whether any that is unheard may be within reach.
+func (p *poll) expectsMore() bool {
+	for _, refused := range p.unheard {
+		if !refused || p.returning {
+			return true
+		}
+	}
+	return false
+}
+
+// checkWith gives up only if a roster changes the keepers.
+func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type answer struct {
-		heads   []*msg.Signed
-		counted bool
-		asked   bool // false if the charter gives it no address, and so it keeps nothing
+	asked := c.withAllPartners(keepers.all)
+	p, answers := &poll{unheard: map[*keeper]bool{}, counted: len(keepers.counted)}, make(chan answer, 2*len(asked))
+	for _, k := range asked {
+		p.unheard[k] = false
+		asking.Go(func() { c.askHeads(ctx, k, slices.Contains(keepers.all, k), answers) })
 	}
-	answers := make(chan answer, len(keepers.all))
-	for _, k := range keepers.all {
-		asking.Go(func() {
-			a := answer{counted: slices.Contains(keepers.counted, k)}
-			c.visit(k, func(client wire.KeeperClient) { a.heads, a.asked = askHeads(ctx, client), true })
-			answers <- a
-		})
-	}
-	patience, stop := context.WithTimeout(ctx, answerWithin)
-	defer stop()
-	heard, counted, keeping := 0, 0, len(keepers.counted)
-	hearUntil := func(enough func() bool, done func()) {
-		for len(answers) > 0 || !enough() && patience.Err() == nil {
-			select {
-			case a := <-answers:
-				if heard++; a.counted && a.asked {
-					counted++
-				} else if a.counted {
-					keeping--
-				}
-				c.compare(ctx, a.heads)
-				c.heardEnough.CompareAndSwap(false, 2*counted >= keeping && ctx.Err() == nil)
-			case <-patience.Done():
+	patience, waited, half := time.NewTimer(answerWithin), false, false
+	defer patience.Stop()
+	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
+	for ctx.Err() == nil && c.keepers() == keepers {
+		if !half && 2*p.heard >= p.counted {
+			if half = true; p.returning {
+				waited = false
+				patience.Reset(answerWithin)
 			}
 		}
-		if ctx.Err() == nil {
-			done()
+		if settled := len(answers) == 0; settled && half && (waited || !p.expectsMore() || c.Halted()) {
+			c.TakeWord(p.heard == p.counted)
+		} else if settled && waited {
+			c.endWait()
 		}
-	}
-	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
-	hearUntil(func() bool { return 2*counted > keeping || keeping == 0 || heard == len(keepers.all) }, checked)
-	hearUntil(func() bool { return heard == len(keepers.all) }, heardAll)
-	for !c.HeardEnough() && c.keepers() == keepers && clock.Pause(ctx, backlogEvery) {
-		hearUntil(c.HeardEnough, heardAll)
+		if c.heardEvery.Load() {
+			return
+		}
+		select {
+		case a := <-answers:
+			c.compare(ctx, a.heads)
+			p.take(a, slices.Contains(keepers.counted, a.from))
+		case <-patience.C:
+			waited = true
+		case <-time.After(retryEvery):
+		case <-ctx.Done():
+		}
 	}
 }
 
-// askHeads takes no failure for an answer, but from a keeper of a release that keeps no copy.
-func askHeads(ctx context.Context, client wire.KeeperClient) []*msg.Signed {
-	const publicLogs = 2
-	for {
-		newest, err := askNewest(ctx, client, true)
-		if published := newest.GetPublished(); err == nil || status.Code(err) == codes.Unimplemented || !clock.Pause(ctx, retryEvery) {
-			return append(published[:min(len(published), publicLogs)], newest.GetHead())
+// withAllPartners adds a replica of each partner that keeps no copy. Its mirror may be ahead of every keeper.
+func (c *Copy) withAllPartners(keepers []*keeper) []*keeper {
+	self := c.Endpoint.Self()
+	for nation, partner := range c.Endpoint.Charter().Nations {
+		if nation != self.Nation && !slices.ContainsFunc(keepers, func(k *keeper) bool { return k.Nation == nation }) {
+			id := wire.Identity{Role: wire.Replica, Nation: nation, Index: self.Index % len(partner.Replicas)}
+			keepers = append(slices.Clip(keepers), &keeper{Identity: id})
 		}
 	}
+	return keepers
+}
+
+// askHeads takes no failure for an answer, but that of an earlier release which has no heads to show.
+func (c *Copy) askHeads(ctx context.Context, k *keeper, keeps bool, answers chan<- answer) {
+	const publicLogs = 2
+	last := answer{from: k, absent: true}
+	c.visit(k, func(client wire.KeeperClient) {
+		for first := true; ; first = false {
+			newest, err := askNewest(ctx, client, true, grpc.WaitForReady(!first))
+			if code := status.Code(err); err == nil || code == codes.Unimplemented || code == codes.PermissionDenied && !keeps || ctx.Err() != nil {
+				published := newest.GetPublished()
+				last = answer{from: k, heads: append(published[:min(len(published), publicLogs)], newest.GetHead())}
+				return
+			}
+			if first {
+				answers <- answer{from: k, refused: true}
+			} else {
+				clock.Pause(ctx, retryEvery)
+			}
+		}
+	})
+	answers <- last
 }
 
 // compare has the ledger halt if it lacks what one of the heads covers.

@@ -56,11 +56,10 @@ type Config struct {
 type Copy struct {
 	Config
 	changes chain.Log
-	checked chan struct{}
-	// heardAll is closed once Check has heard every keeper, or run out of patience.
-	// An old ledger that sent its own changes sooner could make the newer disks halt.
-	heardAll    chan struct{}
-	heardEnough atomic.Bool
+	// Nothing is sent until checked is closed: an old ledger that sent its own changes sooner could make the newer disks halt.
+	checked                 chan struct{}
+	endWait                 func() // closes checked
+	heardEnough, heardEvery atomic.Bool
 
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter
@@ -93,7 +92,8 @@ func (k *keeper) number() int32 {
 // New does nothing until Check and Lead are called.
 func New(config Config) *Copy {
 	nation := config.Endpoint.Self().Nation
-	return &Copy{Config: config, changes: ledger.ChangeLog(nation), checked: make(chan struct{}), heardAll: make(chan struct{})}
+	checked := make(chan struct{})
+	return &Copy{Config: config, changes: ledger.ChangeLog(nation), checked: checked, endWait: sync.OnceFunc(func() { close(checked) })}
 }
 
 // keepers returns the same list until a roster adds or removes one of them.
@@ -132,10 +132,10 @@ func (c *Copy) visit(k *keeper, use func(wire.KeeperClient)) {
 	use(wire.NewKeeperClient(k.Identity, conn))
 }
 
-func askNewest(ctx context.Context, client wire.KeeperClient, starting bool) (*wire.Newest, error) {
+func askNewest(ctx context.Context, client wire.KeeperClient, starting bool, options ...grpc.CallOption) (*wire.Newest, error) {
 	ctx, cancel := context.WithTimeout(ctx, pieceWithin)
 	defer cancel()
-	return client.Keep(ctx, &wire.KeepRequest{Starting: starting}, grpc.WaitForReady(true))
+	return client.Keep(ctx, &wire.KeepRequest{Starting: starting}, append([]grpc.CallOption{grpc.WaitForReady(true)}, options...)...)
 }
 
 // judge says how far a keeper with some head has the nation's changes, and whether this replica's ledger lacks what that head covers.

@@ -137,7 +137,7 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
 	running.Go(func() { c.Check(ctx) })
-	<-c.heardAll
+	<-c.checked
 	running.Go(func() { c.Lead(ctx) })
 	return c, func() { cancel(); running.Wait() }
 }
@@ -321,6 +321,56 @@ func TestAStationKeepsOnlyItsOwnNationsCopy(t *testing.T) {
 		defer conn.Close()
 		if _, err := wire.NewStationClient(conn).Keep(r.Context(), new(wire.KeepRequest)); status.Code(err) != codes.PermissionDenied {
 			r.Errorf("a partner's call got %v", err)
+		}
+	})
+}
+
+// loseLastOrder returns disks that lack an order which only the last station has.
+func (r *rig) loseLastOrder() (old *store.Memory) {
+	_, stop := r.start(store.NewMemory())
+	r.save(1)
+	r.pass(time.Second)
+	r.locked(func() { old = r.disk.Clone() })
+	r.stops[0]()
+	r.stops[1]()
+	r.save(1)
+	r.pass(time.Second)
+	stop()
+	r.stops[2]()
+	return old
+}
+
+func TestAStartHearsAStationThatReturnsJustAfterTheFirstHalf(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c, stop := r.start(r.loseLastOrder())
+		defer stop()
+		for i := range r.stops {
+			if c.HeardEnough() {
+				t.Errorf("it takes orders while its stations are still returning: %d have", i)
+			}
+			r.serve(i, func(*wire.KeptPieces) {})
+			r.pass(time.Second)
+		}
+		r.expectReadBack(2)
+	})
+}
+
+func TestAStartDeniesNoIDWhileAStationIsUnheard(t *testing.T) {
+	withRig(t, func(r *rig) {
+		old := r.loseLastOrder()
+		r.serve(0, func(*wire.KeptPieces) {})
+		r.serve(1, func(*wire.KeptPieces) {})
+		began := time.Now()
+		c, stop := r.start(old)
+		defer stop()
+		took := time.Since(began)
+		r.must(r.commit(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{Id: "fork", DurationS: 1}}}}))
+		if r.pass(time.Minute); took > retryEvery || !c.HeardEnough() || c.HeardEvery() {
+			t.Errorf("the check took %v; heard enough: %v; heard every station: %v", took, c.HeardEnough(), c.HeardEvery())
+		}
+		r.serve(2, func(*wire.KeptPieces) {})
+		if r.expectReadBack(3); !c.HeardEvery() {
+			t.Error("it still doubts")
 		}
 	})
 }

@@ -77,7 +77,7 @@ func (c *Copy) Progress() *ledger.CopyProgress {
 
 func (c *Copy) sendAll(ctx context.Context) {
 	select {
-	case <-c.heardAll:
+	case <-c.checked:
 	case <-ctx.Done():
 		return
 	}

@@ -96,7 +96,8 @@ func (l *link) beat(ctx context.Context) {
 		}
 		return ctx.Err()
 	})
-	for ok := true; ok && err == nil; ok = clock.Pause(ctx, clock.UntilBeat(health.PartnerBeat, 0)) {
+	err = stream.Send(&wire.Ping{SentUs: p.now().Microseconds(), WantsNews: true})
+	for err == nil && clock.Pause(ctx, clock.UntilBeat(health.PartnerBeat, 0)) {
 		p.mu.Lock()
 		wanted := l.wanted
 		p.mu.Unlock()
@@ -112,6 +113,9 @@ func (l *link) hear(echo *wire.Echo) {
 	defer p.mu.Unlock()
 	now := p.now()
 	roundTrip := now - time.Duration(echo.SentUs)*time.Microsecond
+	if echo.Unasked {
+		roundTrip = p.detector.RoundTrip(l.to.Nation)
+	}
 	l.echo, l.echoedAt = echo, time.Now()
 	l.detector.Heard(now, 0, 0)
 	l.detector.Measured(0, roundTrip)
@@ -121,7 +125,7 @@ func (l *link) hear(echo *wire.Echo) {
 	if p.detector.State(now, l.to.Nation) == health.Down && p.cutOff() {
 		p.detector.Reconnecting(now)
 	}
-	l.partner.halted = echo.Halted
+	l.partner.halted, l.partner.unwitnessed = echo.Halted, echo.Unwitnessed
 	p.detector.Heard(now, l.to.Nation, 0)
 	p.detector.Measured(l.to.Nation, roundTrip)
 }

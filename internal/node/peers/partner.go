@@ -22,11 +22,11 @@ type partner struct {
 	inflow wire.Inflow // of its detours
 
 	// These are guarded by the mu of Peers.
-	route   *link         // the one that calls take, or nil
-	routed  chan struct{} // closed when that changes
-	halted  bool          // by the last echo on the route
-	detour  detour
-	detours int // how many have been tried since the last direct route, so that go-betweens take turns
+	route               *link         // the one that calls take, or nil
+	routed              chan struct{} // closed when that changes
+	halted, unwitnessed bool          // by the last echo on the route
+	detour              detour
+	detours             int // how many have been tried since the last direct route, so that go-betweens take turns
 }
 
 // A detour is a link through a go-between. The zero value is none.
@@ -44,8 +44,10 @@ func (d detour) broken() bool { return !d.echoedAt.IsZero() || d.through.hears(d
 // choose picks the route: a direct link to the leader, or else the detour. It needs mu.
 func (r *partner) choose() {
 	var route *link
-	if i := slices.IndexFunc(r.direct, (*link).leads); i >= 0 {
-		route, r.detours = r.direct[i], 0
+	for _, l := range r.direct {
+		if l.leads() && (route == nil || l.echo.Term > route.echo.Term) {
+			route, r.detours = l, 0
+		}
 	}
 	for _, l := range r.direct { // any replica may be the next leader, or know a way to it
 		l.wanted = route == nil || l == route || r.nation == r.peers.self.Nation
@@ -59,7 +61,7 @@ func (r *partner) choose() {
 	close(r.routed)
 	r.route, r.routed = route, make(chan struct{})
 	for _, l := range r.direct {
-		if route != nil && !l.up() {
+		if route != nil && (!l.up() || l.echo.Term < route.echo.Term) {
 			l.endCalls()
 			l.calls, l.endCalls = context.WithCancel(context.Background())
 		}
@@ -120,6 +122,9 @@ func (l *link) roundTripTo(nation int) time.Duration {
 func (r *partner) startDetour(ctx context.Context, through *link) {
 	const handshakeTrips = 4
 	leader := through.hears(r.nation)
+	if leader == nil {
+		return // the go-between has become overdue since it was chosen
+	}
 	l, err := r.newLink(through.tunnel(identityOf(leader)), identityOf(leader), &r.inflow)
 	if err != nil {
 		return // the go-between has named a replica that the charter lacks

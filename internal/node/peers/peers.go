@@ -11,6 +11,7 @@ package peers
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,25 +26,30 @@ import (
 type Config struct {
 	Charter  *charter.Charter
 	Endpoint *wire.Endpoint
-	Leader   func() int  // the replica that leads this nation, or -1. It is called often
-	Halted   func() bool // whether the ledger is; may be nil. It is called as often
+	Leader   func() int    // the replica that leads this nation, or -1. It is called often
+	Halted   func() bool   // whether the ledger is; may be nil. It is called as often
+	Term     func() uint64 // Raft's; likewise
+	// Witnessed reports whether the nation hears enough witnesses to lend. It may be nil, and may call Partners.
+	Witnessed func() bool
 }
 
 // Peers is one replica's routes to the others.
 type Peers struct {
-	config  Config
-	self    wire.Identity
-	began   time.Time
-	running sync.WaitGroup
+	config      Config
+	self        wire.Identity
+	began       time.Time
+	running     sync.WaitGroup
+	unwitnessed atomic.Bool // at the last tick
 
 	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
 	detector *health.Detector
-	nations  []*partner // our own has only links to siblings
+	nations  []*partner    // our own has only links to siblings
+	elected  chan struct{} // closed, and replaced, by Announce
 }
 
 // New connects to nobody until Run.
 func New(config Config) (*Peers, error) {
-	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now()}
+	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now(), elected: make(chan struct{})}
 	p.detector = health.NewDetector(0, len(config.Charter.Nations), health.PartnerBeat)
 	for nation, members := range config.Charter.Nations {
 		partner := &partner{peers: p, nation: nation, routed: make(chan struct{})}
@@ -65,7 +71,6 @@ func (p *Peers) now() time.Duration { return time.Since(p.began) }
 
 // Run sends heartbeats and keeps routes until ctx ends, and then closes every connection.
 func (p *Peers) Run(ctx context.Context) {
-	defer p.running.Wait()
 	for _, partner := range p.nations {
 		for _, l := range partner.direct {
 			p.running.Go(func() { l.run(ctx) })
@@ -78,7 +83,9 @@ func (p *Peers) Run(ctx context.Context) {
 			partner.tick(ctx)
 		}
 		p.mu.Unlock()
+		p.unwitnessed.Store(p.config.Witnessed != nil && !p.config.Witnessed())
 	}
+	p.running.Wait() // not deferred, or a panic would hang here with mu held
 }
 
 // Partners judges every nation's leader. It leaves Mirror for the caller to fill in. Our own nation is Up.
@@ -88,7 +95,7 @@ func (p *Peers) Partners() []health.Partner {
 	defer p.mu.Unlock()
 	all, now := make([]health.Partner, len(p.nations)), p.now()
 	for nation := range all {
-		all[nation] = health.Partner{State: p.detector.State(now, nation), RoundTrip: p.detector.RoundTrip(nation)}
+		all[nation] = health.Partner{State: p.detector.State(now, nation), RoundTrip: p.detector.RoundTrip(nation), Unwitnessed: p.nations[nation].unwitnessed}
 		if p.nations[nation].halted {
 			all[nation].State = health.Down
 		}
@@ -121,7 +128,7 @@ func (p *Peers) cutOff() bool {
 }
 
 // Leader returns a connection to whichever replica leads a partner. A call waits for a route until its context ends, and
-// is sent once. It fails if its route falls silent and another is found. A stream fails at once if there is no route.
+// is sent once. It fails if its route falls silent and another is found, or a later leader is. A stream fails at once if there is no route.
 func (p *Peers) Leader(nation int) grpc.ClientConnInterface { return p.nations[nation] }
 
 // Gauged is Leader, with the gauge of what arrives by detours.

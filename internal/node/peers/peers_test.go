@@ -106,6 +106,45 @@ func TestAPartnerIsNotDownDuringItsElection(t *testing.T) {
 	})
 }
 
+func TestANewLeaderIsCalledAsSoonAsItsWordHasCrossed(t *testing.T) {
+	simulate(t, 2, nil, func(r *rig) {
+		for term, leader := range []int32{2, 1, 2, 0} {
+			time.Sleep(health.PartnerBeat + roundTrip/2) // the last one still seems to lead
+			r.leaders[1].Store(leader)
+			r.replicas[1][leader].term.Store(uint64(term + 1))
+			r.replicas[1][leader].Announce()
+			time.Sleep(roundTrip * 6 / 10)
+			r.reachesLeader()
+		}
+	})
+}
+
+func TestAPartnerThatCallsAfterACutIsExpectedForAMoment(t *testing.T) {
+	simulate(t, 2, nil, func(r *rig) {
+		heal := r.fault(r.Cut(between(0, 1), links.Reset))
+		for _, ours := range r.replicas[0] {
+			ours.lost.Store(r.Proxy(0), true)
+		}
+		r.want(health.Down, time.Minute)
+		heal()
+		r.want(health.Unknown, 1200*time.Millisecond)
+		r.want(health.Down, 2*health.DownAfter)
+	})
+}
+
+func TestAGoBetweenMayFallSilentJustAfterItIsChosen(t *testing.T) {
+	simulate(t, 3, nil, func(r *rig) {
+		ours := r.replicas[0][0].Peers
+		ours.mu.Lock()
+		defer ours.mu.Unlock()
+		chosen := ours.nations[1].goBetweens()[0]
+		chosen.detector.GiveUp(0)
+		if ours.nations[1].startDetour(r.Context(), chosen); ours.nations[1].detour.link != nil {
+			r.Error("a detour goes through it")
+		}
+	})
+}
+
 func TestAPartnerThatNamesNoReplicaAsItsLeaderIsDown(t *testing.T) {
 	simulate(t, 3, nil, func(r *rig) {
 		for _, leader := range []int32{math.MaxInt32, math.MinInt32} {

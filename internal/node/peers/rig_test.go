@@ -35,6 +35,7 @@ type replica struct {
 	lost    sync.Map    // the addresses that it can't dial
 	garbles atomic.Bool // what it writes on connections that it dials from now on
 	stop    func()
+	term    atomic.Uint64
 }
 
 // Time says who answered, and whom it took the caller for.
@@ -102,7 +103,7 @@ func (r *rig) start(rep *replica, endpoint *wire.Endpoint) {
 	endpoint.Use(rep)
 	listener, err := endpoint.Listen("")
 	r.must(err)
-	rep.Peers, err = New(Config{Charter: r.charter, Endpoint: endpoint, Leader: func() int { return int(r.leaders[endpoint.Self().Nation].Load()) }})
+	rep.Peers, err = New(Config{Charter: r.charter, Endpoint: endpoint, Term: rep.term.Load, Leader: func() int { return int(r.leaders[endpoint.Self().Nation].Load()) }})
 	r.must(err)
 	server := endpoint.NewServer()
 	rep.Register(server)

@@ -1,6 +1,9 @@
 package peers
 
 import (
+	"context"
+	"sync"
+
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -28,15 +31,61 @@ func (p *Peers) Register(server grpc.ServiceRegistrar) {
 	wire.RegisterRouteServer(server, s)
 }
 
+// Announce tells every partner at once that this replica now leads. They would otherwise go on calling the last leader until that was overdue.
+func (p *Peers) Announce() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	close(p.elected)
+	p.elected = make(chan struct{})
+}
+
+func (p *Peers) awaitElection(ctx context.Context) bool {
+	p.mu.Lock()
+	elected := p.elected
+	p.mu.Unlock()
+	select {
+	case <-elected:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (p *Peers) called(nation int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.detector.Called(p.now(), nation)
+}
+
 func (s *service) Beat(stream wire.Route_BeatServer) error {
-	for limiter := beatLimiter(); ; {
+	if caller, ok := wire.Caller(stream.Context()); ok && caller.Role == wire.Replica {
+		s.peers.called(caller.Nation)
+	}
+	var sending sync.Mutex
+	send := func(echo *wire.Echo) error {
+		sending.Lock()
+		defer sending.Unlock()
+		c := &s.peers.config
+		echo.Leader, echo.Hears, echo.Halted = int32(c.Leader()), s.peers.leadersHeard(), c.Halted != nil && c.Halted()
+		echo.Unwitnessed = s.peers.unwitnessed.Load()
+		if c.Term != nil {
+			echo.Term = c.Term()
+		}
+		return stream.Send(echo)
+	}
+	for limiter, announcing := beatLimiter(), false; ; {
 		ping, err := stream.Recv()
+		if ping.GetWantsNews() && !announcing {
+			announcing = true
+			go func() {
+				for s.peers.awaitElection(stream.Context()) && send(&wire.Echo{Unasked: true}) == nil {
+				}
+			}()
+		}
 		if err == nil {
 			err = limiter.Wait(stream.Context())
 		}
 		if err == nil {
-			c := &s.peers.config
-			err = stream.Send(&wire.Echo{SentUs: ping.SentUs, Leader: int32(c.Leader()), Hears: s.peers.leadersHeard(), Halted: c.Halted != nil && c.Halted()})
+			err = send(&wire.Echo{SentUs: ping.SentUs})
 		}
 		if err != nil {
 			return err

@@ -18,14 +18,16 @@ func Pause(ctx context.Context, length time.Duration) bool {
 	}
 }
 
-// Every calls do at once and then at each interval of wall time, until ctx ends.
+// Every calls do at once and then at each interval of wall time, until ctx ends. It keeps to the process's
+// beat, so the first interval may be half as long or half as long again. A beat that passes during a call is made up at once.
 func Every(ctx context.Context, interval time.Duration, do func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
 	for ctx.Err() == nil {
+		timer.Reset(interval/2 + UntilBeat(interval, -interval/2))
 		do()
 		select {
-		case <-ticker.C:
+		case <-timer.C:
 		case <-ctx.Done():
 		}
 	}

@@ -62,7 +62,7 @@ func (s refusedStream) RecvMsg(any) error {
 func TestAPeersRefusalIsKnownThoughASendMeetsItFirst(t *testing.T) {
 	to := &peer{client: refusingPeer{stream: refusedStream{sent: make(chan struct{})}}, outbox: make(chan parcel, 1)}
 	to.outbox <- parcel{}
-	if err := (&loop{finished: newQueue[func()]()}).stream(t.Context(), to); status.Code(err) != codes.PermissionDenied {
+	if err := (&loop{Replica: new(Replica), finished: newQueue[func()]()}).stream(t.Context(), to); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("the stream ended with %v", err)
 	}
 }

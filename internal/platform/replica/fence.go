@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -74,6 +75,9 @@ func (l *loop) forgetTallies() {
 
 // receive takes an envelope, whose Raft message, if any, is m.
 func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Message) {
+	if l.view.Lead == raftID(from.member) {
+		l.leaderWatch.hear(l.now, l.config.ElectionTimeout)
+	}
 	if envelope.Session != from.session {
 		from.session = envelope.Session
 		l.forgetTallies()
@@ -89,6 +93,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 	case envelope.Forward != nil && (envelope.History != l.history || !l.worksWith(from.member)):
 		l.send(from, parcel{refusal: refusalOf(envelope.Forward)})
 	case envelope.Forward != nil:
+		from.forwardedAt = time.Now()
 		if refusal := l.accept(envelope.Forward); refusal != nil {
 			l.send(from, parcel{refusal: refusal})
 		}
@@ -97,7 +102,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 	case m == nil:
 	case envelope.Echo != l.challenge:
 		l.send(from, parcel{})
-	case l.node != nil && envelope.History == l.history && l.worksWith(from.member) && l.mayHear(m) && l.canTake(m):
+	case l.node != nil && envelope.History == l.history && l.worksWith(from.member) && l.mayHear(m) && l.canTake(m) && !l.passesOver(m):
 		_ = l.node.Step(m) // only proposals can fail
 	}
 }

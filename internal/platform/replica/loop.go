@@ -51,8 +51,11 @@ type loop struct {
 	installed string // the last state folder that Raft took as a snapshot
 
 	now          int
-	readyAt      int    // the last tick at which the replica was ready
-	campaignAt   int    // when to stand for election without waiting out the timeout; 0 for never
+	readyAt      int // the last tick at which the replica was ready
+	campaignAt   int // when to stand for election without waiting out the timeout; 0 for never
+	standsUntil  int // see passesOver
+	standsAside  bool
+	leaderWatch  leaderWatch
 	ledIn        uint64 // the last term in which a leader was known, or the first of this start
 	appendsOwing int
 	acknowledged acknowledgment // the last
@@ -166,9 +169,7 @@ func (l *loop) tick() {
 	if l.now%l.slowdown() == 0 {
 		l.node.Tick()
 	}
-	if l.now == l.campaignAt && l.view.Lead == raft.None && l.view.RaftState == raft.StateFollower {
-		_ = l.node.Campaign() // never fails
-	}
+	l.tickElection()
 	if l.now%electionTicks == 0 {
 		select {
 		case l.compactions <- l.applied.index:
@@ -182,18 +183,6 @@ func (l *loop) tick() {
 // reached, so a partition slows nothing down.
 func (l *loop) slowdown() int {
 	return 1 << min(max(int(l.view.GetTerm())-int(l.ledIn)-quickElections, 0), mostDoublings)
-}
-
-// campaignSoon cuts the election timeout short. Members take turns, so that they don't split the vote, and PreVote
-// makes it harmless if the others still have a leader.
-func (l *loop) campaignSoon() { l.campaignAt = l.now + 1 + 2*l.config.Self }
-
-// suspect is called when a member hangs up or starts again. If it led, there is no need to wait out its silence.
-func (l *loop) suspect(member int) {
-	if l.node != nil && l.node.BasicStatus().Lead == raftID(member) {
-		_ = l.node.ForgetLeader() // never fails
-		l.campaignSoon()
-	}
 }
 
 // handOver asks the follower that has most of the log to take the lead, or another if that one was asked in vain.
@@ -235,6 +224,7 @@ func (l *loop) observe() {
 		l.endLeadership()
 		l.doubtProposals()
 		l.offeredTo = raft.None
+		l.leaderWatch.begin(l.now, l.config.ElectionTimeout)
 	}
 	if l.view.Lead != raft.None {
 		l.ledIn = l.view.GetTerm()
@@ -281,7 +271,7 @@ func (l *loop) dispatch(m stamped) {
 	case m.GetType() == raftpb.MsgPreVote && (!l.settled || l.leaving):
 		// With no pre-votes asked for, no campaign begins.
 	default:
-		l.send(l.peers[memberOf(m.GetTo())], parcel{stamped: m})
+		l.sendOrHold(l.peers[memberOf(m.GetTo())], m)
 	}
 }
 

@@ -83,7 +83,9 @@ type Config struct {
 	// Roster, if set, names the members' keys. When it changes, the connections of the keys that were replaced are closed already.
 	Roster  func() string
 	Machine Machine
-	// ElectionTimeout is the least silence after which a leader is replaced; the most is twice that. Default 300 ms.
+	Stamper Stamper // may be nil
+	// ElectionTimeout is the least silence after which a leader is replaced; the most is twice that. By default it is 300 ms,
+	// but a leader whose heartbeats have been punctual is replaced after less than half of that.
 	ElectionTimeout time.Duration
 	// KeepLogBytes is how much applied log is kept for replicas that fall behind. Default 128 MiB.
 	KeepLogBytes int64
@@ -122,9 +124,10 @@ func (s Status) Pair() []int { return s.pair.members() }
 
 // A Replica is one member of a group. Its methods are safe for concurrent use.
 type Replica struct {
-	config Config
-	disk   *disk
-	loop   *loop
+	config   Config
+	adaptive bool // no election timeout was given
+	disk     *disk
+	loop     *loop
 
 	calls        chan func()   // run by the loop
 	stopped      chan struct{} // closed when the loop has ended
@@ -147,6 +150,7 @@ func Open(config Config) (*Replica, error) {
 	if config.Self < 0 || config.Self >= config.Members {
 		return nil, fmt.Errorf("replica %d is not one of 0 to %d", config.Self, config.Members-1)
 	}
+	adaptive := config.ElectionTimeout == 0
 	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, 300*time.Millisecond)
 	if config.ElectionTimeout < time.Millisecond {
 		return nil, fmt.Errorf("an election timeout of %v is too short", config.ElectionTimeout)
@@ -168,11 +172,12 @@ func Open(config Config) (*Replica, error) {
 		return nil, fmt.Errorf("open the replica in %s: %w", config.Dir, err)
 	}
 	r := &Replica{
-		config:  config,
-		disk:    disk,
-		calls:   make(chan func(), 256),
-		stopped: make(chan struct{}),
-		elected: make(chan struct{}),
+		config:   config,
+		adaptive: adaptive,
+		disk:     disk,
+		calls:    make(chan func(), 256),
+		stopped:  make(chan struct{}),
+		elected:  make(chan struct{}),
 	}
 	r.loop = newLoop(r, peers)
 	r.loop.publish()

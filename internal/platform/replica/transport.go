@@ -21,6 +21,12 @@ import (
 // maxQueuedBytes is more than Raft and Propose ever have in flight to one peer that answers.
 const maxQueuedBytes = 2 * maxWaitingBytes
 
+// A Stamper sends a number with every message, and is given each peer's before Raft sees that peer's message.
+type Stamper interface {
+	Stamp() int64
+	HearStamp(member int, stamp int64)
+}
+
 // A peer is another member of the group.
 type peer struct {
 	member int
@@ -34,6 +40,7 @@ type peer struct {
 	nonce, session, challenge      uint64 // as last heard
 	wantsSnapshot, gettingSnapshot bool
 	heardAt                        int // the last tick at which it answered a poll, with its roll call over
+	announcements
 }
 
 // A parcel is an envelope that isn't encoded yet, so that the loop doesn't spend its time on that.
@@ -124,6 +131,9 @@ func (l *loop) stream(ctx context.Context, to *peer) error {
 				Session: p.session, Challenge: p.challenge, Echo: p.echo, History: p.history,
 				Forward: p.forward, Refusal: p.refusal,
 			}
+			if stamper := l.config.Stamper; stamper != nil {
+				envelope.Stamp = stamper.Stamp()
+			}
 			if envelope.RaftMessage, err = proto.Marshal(p.Message); err != nil {
 				return err
 			}
@@ -213,6 +223,9 @@ func (s service) receiveAll(stream replicapb.Replica_SendServer, from *peer) err
 		m, err := openEnvelope(envelope, from.member, s.r.config.Self)
 		if err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
+		}
+		if stamper := s.r.config.Stamper; stamper != nil {
+			stamper.HearStamp(from.member, envelope.Stamp)
 		}
 		if err := s.r.post(stream.Context(), func() { s.r.loop.receive(from, envelope, m) }); err != nil {
 			return err

@@ -108,6 +108,8 @@ func formOf(t reflect.Type) string {
 		return "[longitude, latitude], two numbers in degrees"
 	case t.Kind() == reflect.Int || t.Kind() == reflect.Int64:
 		return "a whole number that fits 64 bits"
+	case t.Kind() == reflect.Float64:
+		return "a number"
 	case t.Kind() == reflect.Slice:
 		return "an array"
 	default:

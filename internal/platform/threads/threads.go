@@ -42,7 +42,7 @@ func FitToLoad(ctx context.Context) {
 	defer runtime.GOMAXPROCS(all)
 	var g gauge
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	for looks := time.Tick(lookEvery); ; {
+	for looks := time.NewTimer(lookEvery); ; looks.Reset(clock.UntilBeat(lookEvery, 0)) {
 		metrics.Read(runnable)
 		if g.busy(time.Now(), processorTime(), runnable[0].Value.Uint64()) {
 			runtime.GOMAXPROCS(all)
@@ -54,7 +54,7 @@ func FitToLoad(ctx context.Context) {
 			alarm = nil // it rings for every batch of a burst
 		}
 		select {
-		case <-looks:
+		case <-looks.C:
 		case <-alarm:
 			g.busyUntil = time.Now().Add(calmFor)
 		case <-ctx.Done():

@@ -23,11 +23,12 @@ const (
 // An accord drives a controller for each nation, in virtual time.
 type accord struct {
 	*lendingtest.Accord
-	wall    time.Duration
-	agenda  btree.Map[time.Duration, []func()]
-	leaders []*leader
-	asks    int // that orders waited for
-	calls   []func(*msg.Answer)
+	wall       time.Duration
+	agenda     btree.Map[time.Duration, []func()]
+	leaders    []*leader
+	asks       int // that orders waited for
+	deliveries int
+	calls      []func(*msg.Answer)
 
 	sightings []*ledger.Sighting // of any place
 }
@@ -46,7 +47,10 @@ type leader struct {
 	aheadS  int64                      // of its time
 	silent  bool                       // it answers nobody, whatever the detector says
 	answers func(*msg.Ask) *msg.Answer // in its controller's place, if set
+	doubts  bool                       // its ledger grants nothing on a promise
+	deaf    bool                       // to words
 	keeps   bool                       // its log to itself
+	behind  bool                       // by a release, and so knows of no early ask or delivery
 }
 
 // A desk is one sending of an order.
@@ -58,8 +62,10 @@ type desk struct {
 
 func (d *desk) granted() bool { return d.Order.GetStart() != 0 }
 
-func newAccordOf(t testing.TB, nations int) *accord {
-	a := &accord{Accord: lendingtest.New(t, nations)}
+func newAccordOf(t testing.TB, nations int) *accord { return controlling(lendingtest.New(t, nations)) }
+
+func controlling(ledgers *lendingtest.Accord) *accord {
+	a := &accord{Accord: ledgers}
 	for i, n := range a.Nations {
 		a.Partners[i].RoundTrip = roundTrip
 		a.leaders = append(a.leaders, &leader{accord: a, index: i, ledger: n.Ledger, desks: map[uint64][]*desk{}})
@@ -163,6 +169,11 @@ func (a *accord) heal(i int) {
 }
 
 func (n *leader) commit(commands ...*ledger.Command) []ledger.Result {
+	for _, c := range commands {
+		if decide := c.GetDecide(); decide != nil && n.doubts {
+			decide.Promised = nil
+		}
+	}
 	outcome := n.ledger.Apply(n.Nations[n.index].Store, &ledger.Batch{Now: n.Now + n.aheadS, Commands: commands})
 	n.commits = append(n.commits, commands)
 	for _, released := range outcome.Released {
@@ -174,7 +185,12 @@ func (n *leader) commit(commands ...*ledger.Command) []ledger.Result {
 		n.step(n.controller, control.Applied{Outcome: outcome})
 	}
 	if (outcome.Published || len(outcome.Changed) > 0) && !n.keeps {
-		n.after(roundTrip/2+commitTime+n.lag, func() { n.Spread(n.index) })
+		n.after(roundTrip/2+commitTime+n.lag, func() {
+			n.Spread(n.index)
+			for _, partner := range n.leaders { // as a credit would
+				partner.wake(n.wall + 10*time.Microsecond)
+			}
+		})
 	}
 	return outcome.Results
 }
@@ -201,18 +217,34 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 				then(roundTrip/2+n.leaders[a.Lender].lag, a.Open(n.Charter, n.ledger.Mandates(), answer))
 			})
 		case control.Answer:
-			n.calls[a.Call](a.Answer)
+			n.calls[a.Call](a.Sign(n.Charter.Fingerprint(), n.privateKey))
 		case control.Plead:
-			var signatures [][]byte
-			for _, body := range a.Plea.Deeds {
-				signatures = append(signatures, a.Panel.Countersign(n.Keys.Nations[a.Witness], body))
-			}
 			if then(a.Timeout, control.Failed{ID: a.ID}); !n.leaders[a.Witness].silent {
-				then(roundTrip, a.Open(signatures))
+				n.after(roundTrip/2, func() {
+					signatures, holders := n.countersign(a)
+					then(roundTrip/2, a.Open(signatures, holders...))
+					n.deliver(a, signatures)
+				})
 			}
+		case control.Tell:
+			then(a.Timeout, control.Failed{ID: a.ID})
+			n.tell(a, then)
 		case control.Publish:
-			command, _ := a.Sign(n.Charter.Fingerprint(), func(ed25519.PublicKey) (ed25519.PrivateKey, error) { return n.Keys.Nations[n.index], nil })
+			command, _ := a.Sign(n.Charter.Fingerprint(), n.privateKey)
 			propose(a.ID, command)
+		}
+	}
+}
+
+func (n *leader) privateKey(ed25519.PublicKey) (ed25519.PrivateKey, error) {
+	return n.Keys.Nations[n.index], nil
+}
+
+func (n *leader) deliver(a control.Plead, signatures [][]byte) {
+	for to, delivery := range control.Deliveries(len(n.leaders), &msg.Signed{Body: msg.Encode(a.Plea)}, signatures) {
+		if receiver := n.leaders[to]; delivery != nil && !n.leaders[a.Witness].behind {
+			n.deliveries++
+			n.after(roundTrip/2, func() { receiver.step(receiver.controller, control.OpenDelivery(a.Panel, a.Witness, delivery)) })
 		}
 	}
 }
@@ -234,6 +266,7 @@ func (n *leader) ask(a control.Ask, answer func(*msg.Answer)) {
 		n.asks++
 	}
 	lender := n.leaders[a.Lender]
+	a.Ask.Early = a.Ask.Early && !n.behind && !lender.behind
 	n.after(roundTrip/2, func() {
 		switch {
 		case lender.silent:

@@ -85,13 +85,14 @@ func (g *background) lookAhead(s *step, b *broker) {
 	var lenders lending.Nations
 	for nation, partner := range s.Partners {
 		calls := b.asks.lenders[nation]
-		if partner.State == health.Up && partner.Mirror == health.Up && (calls.failures == 0 && !calls.unwitnessed || s.now > calls.lastAskAt+time.Second) {
+		if partner.State == health.Up && partner.Mirror == health.Up && (calls.failures == 0 && !calls.unwitnessed && !calls.late || s.now > calls.lastAskAt+time.Second) {
 			lenders.Add(nation)
 		}
 	}
 	// The forecast sees only the ledger, so it would ask again for a guess that has yet to come.
 	settled := func(satellite int) bool {
 		return !slices.ContainsFunc(b.asks.loans[satellite], func(ln *loan) bool { return ln.kind == guess }) &&
+			!slices.ContainsFunc(b.asks.promises, func(p *promise) bool { return p.guess && p.Satellite == satellite }) &&
 			!slices.ContainsFunc(b.arrived, func(d *escrow.Deed) bool { return d.Satellite == satellite })
 	}
 	switch {

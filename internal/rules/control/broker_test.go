@@ -205,8 +205,8 @@ func TestALoneOrderIsSearchedForAheadOfBatchesThatCameFirst(t *testing.T) {
 		}
 		batches = append(batches, a.send(0, true, batch...)...)
 	}
-	a.order(0, a.place(100, 1<<30))
-	if before := len(slices.DeleteFunc(batches, func(d *desk) bool { return !d.answered })); before > 80 {
+	lone := a.order(0, a.place(100, 1<<30)).Order
+	if before := len(slices.DeleteFunc(batches, func(d *desk) bool { return !d.answered || d.Order.Serial > lone.Serial })); before > 80 {
 		t.Errorf("%d of the batches' 800 orders were answered first", before)
 	}
 }

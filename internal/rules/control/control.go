@@ -4,14 +4,17 @@
 // A Controller is a synchronous machine, like etcd/raft's RawNode. Its driver passes in events and the time, and
 // carries out the actions that come back (events.go). It has no clock, goroutine, lock or callback, so the node
 // and the simulator run the very same code. It keeps nothing that must survive: a new leader finds its work in the
-// ledger. And it can break no promise, since it only proposes, and the ledger checks each proposal.
+// ledger. But for holder.go it can break no promise, since it only proposes, and the ledger checks each proposal.
 //
 // An order that waits passes through these files:
+//   - foresee.go may ask for its loans while it is still being committed.
 //   - broker.go reads it from the ledger. If it names a place, search.go picks its sightings.
 //   - plan.go books it against all that the nation and its partners have free, and shortage.go judges it if that fails.
 //   - patience.go says how long it waits for a lender.
 //   - asks.go merges what the bookings lack into one ask for each lender.
-//   - lender.go answers at the other end, once pleader.go has had the deeds countersigned.
+//   - lender.go answers at the other end, and pleader.go has the deeds countersigned.
+//   - promises.go waits for those deeds, and collector.go gathers their countersignatures from the witnesses.
+//   - holder.go has the witnesses keep an earmark, by words.go, so that the order need not wait for those.
 //   - settle.go proposes the deeds and the outcome, in one commit.
 //
 // background.go has the work that no desk waits for.
@@ -88,9 +91,10 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 	if c.memory == nil {
 		c.memory = lending.NewMemory(view.Ledger.Charter())
 	}
+	c.memory.Follow(view.Ledger.Charter())
 	if view.Term != c.term {
 		if c.term, c.broker, c.pleader = view.Term, nil, nil; view.Term != 0 {
-			c.broker, c.pleader = newBroker(len(view.Partners)), newPleader(len(view.Partners))
+			c.broker, c.pleader = newBroker(len(view.Partners), view.Ledger.Waitlist().LastTurn()), newPleader(len(view.Partners))
 		}
 	}
 	s := &step{View: view, rules: view.lending(c.memory), now: now, wake: now, past: &c.past, lastID: &c.lastID}
@@ -101,8 +105,10 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 		if slices.ContainsFunc(view.Partners, func(p health.Partner) bool { return p.State == health.Unknown }) {
 			s.due(now + restInDoubt)
 		}
+		if c.pleader != nil {
+			c.pleader.tick(s, &c.lender) // first, while the lender still has the asks that new deeds are for
+		}
 		if c.lender.tick(s, c.broker); c.broker != nil {
-			c.pleader.tick(s)
 			c.broker.tick(s)
 		}
 		return append(s.actions, Wake{s.wake})

@@ -22,8 +22,7 @@ type (
 	Tick struct{}
 	// Applied tells of a batch that the ledger has applied. It is needed only if it Concerns the controller.
 	Applied struct{ Outcome *ledger.Outcome }
-	// Asked brings a partner's ask, which may be hostile. The view must already have all that the nation had committed
-	// when the ask came. Call is the driver's own name for it, which the Answer repeats.
+	// Asked brings a partner's ask, which may be hostile. Call is the driver's own name for it, which the Answer repeats.
 	Asked struct {
 		Call     uint64
 		Borrower int
@@ -36,19 +35,28 @@ type (
 	}
 	// Answered ends an Ask. See Ask.Open.
 	Answered struct {
-		ID     ID
-		Answer *msg.Answer
-		Deeds  []*escrow.Deed // those of the answer that are new and well signed
+		ID       ID
+		Answer   *msg.Answer
+		Deeds    []*escrow.Deed // those of the answer that are new and well signed
+		Promised []*escrow.Deed // those that the lender has signed, and that don't count yet
+	}
+	// Delivered brings one witness's good countersignatures of a partner's deeds. See OpenDelivery.
+	Delivered struct {
+		Witness int
+		Panel   *escrow.Panel
+		Deeds   []*msg.Signed // as in msg.Delivery
 	}
 	// Pleaded ends a Plead. See Plead.Open.
 	Pleaded struct {
 		ID         ID
 		Signatures [][]byte // by deed of the plea; nil if there is no good one
+		Holders    []int32  // likewise, if there are any: the nation whose earmark bars the deed, or escrow.Nobody. It may be hostile
 	}
 	// Sighted ends a Sight.
 	Sighted struct {
 		ID        ID
 		Sightings []*ledger.Sighting
+		Darkness  *ledger.Darkness // if there is none for want of light
 	}
 	// Failed ends any action. It may have taken effect all the same.
 	Failed struct{ ID ID }
@@ -72,12 +80,16 @@ type (
 		Ask     *msg.Ask
 		Timeout time.Duration
 	}
-	// Answer replies to an Asked.
+	// Answer replies to an Asked. See Answer.Sign.
 	Answer struct {
-		Call   uint64
-		Answer *msg.Answer
+		Call     uint64
+		Answer   *msg.Answer
+		Promised []ledger.Unsigned
+		// OnlyRead says that the ask led to no proposal, so the answer is only as new as the view. The borrower refuses orders
+		// on a no. So unless the view had all that the nation had committed when the ask came, the driver must catch up and ask again.
+		OnlyRead bool
 	}
-	// Plead signs a plea with a key, and brings it to a witness.
+	// Plead signs a plea with a key, and brings it to a witness. Pleads that follow each other may share a Plea.
 	Plead struct {
 		ID      ID
 		Witness int
@@ -91,6 +103,7 @@ type (
 		ID      ID
 		Deeds   []Countersigned
 		Stalled []uint64
+		Holders []int32 // as in ledger.Publish
 	}
 	// Sight finds the first sightings of a request's target within a range. See Sight.Find.
 	Sight struct {
@@ -98,6 +111,7 @@ type (
 		Request *ledger.Request
 		Within  escrow.Run
 		Limit   int
+		Horizon int64 // how far to look for the next light; 0 if darkness is of no interest
 	}
 )
 
@@ -118,6 +132,7 @@ func (Applied) event()   {}
 func (Asked) event()     {}
 func (Committed) event() {}
 func (Answered) event()  {}
+func (Delivered) event() {}
 func (Pleaded) event()   {}
 func (Sighted) event()   {}
 func (Failed) event()    {}

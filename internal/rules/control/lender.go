@@ -30,17 +30,19 @@ type call struct {
 	deadline time.Duration
 	wants    []served // nil until it is served
 	proposal ID       // of its gifts, while that is under way
-	lastDeed uint64   // that the answer waits for
+	proposed bool
+	lastDeed uint64 // that the answer waits for
 }
 
 // served is what became of a want.
 type served struct {
 	*msg.Want
-	slot     escrow.Slot
-	lendable bool
-	command  int // its place in the proposal, or -1
-	spent    bool
-	err      error
+	slot      escrow.Slot
+	lendable  bool
+	command   int // its place in the proposal, or -1
+	spent     bool
+	floorRoom []int64
+	err       error
 }
 
 // errLate stands for a want that can't be judged yet.
@@ -63,10 +65,11 @@ func (ld *lender) committed(s *step, id ID, results []ledger.Result) {
 			continue
 		}
 		for i := range c.wants {
-			if want := &c.wants[i]; want.command >= len(results) {
+			want := &c.wants[i]
+			if _, lendable := s.rules.Lendable(c.Borrower, want.Want); results == nil || lendable && !want.lendable { // it may have been judged on an old view
 				want.err = errLate
 			} else if want.command >= 0 {
-				want.err = results[want.command].Err
+				want.err, want.floorRoom = results[want.command].Err, results[want.command].FloorRoom
 			}
 		}
 		c.awaitDeeds(s)
@@ -84,7 +87,7 @@ func (c *call) awaitDeeds(s *step) {
 	}
 }
 
-// tick debits all that has been asked for in one commit, and answers the asks whose deeds are published.
+// tick debits all that has been asked for in one commit, and answers. An ask that is not early, as the last release's, waits until its deeds are published.
 // It debits only while a quorum of witnesses is Up, since a deed that they never sign is lost to everyone.
 func (ld *lender) tick(s *step, b *broker) {
 	if len(ld.calls) == 0 {
@@ -102,18 +105,18 @@ func (ld *lender) tick(s *step, b *broker) {
 			}
 			c.awaitDeeds(s)
 		}
-		pending := c.wants == nil || s.pending(c.lastDeed)
+		pending, early := c.wants == nil || s.pending(c.lastDeed), c.wants != nil && c.Ask.GetEarly()
 		// A call from a partner that counts as Down shows that a cut is ending, so witnesses may be back in a moment.
 		hopeless := witnesses == health.Down && (s.Partners[c.Borrower].State != health.Down || s.due(c.deadline))
 		switch {
-		case c.proposal != 0 || pending && !hopeless && !s.due(c.deadline):
+		case c.proposal != 0 || pending && !early && !hopeless && !s.due(c.deadline):
 			return false
 		case pending && hopeless:
-			s.do(Answer{c.Call, &msg.Answer{Unwitnessed: true}})
+			s.do(Answer{Call: c.Call, Answer: &msg.Answer{Unwitnessed: true}})
 		case c.wants == nil:
-			s.do(Answer{c.Call, &msg.Answer{Spare: slices.Repeat([]*msg.Spare{{Later: true}}, min(len(c.Ask.GetWants()), lending.MaxWants))}})
+			s.do(Answer{Call: c.Call, Answer: &msg.Answer{Spare: slices.Repeat([]*msg.Spare{{Later: true}}, min(len(c.Ask.GetWants()), lending.MaxWants))}})
 		default:
-			if s.do(Answer{c.Call, c.answer(s, b)}); pending {
+			if s.do(c.answer(s, b)); pending && !early {
 				ld.overdue = max(ld.overdue, c.lastDeed)
 			}
 		}
@@ -122,7 +125,7 @@ func (ld *lender) tick(s *step, b *broker) {
 	if len(gifts) > 0 {
 		id := s.propose(giving(gifts...)...)
 		for _, c := range waiting {
-			c.proposal = id
+			c.proposal, c.proposed = id, true
 		}
 	}
 }
@@ -146,7 +149,7 @@ func (ld *lender) serve(s *step, b *broker, c *call, gifts []*ledger.Give) []*le
 		case !want.lendable:
 		case s.Ledger.Halted() != "": // its next heartbeat says so
 			want.err = errLate
-		case s.Ledger.Stalled(want.slot.Satellite), s.Ledger.AwaitsClearing(want.slot):
+		case s.Ledger.Stalled(want.slot), s.Ledger.AwaitsClearing(want.slot):
 			want.err = ledger.ErrStalled
 		case overdue[want.slot]:
 			want.err = errLate
@@ -160,41 +163,65 @@ func (ld *lender) serve(s *step, b *broker, c *call, gifts []*ledger.Give) []*le
 	return gifts
 }
 
-// answer reads only committed state, so no deed leaves before its debit and its publication are safe.
-func (c *call) answer(s *step, b *broker) *msg.Answer {
-	answer, sent, bytes := new(msg.Answer), map[escrow.Slot]bool{}, 0
+// awaited reports whether a deed is for an early ask that is still open, and an order waits for it.
+func (ld *lender) awaited(d ledger.Unsigned) bool {
+	return slices.ContainsFunc(ld.calls, func(c *call) bool {
+		return c.Borrower == d.Receiver && c.Ask.GetEarly() &&
+			slices.ContainsFunc(c.wants, func(want served) bool { return want.slot == d.Slot && !want.GetAhead() })
+	})
+}
+
+// answer reads only committed state, so no deed leaves before its debit is safe.
+func (c *call) answer(s *step, b *broker) Answer {
+	reply, bytes, promisedBytes := Answer{Call: c.Call, Answer: new(msg.Answer), OnlyRead: !c.proposed}, 0, 0
+	answer, promisedTo := reply.Answer, map[escrow.Slot]uint64{}
 	for _, want := range c.wants {
-		if answer.Spare = append(answer.Spare, want.spare(s, b, c.Borrower)); !want.lendable || sent[want.slot] {
-			continue
-		}
-		sent[want.slot] = true
-		for _, deed := range s.Ledger.DeedsFor(want.slot.Satellite, &msg.DeedsHeld{Hour: want.Hour, Newest: want.Held}) {
-			if bytes += deed.WireBytes(); len(answer.Deeds) < ledger.MaxFetchedDeeds && bytes <= ledger.MaxFetchedBytes {
-				answer.Deeds = append(answer.Deeds, deed)
+		spare := want.spare(s, b, c.Borrower)
+		if _, sent := promisedTo[want.slot]; want.lendable && !sent {
+			promisedTo[want.slot] = 0
+			for _, deed := range s.Ledger.DeedsFor(c.Borrower, want.slot.Satellite, &msg.DeedsHeld{Hour: want.Hour, Newest: want.Held}) {
+				if bytes += deed.WireBytes(); len(answer.Deeds) < ledger.MaxFetchedDeeds && bytes <= ledger.MaxFetchedBytes {
+					answer.Deeds = append(answer.Deeds, deed)
+				}
+			}
+			for _, d := range s.Ledger.UnsignedIn(want.slot, spare.LastDeed) {
+				if promisedBytes += len(d.Body); c.Ask.GetEarly() && len(reply.Promised) < ledger.MaxFetchedDeeds && promisedBytes <= ledger.MaxPleaBytes {
+					reply.Promised, promisedTo[want.slot] = append(reply.Promised, d), d.Number
+				}
 			}
 		}
+		// A deed that is still pending may never come. Unless it is promised, only another ask would tell the borrower why.
+		spare.Later = spare.Later || spare.LastDeed > promisedTo[want.slot] && s.pending(spare.LastDeed)
+		answer.Spare = append(answer.Spare, spare)
 	}
-	return answer
+	return reply
 }
 
 func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
+	if want.lendable && s.Ledger.Stalled(want.slot) { // maybe since it was served. A quote would then deny what a pending deed may yet bring
+		want.err = ledger.ErrStalled
+	}
 	headroom, atFloor := errors.AsType[*ledger.Headroom](want.err)
 	switch {
-	case !s.rules.Timely(want.slot):
+	case !s.rules.Timely(want.slot), !want.lendable && want.err != nil:
 		return &msg.Spare{Later: true}
 	case !want.lendable:
 		return &msg.Spare{Spent: true, Refused: true}
 	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):
 		spare = s.rules.Spare(want.slot, b.reserved(s.Ledger, want.slot, borrower, false), headroom)
-		spare.Spent = want.spent || atFloor
+		if spare.Spent = want.spent || atFloor; !atFloor {
+			spare.FloorRoom = want.floorRoom
+		}
 	default:
 		spare = s.rules.NothingSpare(want.slot)
 		spare.Later = errors.Is(want.err, errLate) || errors.Is(want.err, ledger.ErrNotReady) || errors.Is(want.err, ledger.ErrHalted)
 		spare.Unwitnessed = errors.Is(want.err, ledger.ErrStalled) || errors.Is(want.err, ledger.ErrNoKey)
 		spare.Spent, spare.Refused = !spare.Later, !spare.Later && !spare.Unwitnessed
+		if holder := s.Ledger.StalledBy(want.slot); holder != escrow.Nobody {
+			spare.Holder = new(int32(holder))
+		}
 	}
 	// While a new key is being looked for, pending deeds only seem to be lost.
-	// A deed that is still pending may never come, and only another ask would tell the borrower why.
-	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite) || s.pending(spare.LastDeed)
+	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite)
 	return spare
 }

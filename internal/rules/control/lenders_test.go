@@ -229,7 +229,7 @@ func TestAnAskIsNotSettledWhileItsLoanWaitsForAnotherDeed(t *testing.T) {
 	lender.commit(gift, gift)
 	a.run(oneLoan)
 	lender.answers = func(*msg.Ask) *msg.Answer {
-		return &msg.Answer{Deeds: lender.ledger.DeedsFor(0, &msg.DeedsHeld{Hour: a.Slot.Hour})[1:], Spare: []*msg.Spare{{LastDeed: 2}}}
+		return &msg.Answer{Deeds: lender.ledger.DeedsFor(0, 0, &msg.DeedsHeld{Hour: a.Slot.Hour})[1:], Spare: []*msg.Spare{{LastDeed: 2}}}
 	}
 	a.after(4*time.Second, func() { a.Spread(1) })
 	if d := a.order(0, a.beyondShare(1)); !d.granted() {

@@ -32,24 +32,45 @@ func (p *patienceWith) usedUp(now time.Duration) {
 	}
 }
 
+// deadline returns when an order that is being planned for the first time will stop waiting for lenders that falter.
+// It runs from when the order came to the nation, so no change of leader puts it off.
+// Only its first leader knows that nobody has asked for it yet, and leaves it the time for one call.
+func (p *pass) deadline(w *waiter) time.Duration {
+	deadline := p.past.firstSeen(w.turn) + health.UnknownAtMost
+	if w.turn <= p.broker.inherited {
+		return deadline
+	}
+	return max(deadline, p.now+health.CallTimeout(0))
+}
+
 // givenUp reports whether an order has waited long enough for a lender that is not Down.
 //
 // A link that has lately faltered in a cut may be failing still, and a desk must get its answers through a cut. So such a lender
-// gets no longer than one that is expected, by all the order's leaders together, unless its deed is on its way.
+// is given up at the order's deadline, unless it has published its deed.
 func (p *pass) givenUp(w *waiter, lender int) bool {
 	now := p.now - 4*p.Partners[lender].RoundTrip
 	if now > w.came+p.broker.asks.lenders[lender].patience.at(p.now) {
 		return true
 	}
-	if now <= w.came+health.CallTimeout(0) || w.turn == 0 || !p.past.faltered(lender, w.came-patience) || now <= p.past.firstSeen(w.turn)+health.UnknownAtMost {
+	if w.turn == 0 || now <= w.deadline || !p.past.faltered(lender, w.came-patience) {
 		return false
 	}
-	for from, quote := range p.broker.asks.quotedSince(w.came) {
-		if from.Lender == lender && p.rules.Standing(from, quote) == lending.Early {
-			return false
+	asked, promised := p.promises()[lender]
+	return !promised || asked < w.came
+}
+
+// promises returns, by lender, the time of the last ask that it has answered with a deed that is on its way.
+// A pass works them out once, since under overload a thousand orders each ask after every lender.
+func (p *pass) promises() map[int]time.Duration {
+	if a := &p.broker.asks; p.promised == nil {
+		p.promised = map[int]time.Duration{}
+		for from, quote := range a.quotedSince(0) {
+			if p.rules.Standing(from, quote) == lending.Early && !a.awaitsDeed(from) {
+				p.promised[from.Lender] = max(p.promised[from.Lender], a.quotedAt[from].asked)
+			}
 		}
 	}
-	return true
+	return p.promised
 }
 
 // past is what a replica has seen lately. Followers keep it too, so that a change of leader starts no wait afresh.

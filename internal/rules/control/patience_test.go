@@ -28,6 +28,16 @@ func TestALenderThatWasJustDownGetsFiveSecondsFromAllLeadersTogether(t *testing.
 	}
 }
 
+func TestNoRunOfElectionsPutsOffTheAnswerToAnOrderWhoseLenderFalters(t *testing.T) {
+	a := justBack(t, &msg.Spare{Later: true})
+	for at := 800 * time.Millisecond; at < 12*time.Second; at += 800 * time.Millisecond {
+		a.after(at, func() { a.leaders[0].elections++ })
+	}
+	if d := a.order(0, a.beyondShare(1)); !d.Order.Retryable() || d.waited < 5*time.Second || d.waited > 6*time.Second {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
 func TestALenderThatFaltersWhileAnotherIsDownGetsFiveSeconds(t *testing.T) {
 	a := newAccordOf(t, 4)
 	a.Away(3)

@@ -15,10 +15,13 @@ const (
 	// A witness that has refused a deed is asked again after pleadAgainAfter, and then ever later, up to pleadAgainWithin.
 	pleadAgainAfter  = 250 * time.Millisecond
 	pleadAgainWithin = 2 * time.Second
-	// StalledAfter, and two round trips, is how long a deed may hold up the nation's later ones. It outlasts an election at a witness.
+	// StalledAfter, and two round trips, is how long a deed may be pending before the nation stops lending beside it. It outlasts an election at a witness.
 	StalledAfter = 5 * time.Second
+	// barredAfter takes its place for a deed that an earmark bars. That ends within two round trips unless its holder is in trouble, so
+	// until then the witness is asked again at once.
+	barredAfter = time.Second
 	// pleasAtOnce may be under way to one witness, so that a new deed doesn't wait for the last one's round trip.
-	pleasAtOnce    = 6
+	pleasAtOnce    = 12
 	leastPleaDeeds = 8
 )
 
@@ -30,6 +33,7 @@ type pleader struct {
 	panel     *escrow.Panel  // likewise; their signatures are all good on it
 	witnesses []witnessCalls // by nation
 	sent      map[ID]*sentPlea
+	lastPlea  *msg.Plea // if the next is the same, it need not be signed again
 
 	publishing ID
 	retryAt    time.Duration // after that has failed
@@ -38,8 +42,10 @@ type pleader struct {
 type pendingDeed struct {
 	ledger.Unsigned
 	since      time.Duration
+	awaited    bool                  // by an order at its receiver, to which witnesses should deliver it
 	signatures map[int][]byte        // by witness, and checked
 	askAt      map[int]time.Duration // by witness: when to ask again
+	holders    map[int]int           // by witness: whose earmark bars it, by the last answer
 }
 
 // witnessCalls is the state of the pleas to one witness.
@@ -105,16 +111,20 @@ func (p *pleader) pleaded(s *step, e Pleaded) {
 		calls.timeouts = max(calls.timeouts-1, 0)
 	}
 	for i, d := range plea.deeds {
-		if e.Signatures[i] != nil && plea.Panel.Agrees(p.panel) {
+		delete(d.holders, plea.Witness)
+		if e.Signatures[i] == nil && i < len(e.Holders) && e.Holders[i] >= 0 && int(e.Holders[i]) < len(s.Partners) {
+			d.holders[plea.Witness] = int(e.Holders[i])
+		}
+		if _, barred := d.holders[plea.Witness]; e.Signatures[i] != nil && plea.Panel.Agrees(p.panel) {
 			d.signatures[plea.Witness] = e.Signatures[i]
-		} else {
+		} else if !barred || s.now > d.since+barredAfter {
 			d.askAt[plea.Witness] = s.now + min(max(s.now-d.since, pleadAgainAfter), pleadAgainWithin)
 		}
 	}
 }
 
-func (p *pleader) tick(s *step) {
-	if p.follow(s); len(p.deeds) == 0 {
+func (p *pleader) tick(s *step, ld *lender) {
+	if p.follow(s, ld); len(p.deeds) == 0 {
 		return
 	}
 	for _, witness := range s.Ledger.Charter().Witnesses(s.Ledger.Nation()) {
@@ -124,7 +134,7 @@ func (p *pleader) tick(s *step) {
 }
 
 // follow brings the list of deeds up to date with the ledger's.
-func (p *pleader) follow(s *step) {
+func (p *pleader) follow(s *step, ld *lender) {
 	l := s.Ledger
 	if p.version == l.Version() || len(p.deeds)+len(l.Pending()) == 0 {
 		return
@@ -139,7 +149,7 @@ func (p *pleader) follow(s *step) {
 	for _, u := range l.Unsigned() {
 		d := known[u.Number]
 		if d == nil {
-			d = &pendingDeed{since: s.now, signatures: map[int][]byte{}, askAt: map[int]time.Duration{}}
+			d = &pendingDeed{since: s.now, awaited: ld.awaited(u), signatures: map[int][]byte{}, askAt: map[int]time.Duration{}, holders: map[int]int{}}
 		}
 		d.Unsigned, p.deeds = u, append(p.deeds, d)
 	}
@@ -157,8 +167,20 @@ func (p *pleader) plead(s *step, witness int) {
 	plea := &sentPlea{at: s.now, Plead: Plead{
 		Witness: witness, Panel: p.panel, Timeout: health.CallTimeout(s.Partners[witness].RoundTrip) << min(calls.timeouts, 3),
 	}}
+	due := func(d *pendingDeed) bool {
+		return len(d.signatures) < quorum && d.signatures[witness] == nil && s.due(d.askAt[witness])
+	}
+	// A receiver can use its deed only with the earlier ones of its slot, so they are all brought together.
+	upTo := map[escrow.Slot]uint64{} // where any deed is due: the last that is awaited
 	for _, d := range p.deeds {
-		if len(d.signatures) >= quorum || d.signatures[witness] != nil || !s.due(d.askAt[witness]) {
+		if last, begun := upTo[d.Slot]; begun || due(d) {
+			if upTo[d.Slot] = last; d.awaited {
+				upTo[d.Slot] = d.Number
+			}
+		}
+	}
+	for _, d := range p.deeds {
+		if !due(d) && d.Number > upTo[d.Slot] {
 			continue
 		}
 		if plea.Plea == nil {
@@ -166,13 +188,32 @@ func (p *pleader) plead(s *step, witness int) {
 		}
 		if d.Mandate == plea.Plea.Mandate && bytes.Equal(d.PleaKey, plea.Key) && len(plea.deeds) < max(ledger.MaxPleaDeeds>>calls.timeouts, leastPleaDeeds) {
 			plea.deeds, plea.Plea.Deeds, d.askAt[witness] = append(plea.deeds, d), append(plea.Plea.Deeds, d.Body), s.now+10*time.Minute
+			if d.awaited && !slices.Contains(plea.Plea.DeliverTo, int32(d.Receiver)) {
+				plea.Plea.DeliverTo = append(plea.Plea.DeliverTo, int32(d.Receiver))
+			}
 		}
 	}
 	if plea.Plea != nil {
+		if p.lastPlea == nil || !bytes.Equal(msg.Encode(plea.Plea), msg.Encode(p.lastPlea)) {
+			p.lastPlea = plea.Plea
+		}
+		plea.Plea = p.lastPlea
 		plea.ID, calls.underWay = s.newID(), calls.underWay+1
 		p.sent[plea.ID] = plea
 		s.do(plea.Plead)
 	}
+}
+
+// holder returns the nation whose earmark bars the deed at most witnesses, or Nobody.
+func (d *pendingDeed) holder(nations int) int32 {
+	if len(d.holders) == 0 {
+		return escrow.Nobody
+	}
+	named := make([]int, nations)
+	for _, holder := range d.holders {
+		named[holder]++
+	}
+	return int32(slices.Index(named, slices.Max(named)))
 }
 
 // publish commits the deeds whose turn has come, and says which have waited too long.
@@ -187,10 +228,14 @@ func (p *pleader) publish(s *step) {
 	}
 	slices.Sort(roundTrips)
 	for _, d := range p.deeds {
+		stalledAfter, known := StalledAfter, d.Stalled
+		if len(d.holders) > 0 {
+			stalledAfter, known = barredAfter, s.Ledger.StalledBy(d.Slot) != escrow.Nobody
+		}
 		if len(d.signatures) >= c.Quorum() {
 			ready[d.Number] = d
-		} else if !d.Stalled && s.due(d.since+StalledAfter+2*roundTrips[c.Quorum()-1]) {
-			publish.Stalled = append(publish.Stalled, d.Number)
+		} else if !known && s.due(d.since+stalledAfter+2*roundTrips[c.Quorum()-1]) {
+			publish.Stalled, publish.Holders = append(publish.Stalled, d.Number), append(publish.Holders, d.holder(len(c.Nations)))
 		}
 	}
 	if len(ready) > 0 {

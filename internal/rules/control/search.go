@@ -15,8 +15,8 @@ const (
 	// since other orders may get to the first ones first.
 	pickedSightings = 64
 	// sightingsAtATick bounds those that one tick judges.
-	sightingsAtATick = 64
-	searchesAtOnce   = 4
+	sightingsAtATick = 512
+	searchesAtOnce   = 32
 )
 
 // A prospect is what a sighting offers an order. A higher one is nearer to a grant.
@@ -76,6 +76,7 @@ type search struct {
 	best     prospect
 	nearest  ledger.Placement // to a grant, while the best is hopeless
 	picked   []*ledger.Sighting
+	passed   []*ledger.Sighting // they come before those, and need a loan
 	doubtful []*ledger.Sighting // they hang on a station, a timetable or a key
 }
 
@@ -91,6 +92,7 @@ func (ss *searches) sighted(e Sighted) {
 	for _, s := range ss.active {
 		if s.sight == e.ID {
 			s.sight, s.found, s.limit = 0, e.Sightings, s.nextLimit()
+			s.darkness = e.Darkness
 		}
 	}
 }
@@ -106,31 +108,52 @@ func (ss *searches) failed(id ID) {
 // nextLimit grows fast, since each look at the sky begins again from the start.
 func (s *search) nextLimit() int { return max(3*s.limit, pickedSightings) }
 
-// tick advances one search by a little. It returns its order if that has its sightings now.
-func (ss *searches) tick(p *pass) *waiter {
+// tick advances the searches in turn, and returns the orders that have their sightings now. A tick waits for the ledger and
+// reads the mirror afresh, so one that served only one search could not keep up with a crisis.
+func (ss *searches) tick(p *pass) (done []*waiter) {
+	for left := sightingsAtATick; left > 0; {
+		ss.begin(p)
+		i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
+		if i < 0 {
+			break
+		}
+		s := ss.active[i]
+		p.again()
+		left -= 1 + min(max(len(s.found)-s.judged, 0), pickedSightings)
+		if ss.active = slices.Delete(ss.active, i, i+1); s.advance(p) {
+			done = append(done, ss.finish(p, s))
+		} else {
+			ss.active = append(ss.active, s)
+		}
+	}
+	return done
+}
+
+// begin starts as many searches as there is room for.
+func (ss *searches) begin(p *pass) {
 	start := func(list *[]*waiter) {
 		w := (*list)[0]
-		*list, ss.active = (*list)[1:], append(ss.active, &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)})
+		s := &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
+		if w.all != nil && p.Ledger.Place(w.request, w.all).Satellite >= 0 { // or else only the sky can say if it is dark
+			s.found, s.limit, w.all = w.all, ledger.FewSightings, nil
+		}
+		*list, ss.active = (*list)[1:], append(ss.active, s)
 	}
 	ss.active = slices.DeleteFunc(ss.active, func(s *search) bool { return !s.waits(p.Ledger) })
 	for len(ss.waiting) > 0 && len(ss.active) < searchesAtOnce {
+		ss.favourIdleToken()
 		start(&ss.waiting)
 	}
 	if len(ss.queued) > 0 && len(ss.active) == 0 && p.due(ss.restUntil) {
 		start(&ss.queued)
 	}
-	i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
-	if i < 0 {
-		return nil
-	}
-	s := ss.active[i]
-	p.again()
-	if ss.active = slices.Delete(ss.active, i, i+1); !s.advance(p) {
-		ss.active = append(ss.active, s)
-		return nil
-	}
+}
+
+// finish gives a search's order the sightings that were picked.
+func (ss *searches) finish(p *pass, s *search) *waiter {
 	w := s.waiter
-	w.sightings, w.prospect, w.surveyed = s.picked, max(s.best, hopeless), false
+	w.sightings, w.prospect, w.surveyed = append(s.passed, s.picked...), max(s.best, hopeless), false
+	w.ranked = nil
 	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {
 		w.sightings = append(w.sightings, s.doubtful...)
 	}
@@ -145,23 +168,34 @@ func (ss *searches) tick(p *pass) *waiter {
 	return w
 }
 
+// favourIdleToken puts first the earliest order whose token has no search under way, so that it waits behind no other's flood.
+func (ss *searches) favourIdleToken() {
+	idle := func(w *waiter) bool {
+		return !slices.ContainsFunc(ss.active, func(s *search) bool { return s.by == w.by })
+	}
+	if i := slices.IndexFunc(ss.waiting, idle); i > 0 {
+		w := ss.waiting[i]
+		ss.waiting = slices.Insert(slices.Delete(ss.waiting, i, i+1), 0, w)
+	}
+}
+
 // advance judges some more sightings, or has more found. It reports whether the search is over.
 func (s *search) advance(p *pass) bool {
-	some, hoped := s.found[min(s.judged, len(s.found)):min(s.judged+sightingsAtATick, len(s.found))], p.hoped(s.waiter)
+	some, hoped := s.found[min(s.judged, len(s.found)):min(s.judged+pickedSightings, len(s.found))], p.hoped(s.waiter)
 	for _, sighting := range some {
 		s.consider(p, hoped, sighting)
 	}
 	s.judged += len(some)
 	switch {
-	case s.best == free && len(s.picked) == pickedSightings:
+	case s.best == s.ideal() && len(s.picked) == pickedSightings:
 		return true
 	case s.judged < len(s.found):
 		return false
-	case s.best == free || len(s.found) < s.limit:
+	case s.best == s.ideal() || len(s.found) < s.limit:
 		return true
 	}
 	s.sight = p.newID()
-	p.do(Sight{s.sight, s.request, s.within, s.nextLimit()})
+	p.do(Sight{s.sight, s.request, s.within, s.nextLimit(), p.Ledger.Now() + p.Ledger.Charter().HorizonS})
 	return false
 }
 
@@ -171,7 +205,10 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	if placed.Satellite < 0 { // it is too brief
 		return
 	}
-	prospect := room(placed)
+	if sighting.Start < s.delayedFrom {
+		s.delayedFrom = min(s.delayedFrom, p.Ledger.DelayedFrom(s.request, one))
+	}
+	prospect := min(room(placed), s.ideal())
 	// It takes a while to tell whether anyone could lend, so that is done only where it matters.
 	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
 		prospect = p.loanProspect(s.waiter, hoped, placed, s.best < silentLender)
@@ -181,6 +218,9 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	}
 	switch same := prospect == s.best; {
 	case prospect > s.best || same && prospect == hopeless && placed.Beats(s.nearest):
+		if s.best >= lendable && s.movesLane() {
+			s.passed = append(s.passed, s.picked[:min(len(s.picked), ledger.FewSightings)]...)
+		}
 		s.best, s.nearest, s.picked = prospect, placed, one
 	case same && prospect >= lendable && len(s.picked) < pickedSightings, same && len(s.picked) < ledger.FewSightings && !s.nearest.Beats(placed):
 		s.picked = append(s.picked, sighting)
@@ -208,7 +248,7 @@ func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Plac
 
 // Lendable forecasts whether partners that are not Down could make up what a placement lacks. They have the last word.
 func (v View) Lendable(r *ledger.Request, placed ledger.Placement) bool {
-	p := newBroker(len(v.Partners)).newPass(&step{View: v, rules: v.lending(nil)})
+	p := newBroker(len(v.Partners), 0).newPass(&step{View: v, rules: v.lending(nil)}, nil)
 	_, could := p.find(p.quoted, &waiter{request: r}, placed.Shortfalls(r), expected)
 	return could
 }

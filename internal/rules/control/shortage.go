@@ -1,7 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"iter"
+	"slices"
+	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -12,6 +15,9 @@ import (
 // After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
 const fewAsks = 2
 
+// A lender that is further away than farRoundTrip is asked only for an order that nearer ones can't cover.
+const farRoundTrip = 500 * time.Millisecond
+
 // borrowing is what has come of an order's asks.
 type borrowing struct {
 	rounds  int         // how often it has needed new wants
@@ -19,11 +25,9 @@ type borrowing struct {
 	surveys int         // how many of its surveys are under way
 	// surveyed says that every lender has been asked about all of its chances.
 	surveyed bool
-	// unwitnessed has, by satellite or for all, the lenders that said that they lack witnesses.
-	unwitnessed map[int]lending.Nations
+	// unwitnessed has the lenders that said that they hear too few witnesses to lend anything.
+	unwitnessed lending.Nations
 }
-
-const allSatellites = -1
 
 // A tier is a set of lenders, as one order sees them. Each includes those before it.
 type tier int
@@ -36,19 +40,21 @@ const (
 	anybody
 )
 
-// lenders returns a tier of lenders for an order on a satellite.
-func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nations) {
+// lenders returns a tier of lenders for an order.
+func (p *pass) lenders(w *waiter, t tier) (lenders lending.Nations) {
 	if t == anybody {
 		return lending.Everyone
 	}
 	for nation, partner := range p.Partners {
 		var least tier
 		switch calls := &p.broker.asks.lenders[nation]; {
-		case nation == p.Ledger.Nation() || partner.State == health.Down || p.givenUp(w, nation):
+		case nation == p.Ledger.Nation() || partner.State == health.Down || partner.Unwitnessed || p.givenUp(w, nation):
 			continue
 		case partner.State == health.Unknown:
 			least = expected
-		case calls.failures > 0 || calls.unwitnessed || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
+		case calls.failures > 0 || calls.unwitnessed || calls.late || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
+			least = askable
+		case partner.RoundTrip > farRoundTrip:
 			least = askable
 		default:
 			least = likely
@@ -57,7 +63,7 @@ func (p *pass) lenders(w *waiter, satellite int, t tier) (lenders lending.Nation
 			lenders.Add(nation)
 		}
 	}
-	return lenders.Minus(w.unwitnessed[satellite]).Minus(w.unwitnessed[allSatellites])
+	return lenders.Minus(w.unwitnessed)
 }
 
 // judgeShortage decides what becomes of an order that can't be booked now. It is refused for good only if it
@@ -106,24 +112,56 @@ func (p *pass) awaitsNews(w *waiter) bool {
 }
 
 // hoped returns the market by the mirror, less only what lenders have firmly denied since an order came.
+// What they can't have countersigned is left out too, but for the tier anybody.
 func (p *pass) hoped(w *waiter) *lending.Market {
-	firm := lending.Quotes{}
+	firm, r := lending.Quotes{}, w.request
+	allowed := r.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)
 	for from, quote := range p.broker.asks.quotedSince(w.came) {
-		if p.rules.Standing(from, quote) == lending.Firm {
+		if r.Target == nil && from.Satellite != int(r.Satellite) || p.Ledger.ClaimOf(from.Satellite, allowed).Clip(escrow.Hour(from.Hour)).Len() == 0 {
+			continue // to judge a quote takes a while
+		}
+		if quote.Unwitnessed || p.isFirm(from, quote) {
 			firm[from] = quote
 		}
 	}
 	return p.supply.Market(firm)
 }
 
+// isFirm judges a source's quote once in a pass, since each order for a place asks after every quote.
+func (p *pass) isFirm(from lending.Source, quote *lending.Quote) bool {
+	firm, judged := p.firm[from]
+	if !judged {
+		if firm = p.rules.Standing(from, quote) == lending.Firm; p.firm == nil {
+			p.firm = map[lending.Source]bool{}
+		}
+		p.firm[from] = firm
+	}
+	return firm
+}
+
 // silent names the lenders that a hoped-for booking needs, and that the order can't count on. One that answers is
 // not named: its quote may hang on a third nation's deed, or on its own orders. The search is then just incomplete.
 func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledger.Missing {
-	missing, others := new(ledger.Missing), hoped.Others(b, p.lenders(w, b.Satellite, askable))
+	unwitnessed, holders := w.unwitnessed, map[int]int{} // by lender
+	for from, quote := range p.broker.asks.quotedSince(w.came) {
+		if quote.Unwitnessed && slices.Contains(b.Slots(), from.Slot) {
+			if unwitnessed.Add(from.Lender); quote.Holder >= 0 && quote.Holder < len(p.Partners) {
+				holders[from.Lender] = quote.Holder
+			}
+		}
+	}
+	missing, others := new(ledger.Missing), hoped.Witnessed().Others(b, p.lenders(w, askable).Minus(unwitnessed))
 	for nation, partner := range p.Partners {
+		holder, barred := holders[nation]
 		switch calls := &p.broker.asks.lenders[nation]; {
 		case !others.Has(nation):
-		case w.unwitnessed[b.Satellite].Plus(w.unwitnessed[allSatellites]).Has(nation):
+		case barred && holder == p.Ledger.Nation():
+			missing.Search = true
+		case barred && p.Partners[holder].State != health.Up:
+			missing.Holders, missing.Partners = append(missing.Holders, int32(holder)), append(missing.Partners, int32(holder))
+		case barred:
+			missing.Holders, missing.Search = append(missing.Holders, int32(holder)), true
+		case unwitnessed.Has(nation), partner.Unwitnessed && partner.State == health.Up:
 			missing.Unwitnessed = append(missing.Unwitnessed, int32(nation))
 		case partner.State != health.Up:
 			missing.Partners = append(missing.Partners, int32(nation))
@@ -135,7 +173,7 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 			calls.patience.usedUp(p.now)
 		}
 	}
-	return missing
+	return cmp.Or(missing.Join(nil), missing) // in order, and each once
 }
 
 // surveyFirst reports whether an order should wait for a survey before it asks again. The mirror shows no
@@ -146,6 +184,36 @@ func (p *pass) surveyFirst(w *waiter) bool {
 		p.survey(w, chancesOf(p.Ledger, w.request, w.sightings, p.Ledger.Place(w.request, w.sightings)), true)
 	}
 	return w.surveyed && w.surveys > 0
+}
+
+// pastRace moves a booking on if the order has just lost the seconds before it. Whoever took those is probably
+// still taking the earliest, and would be first again.
+func (p *pass) pastRace(w *waiter, b lending.Booking, t tier) lending.Booking {
+	const nearS = 120
+	lost := w.booking
+	if w.rounds == 0 || b.Packs && w.rounds < fewAsks || b.Satellite != lost.Satellite || b.Window.Start <= lost.Window.Start || b.Window.Start > lost.Window.End+nearS {
+		return b
+	}
+	rest := b.Demand
+	rest.Range.Start = b.Window.Start + min(nearS, (b.Range.End-b.Window.End)/2)
+	if later, ok := p.find(p.left, w, []ledger.Demand{rest}, t); ok {
+		return later
+	}
+	return b
+}
+
+// surveyFloors goes with an ask that a floor will probably defeat. The order then learns in the same trip what else it could have.
+func (p *pass) surveyFloors(w *waiter, chances []ledger.Demand) {
+	if w.rounds != 1 || w.surveys > 0 || len(chances) == 1 && chances[0].Range.Len() == w.request.DurationS {
+		return
+	}
+	wanted := lending.Wants{}
+	for from := range p.sources(w, chances) {
+		if p.rules.NearFloor(from) {
+			wanted[from] = lending.Want{}
+		}
+	}
+	p.broker.asks.add(w, wanted, survey)
 }
 
 // survey asks lenders what they have spare for an order's chances, wherever their quote is older than the order or
@@ -169,7 +237,7 @@ func (p *pass) survey(w *waiter, chances []ledger.Demand, all bool) {
 func (p *pass) sources(w *waiter, chances []ledger.Demand) iter.Seq[lending.Source] {
 	return func(yield func(lending.Source) bool) {
 		for _, d := range chances {
-			lenders := p.lenders(w, d.Satellite, askable)
+			lenders := p.lenders(w, askable)
 			for hour := d.Range.Start / escrow.HourS; hour*escrow.HourS < d.Range.End; hour++ {
 				for lender := range p.Partners {
 					from := lending.Source{Lender: lender, Slot: escrow.Slot{Satellite: d.Satellite, Hour: hour}}

@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending/lendingtest"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -62,15 +63,15 @@ func (a *accord) couldCover(r *ledger.Request) bool {
 		affords[hour] = a.mostOf(hour, charter.Budget{EnergyJ: 1}) >= r.EnergyJ && a.mostOf(hour, charter.Budget{StorageMB: 1}) >= r.StorageMb
 	}
 	for start := r.NotBefore; start+r.DurationS <= r.NotAfter; start++ {
-		window, foundS := escrow.Run{Start: start, End: start + r.DurationS}, int64(0)
-		for hour := start / escrow.HourS; hour*escrow.HourS < window.End && affords[start/escrow.HourS]; hour++ {
+		window, foundS := escrow.Run{Start: start - a.Charter.Satellites[0].SlewS, End: start + r.DurationS}, int64(0)
+		for hour := window.Start / escrow.HourS; hour*escrow.HourS < window.End && affords[start/escrow.HourS]; hour++ {
 			for i := range a.Nations {
 				if part := a.unreserved(i, hour).Within(window); i == 0 || a.wouldLend(i, hour, escrow.Bundle{Time: part}) {
 					foundS += part.Len()
 				}
 			}
 		}
-		if foundS == r.DurationS {
+		if foundS == window.Len() {
 			return true
 		}
 	}
@@ -112,13 +113,18 @@ func (a *accord) scramble(random *rand.Rand, around escrow.Run) {
 
 // A refusal must be true, and a grant possible, by the ledgers as they stand. Budgets are drawn at the very edge of what can be had.
 func TestWhateverPartnersCouldCoverIsFound(t *testing.T) {
+	t.Run("with no slew", func(t *testing.T) { compareWithLenders(t, 0) })
+	t.Run("with slew", func(t *testing.T) { compareWithLenders(t, 3) })
+}
+
+func compareWithLenders(t *testing.T, slewS int64) {
 	seeds, outcomes := uint64(60), map[string]int{}
 	if os.Getenv("BOREAL_LONG") == "1" {
 		seeds = 600
 	}
 	for seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 0))
-		a := newAccordOf(t, 2+random.IntN(3))
+		a := controlling(lendingtest.NewSlewing(t, 2+random.IntN(3), slewS))
 		around := escrow.Run{Start: escrow.Hour(a.Slot.Hour).End - 150, End: escrow.Hour(a.Slot.Hour).End + 50}
 		a.scramble(random, around)
 		r := a.Request(1+random.Int64N(8), 0)

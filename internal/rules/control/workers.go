@@ -5,33 +5,54 @@ package control
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
-	"accord.example/boreal/internal/world/orbit"
 )
 
 // Open checks the signatures of an answer's deeds, and keeps those before the first that is bad.
 func (a Ask) Open(c *charter.Charter, mandates *escrow.Mandates, answer *msg.Answer) Answered {
-	answered, book, bytes := Answered{ID: a.ID, Answer: answer}, escrow.NewBook(c, mandates), 0
-	for i, signed := range answer.GetDeeds() {
+	book := escrow.NewBook(c, mandates)
+	promised := slices.DeleteFunc(openDeeds(answer.GetPromised(), book.OpenPromised), func(d *escrow.Deed) bool { return d.ID.Giver != a.Lender })
+	return Answered{ID: a.ID, Answer: answer, Deeds: openDeeds(answer.GetDeeds(), book.Open), Promised: promised}
+}
+
+func openDeeds(all []*msg.Signed, open func(*msg.Signed) (*escrow.Deed, error)) (deeds []*escrow.Deed) {
+	bytes := 0
+	for i, signed := range all {
 		if bytes += signed.WireBytes(); i == ledger.MaxFetchedDeeds || bytes > ledger.MaxFetchedBytes {
 			break
 		}
-		d, err := book.Open(signed)
+		d, err := open(signed)
 		if err != nil {
 			break
 		}
-		answered.Deeds = append(answered.Deeds, d)
+		deeds = append(deeds, d)
 	}
-	return answered
+	return deeds
+}
+
+// Sign returns the answer to send. private finds the other half of a key. Without that, the borrower is told to ask again.
+func (a Answer) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed25519.PrivateKey, error)) *msg.Answer {
+	for _, d := range a.Promised {
+		key, err := private(d.Key)
+		if err != nil {
+			for _, spare := range a.Answer.Spare {
+				spare.Later = true
+			}
+			break
+		}
+		a.Answer.Promised = append(a.Answer.Promised, accord.SignBody(key, new(msg.Deed), d.Body))
+	}
+	return a.Answer
 }
 
 // Open checks a witness's countersignatures.
-func (p Plead) Open(signatures [][]byte) Pleaded {
-	pleaded := Pleaded{p.ID, make([][]byte, len(p.Plea.Deeds))}
+func (p Plead) Open(signatures [][]byte, holders ...int32) Pleaded {
+	pleaded := Pleaded{p.ID, make([][]byte, len(p.Plea.Deeds)), holders}
 	for i, signature := range signatures[:min(len(signatures), len(p.Plea.Deeds))] {
 		if len(signature) > 0 && p.Panel.Verifies(p.Witness, p.Plea.Deeds[i], signature) {
 			pleaded.Signatures[i] = signature
@@ -42,7 +63,7 @@ func (p Plead) Open(signatures [][]byte) Pleaded {
 
 // Sign returns the command to commit. private finds the other half of a key.
 func (p Publish) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed25519.PrivateKey, error)) (*ledger.Command, error) {
-	publish := &ledger.Publish{Stalled: p.Stalled}
+	publish := &ledger.Publish{Stalled: p.Stalled, Holders: p.Holders}
 	for _, d := range p.Deeds {
 		key, err := private(d.Key)
 		if err != nil {
@@ -53,18 +74,4 @@ func (p Publish) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed2551
 		})
 	}
 	return &ledger.Command{Does: &ledger.Command_Publish{Publish: publish}}, nil
-}
-
-// Find searches the sky, earliest first.
-func (s Sight) Find(sky *orbit.Sky) Sighted {
-	sighted, target := Sighted{ID: s.ID}, s.Request.Target
-	for _, o := range sky.OpportunitiesOf(s.Request.Imager(), target.LonDeg, target.LatDeg, s.Within.Start, s.Within.End, s.Limit) {
-		sighted.Sightings = append(sighted.Sightings, SightingOf(o))
-	}
-	return sighted
-}
-
-// SightingOf returns an opportunity in the ledger's form.
-func SightingOf(o orbit.Opportunity) *ledger.Sighting {
-	return &ledger.Sighting{Satellite: int32(o.Satellite), Start: o.Start, End: o.End}
 }

@@ -77,6 +77,15 @@ func (d *Deed) Seconds() (total int64) {
 	return total
 }
 
+// Bundle is all that the deed moves.
+func (d *Deed) Bundle() Bundle {
+	all := Bundle{Budget: d.Budget}
+	for _, t := range d.Time {
+		all.Time.Add(t.Run)
+	}
+	return all
+}
+
 // framingBytes is the most that the encoding adds to a deed in a segment.
 const framingBytes = 11
 
@@ -86,6 +95,18 @@ const lastHour = 70_389_000
 
 // Open checks a deed's form, its giver's signature and its witnesses' countersignatures.
 func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
+	deed, err := b.OpenPromised(signed)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.checkCountersignatures(deed); err != nil {
+		return nil, err
+	}
+	return deed, nil
+}
+
+// OpenPromised checks only a deed's form and its giver's signature. That doesn't make it count.
+func (b *Book) OpenPromised(signed *msg.Signed) (*Deed, error) {
 	var deed *Deed
 	record := new(msg.Deed)
 	err := b.mandates.accord.Open(signed, record, func() (key ed25519.PublicKey, err error) {
@@ -99,9 +120,6 @@ func (b *Book) Open(signed *msg.Signed) (*Deed, error) {
 	}
 	if !msg.Canonical(signed.Body, record) {
 		return nil, fmt.Errorf("%w deed: it is padded", ErrMalformed)
-	}
-	if err := b.checkCountersignatures(deed); err != nil {
-		return nil, err
 	}
 	return deed, nil
 }

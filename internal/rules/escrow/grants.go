@@ -25,10 +25,14 @@ func entry(grant *msg.Motion, list []uint32, satellite int) uint32 {
 		return 0
 	case len(list) == 1:
 		return list[0]
-	case len(grant.Satellites) == 0:
-		return list[satellite]
 	}
-	i, _ := slices.BinarySearch(grant.Satellites, int32(satellite))
+	i, listed := satellite, satellite < len(list)
+	if len(grant.Satellites) > 0 {
+		i, listed = slices.BinarySearch(grant.Satellites, int32(satellite))
+	}
+	if !listed {
+		i = strictestEntry(grant)
+	}
 	return list[i]
 }
 
@@ -77,7 +81,7 @@ func (m *Mandates) Bind(motion *msg.Motion, votedFor ...*msg.Motion) *msg.Motion
 	}
 	var earliest, awaited []uint32
 	changed := false
-	for satellite := range m.charter.Satellites {
+	for satellite := range m.charter.Founders() {
 		if !(&Ruling{Motion: motion}).Covers(satellite) {
 			continue
 		}
@@ -116,7 +120,7 @@ func continuing(grant *msg.Motion, earliest, awaited []uint32) *msg.Motion {
 func (m *Mandates) KeepRevocations(motion *msg.Motion) *msg.Motion {
 	var earliest, awaited []uint32
 	revoked, nation := 0, int(motion.Nation)
-	for satellite := range m.charter.Satellites {
+	for satellite := range m.charter.Founders() {
 		if motion.Kind != msg.Motion_GRANT || !(&Ruling{Motion: motion}).Covers(satellite) {
 			continue
 		}
@@ -138,7 +142,7 @@ func (m *Mandates) KeepRevocations(motion *msg.Motion) *msg.Motion {
 // Lifts returns the satellites on which a grant lifts a revocation, heard of here or not: those where
 // it continues less than the mandate before it does.
 func (m *Mandates) Lifts(motion *msg.Motion) (satellites []int) {
-	for satellite := range m.charter.Satellites {
+	for satellite := range m.charter.Founders() {
 		if motion.Kind != msg.Motion_GRANT || !(&Ruling{Motion: motion}).Covers(satellite) {
 			continue
 		}
@@ -160,7 +164,7 @@ func (m *Mandates) Outlives(grant, revocation *msg.Motion) bool {
 	if grant.Kind != msg.Motion_GRANT || revocation.Kind != msg.Motion_REVOKE || grant.Nation != revocation.Nation {
 		return false
 	}
-	for satellite := range m.charter.Satellites {
+	for satellite := range m.charter.Founders() {
 		if (&Ruling{Motion: grant}).Covers(satellite) && (&Ruling{Motion: revocation}).Covers(satellite) &&
 			max(continues(grant, satellite), awaits(grant, satellite)) > revocation.Mandate {
 			return true
@@ -176,7 +180,7 @@ func (m *Mandates) BringsKeyBack(grant *msg.Motion) bool {
 		return !hasKey(present, grant.Key) && (bytes.Equal(m.charter.Nations[grant.Nation].Key, grant.Key) ||
 			slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool { return bytes.Equal(r.Motion.Key, grant.Key) && in(r) }))
 	}
-	for satellite := range m.charter.Satellites {
+	for satellite := range m.charter.Founders() {
 		if (&Ruling{Motion: grant}).Covers(satellite) && replacedIn(on(satellite)) {
 			return true
 		}

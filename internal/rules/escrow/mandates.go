@@ -66,6 +66,7 @@ func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	if err != nil {
 		return nil, err
 	}
+	ruling.namesAll = len(ruling.Motion.Satellites) == m.charter.Founders()
 	known := m.rulings[ruling.Motion.Nation]
 	if slices.ContainsFunc(known, func(r *Ruling) bool { return r.ID == ruling.ID }) || m.Void(ruling.Motion) {
 		return nil, nil
@@ -169,7 +170,7 @@ func (m *Mandates) CheckMotion(motion *msg.Motion) error {
 	case len(motion.Reason) > MaxReasonBytes:
 		return malformed(fmt.Sprintf("its reason is longer than %d bytes", MaxReasonBytes))
 	}
-	covered := cmp.Or(len(motion.Satellites), len(m.charter.Satellites))
+	covered := cmp.Or(len(motion.Satellites), m.charter.Founders())
 	for _, list := range [][]uint32{motion.Continues, motion.Awaits} {
 		if n := len(list); n > 0 && (motion.Kind != msg.Motion_GRANT || n != 1 && n != covered || slices.Max(list) > motion.Mandate || slices.Contains(motion.Continues, 0)) {
 			return malformed("only a grant continues a mandate: an earlier one, on all its satellites or on each")
@@ -180,8 +181,8 @@ func (m *Mandates) CheckMotion(motion *msg.Motion) error {
 		return malformed(fmt.Sprintf("only a grant replaces keys, and at most %d", mostReplaced))
 	}
 	for i, satellite := range motion.Satellites {
-		if !within(satellite, len(m.charter.Satellites)) || i > 0 && satellite <= motion.Satellites[i-1] {
-			return malformed("its satellites must exist, in rising order")
+		if !within(satellite, m.charter.Founders()) || i > 0 && satellite <= motion.Satellites[i-1] {
+			return malformed("its satellites must be the charter's own, in rising order; one that was added is covered only by a motion on all")
 		}
 	}
 	return nil

@@ -182,6 +182,7 @@ func (p *page) apply(d *Deed) {
 	d.Unpaid = Most(d.Unpaid, unpaid)
 	giver.debits, giver.fromShare, giver.last = Plus(giver.debits, d.paid()), Plus(giver.fromShare, rest), d.ID
 	receiver.credits, d.unspent = Plus(receiver.credits, d.paid()), d.Budget
+	p.moved = slices.Grow(p.moved, len(d.Time))
 	for _, given := range d.Time {
 		p.split(given.Start)
 		p.split(given.End)

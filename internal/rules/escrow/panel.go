@@ -33,14 +33,18 @@ type Panel struct {
 
 // Panel returns a giver's as the rulings so far have it.
 func (m *Mandates) Panel(giver int) *Panel {
-	var roll []byte
+	p, _ := m.panel(giver, m.Roll(giver))
+	return p
+}
+
+// Roll is that of a giver's Panel.
+func (m *Mandates) Roll(giver int) (roll []byte) {
 	if witnesses := m.charter.Witnesses(giver); slices.ContainsFunc(witnesses, func(witness int) bool { return m.voices.Of(witness) != nil }) {
 		for _, witness := range witnesses {
 			roll = binary.BigEndian.AppendUint32(roll, m.voices.mandates[witness])
 		}
 	}
-	p, _ := m.panel(giver, roll)
-	return p
+	return roll
 }
 
 // panel returns the one that a roll names, whatever has been ruled since.

@@ -89,20 +89,20 @@ func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard A
 	return p.closure(needed, aboard)
 }
 
-// Grounds returns a giver's published deeds in a slot and all that they rest on, except those that someone has.
+// Grounds returns some of a slot's deeds and all that they rest on, except those that are pending, and those that someone has.
 // Each comes after those that it rests on.
-func (b *Book) Grounds(giver int, slot Slot, has Aboard) []*Deed {
+func (b *Book) Grounds(slot Slot, has Aboard, of func(*Deed) bool) []*Deed {
 	p := b.pages[slot]
 	if p == nil {
 		return nil
 	}
 	needed := map[DeedID]bool{}
 	for _, d := range p.applied {
-		if d.ID.Giver == giver && !d.Pending() {
+		if of(d) {
 			needed[d.ID] = true
 		}
 	}
-	return p.closure(needed, has)
+	return slices.DeleteFunc(p.closure(needed, has), (*Deed).Pending)
 }
 
 func (p *page) closure(needed map[DeedID]bool, aboard Aboard) (proof []*Deed) {

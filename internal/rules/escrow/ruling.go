@@ -12,6 +12,7 @@ type Ruling struct {
 	Motion      *msg.Motion
 	Certificate *msg.Certificate
 	votes       []*msg.Vote // the certificate's, opened
+	namesAll    bool        // the founding satellites, and so covers those that are added too
 }
 
 // include adds a vote, unless the ruling has one of that voter's.
@@ -36,7 +37,7 @@ func (r *Ruling) stoodWith(first *msg.Vote) (stood int) {
 // Covers reports whether the ruling applies on a satellite.
 func (r *Ruling) Covers(satellite int) bool {
 	_, named := slices.BinarySearch(r.Motion.Satellites, int32(satellite))
-	return named || len(r.Motion.Satellites) == 0
+	return named || r.namesAll || len(r.Motion.Satellites) == 0
 }
 
 // floor is the lowest mandate that the ruling leaves standing.

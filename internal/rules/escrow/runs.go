@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"iter"
 	"slices"
 	"sort"
 )
@@ -40,6 +41,9 @@ func (s *Runs) Add(r Run) {
 	if n := len(runs); n == 0 || runs[n-1].End < r.Start {
 		*s = append(runs, r)
 		return
+	} else if last := &runs[n-1]; last.Start <= r.Start {
+		last.End = max(last.End, r.End)
+		return
 	}
 	first := sort.Search(len(runs), func(i int) bool { return runs[i].End >= r.Start })
 	last := first
@@ -69,6 +73,19 @@ func (s *Runs) Remove(r Run) {
 	*s = slices.Replace(runs, first, last, rest...)
 }
 
+// Plus returns the seconds that are in either set.
+func (s Runs) Plus(other Runs) Runs {
+	all := slices.Grow(Runs(nil), len(s)+len(other))
+	for len(s)+len(other) > 0 {
+		if len(s) == 0 || len(other) > 0 && other[0].Start < s[0].Start {
+			s, other = other, s
+		}
+		all.Add(s[0])
+		s = s[1:]
+	}
+	return all
+}
+
 // Minus returns the seconds of s that are not in other.
 func (s Runs) Minus(other Runs) Runs {
 	rest := make(Runs, 0, len(s))
@@ -90,10 +107,12 @@ func (s Runs) Intersect(other Runs) Runs { return s.Minus(s.Minus(other)) }
 
 // Within returns the seconds of s that lie inside bounds.
 func (s Runs) Within(bounds Run) (inside Runs) {
-	for _, r := range s[s.firstEndingAfter(bounds.Start):] {
-		if r.Start >= bounds.End {
-			break
-		}
+	s = s[s.firstEndingAfter(bounds.Start):]
+	s = s[:sort.Search(len(s), func(i int) bool { return s[i].Start >= bounds.End })]
+	if bounds.Start < bounds.End {
+		inside = slices.Grow(inside, len(s))
+	}
+	for _, r := range s {
 		inside.Add(r.Clip(bounds))
 	}
 	return inside
@@ -120,4 +139,12 @@ func (s Runs) First(seconds int64) (taken Runs) {
 		seconds -= run.Len()
 	}
 	return taken
+}
+
+// Hours yields the hours that a run touches.
+func (r Run) Hours() iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for hour := r.Start / HourS; hour*HourS < r.End && yield(hour); hour++ {
+		}
+	}
 }

@@ -50,15 +50,16 @@ func TestRunsAgreeWithAnArray(t *testing.T) {
 		a, twinA := drawSet(t)
 		b, twinB := drawSet(t)
 		bounds := drawRun(t)
-		var minus, both, within seconds
+		var either, minus, both, within seconds
 		covered := true
 		for i := range twinA {
 			inBounds := bounds.Start <= int64(i) && int64(i) < bounds.End
 			minus[i], both[i], within[i] = twinA[i] && !twinB[i], twinA[i] && twinB[i], twinA[i] && inBounds
+			either[i] = twinA[i] || twinB[i]
 			covered = covered && (twinA[i] || !inBounds)
 		}
 		for name, pair := range map[string][2]Runs{
-			"set": {a, twinA.runs()}, "Minus": {a.Minus(b), minus.runs()},
+			"set": {a, twinA.runs()}, "Plus": {a.Plus(b), either.runs()}, "Minus": {a.Minus(b), minus.runs()},
 			"Intersect": {a.Intersect(b), both.runs()}, "Within": {a.Within(bounds), within.runs()},
 		} {
 			if !slices.Equal(pair[0], pair[1]) {

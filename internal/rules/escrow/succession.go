@@ -116,7 +116,7 @@ func (m *Mandates) Replaces(motion *msg.Motion) (old [][]byte) {
 			}
 		}
 	}
-	for satellite := range m.charter.Satellites {
+	for satellite := range m.charter.Founders() {
 		if (&Ruling{Motion: motion}).Covers(satellite) {
 			note(on(satellite))
 		}

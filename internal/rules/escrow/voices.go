@@ -41,8 +41,25 @@ func (v *Voices) Ever(nation int) []ed25519.PublicKey {
 // Voices returns those that the rulings so far have given.
 func (m *Mandates) Voices() *Voices { return m.voices }
 
+// Voice returns the keys of which one must sign a nation's words and yeses, and the mandate that gave them. That is 0 for its charter key.
+func (m *Mandates) Voice(nation int) (mandate uint32, keys []ed25519.PublicKey) {
+	if keys = m.voices.Of(nation); keys == nil {
+		return 0, []ed25519.PublicKey{m.charter.Nations[nation].Key}
+	}
+	return m.voices.mandates[nation], keys
+}
+
+// OpenVoiced decodes a record that a nation's Voice has signed, and returns that voice's mandate.
+func (m *Mandates) OpenVoiced(nation int, signed *msg.Signed, into msg.Record) (uint32, error) {
+	mandate, keys := m.Voice(nation)
+	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return m.accord.Verifies(key, into, signed) }) {
+		return 0, msg.ErrForged
+	}
+	return mandate, msg.Decode(signed.Body, into)
+}
+
 func (m *Mandates) givesVoice(motion *msg.Motion) bool {
-	return motion.Kind == msg.Motion_GRANT && (len(motion.Satellites) == 0 || len(motion.Satellites) == len(m.charter.Satellites))
+	return motion.Kind == msg.Motion_GRANT && (len(motion.Satellites) == 0 || len(motion.Satellites) == m.charter.Founders())
 }
 
 func (m *Mandates) findVoices() *Voices {

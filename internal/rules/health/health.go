@@ -30,6 +30,8 @@ type Partner struct {
 	// Mirror is Up while this replica's copy of the partner's logs is current. It is Unknown while the copy
 	// is catching up, or this replica's own disk holds it back, and Down while no news is coming in.
 	Mirror State
+	// Unwitnessed says that too many of the partner's witnesses are Down for it to lend, both by its word and as this replica sees them.
+	Unwitnessed bool
 }
 
 // A Detector judges some peers, which are numbered from 0, by how long they have been silent.
@@ -140,6 +142,13 @@ func (d *Detector) Reconnecting(now time.Duration) {
 	running := d.read(now)
 	for i := range d.peers {
 		d.peers[i].expect(running + DownAfter)
+	}
+}
+
+// Called notes that a peer has just opened a connection to this process. That took a link both ways, so a cut is ending.
+func (d *Detector) Called(now time.Duration, peer int) {
+	if running, p := d.read(now), &d.peers[peer]; d.judge(p, running) == Down {
+		p.expect(running + DownAfter)
 	}
 }
 

@@ -178,3 +178,33 @@ func TestARevocationEndsAdoptedOrdersForGood(t *testing.T) {
 		t.Errorf("by serial, the orders ran %v times", runs)
 	}
 }
+
+// The old key's segment has lain at a station for too long to give the time. The reply that does is under a newer key, and has no commands.
+func TestANewKeyGivesTheTimeForWhatTheOldOneLoaded(t *testing.T) {
+	for _, changesAgain := range []bool{false, true} {
+		w := newWorld(t)
+		w.passes(1, 2, 0)
+		w.changeKey() // to one that has never given this satellite the time
+		runs, o := w.runs(), w.orderIn(1)
+		w.tick(0)
+		booked := w.sign(0, w.nations[0].Draft(0, w.contact()))
+		w.wait(w.now + hourS/2)
+		w.changeKey()
+		report := w.uplink(0, booked)
+		w.downlink(0, report)
+		reply := w.nations[0].Answer(report, w.contact())
+		if len(reply.Segment.Commands) > 0 {
+			t.Fatal("the reply has commands, so this shows nothing")
+		}
+		w.uplink(0, w.sign(0, reply))
+		if changesAgain {
+			w.changeKey()
+			w.pass(1)
+		}
+		w.wait(w.start + 3*hourS)
+		w.pass(0)
+		if w.expectStanding(o, msg.State_EXECUTED, 0); runs[o.Serial] != 1 {
+			t.Errorf("it ran %d times", runs[o.Serial])
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/fleet"
 	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -44,7 +45,7 @@ func (l *Ledger) lostNations() (lost []int) {
 }
 
 // choice returns the subject that the nation wants next, or nil: the first grant that has a majority's votes
-// and follows its nation's newest mandate, or else the first renewal that is due.
+// and follows its nation's newest mandate, or else the first renewal that is due, or else a change of the fleet.
 func (l *Ledger) choice() []byte {
 	for _, m := range l.Motions() {
 		if l.awaitsPlace(m) {
@@ -57,7 +58,7 @@ func (l *Ledger) choice() []byte {
 			return escrow.Subject(escrow.Renewal(revocation))
 		}
 	}
-	return nil
+	return l.fleetVotes.Choice(l.rosters.Fleet(), l.hour())
 }
 
 // assent records and publishes the nation's own assent, if it is still the one to give.
@@ -79,7 +80,9 @@ func (l *Ledger) takeAssents(assents *msg.Assents) error {
 	if agreed == nil {
 		return err
 	}
-	if agreed.Step == msg.Assents_COMMIT {
+	if agreed.Step == msg.Assents_COMMIT && fleet.ChangeIn(agreed.Subject) != nil {
+		return l.changeFleet(agreed)
+	} else if agreed.Step == msg.Assents_COMMIT {
 		return l.rule(&msg.Certificate{Ruling: agreed})
 	}
 	l.publish(&msg.Notice{About: &msg.Notice_Assents{Assents: agreed}})

@@ -15,12 +15,10 @@ type Archive struct{ Reader store.Reader }
 
 // Find returns the order with an id, or nil.
 func (a Archive) Find(id string) *Order {
-	value, ok := a.Reader.Get(nameKey(idPrefix, id))
-	if !ok {
-		return nil
+	if orders := byID(id).orders(a.Reader); len(orders) > 0 {
+		return slices.MaxFunc(orders, compareNamesakes)
 	}
-	serial, _ := binary.Uvarint(value)
-	return a.Order(serial)
+	return nil
 }
 
 // Order returns the order with a serial, or nil.
@@ -54,7 +52,7 @@ func (a Archive) Orders(list Listing) iter.Seq[*Order] {
 	if !list.SkipEnded {
 		lists = append(lists, a.under(endedPrefix, list))
 	}
-	return store.Merge(lists, list.Backward, (*Order).GetSerial)
+	return store.Merge(lists, list.Backward, (*Order).Filed)
 }
 
 func (a Archive) under(prefix byte, list Listing) iter.Seq[*Order] {
@@ -83,7 +81,7 @@ func (a Archive) Submissions(from uint64) iter.Seq[*Act] {
 
 func (o *Order) submission() *Act {
 	first := o.History[0]
-	return &Act{Number: o.Serial, At: first.At, By: first.By, Kind: "order", What: "order " + o.Request.Id + ", " + first.State.Word()}
+	return &Act{Number: o.Filed(), At: first.At, By: first.By, Kind: "order", What: "order " + o.Request.Id + ", " + first.State.Word()}
 }
 
 // A DeedPlace is where a deed stands in the archive. The zero place is the first.

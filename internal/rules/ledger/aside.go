@@ -1,9 +1,14 @@
 package ledger
 
-// A partner's deed that restsOnUnpublished never enters a book. But its giver may be honest, and have had the quota
-// from a thief. So it is saved for the record, and arrives once its hour is surely over.
+// A partner's deed that restsOnUnpublished stays out of the book. But its giver may be honest. Witnesses may have delivered
+// to it a deed that is still pending here, and its own then comes in once that is published. Or it may have had the quota
+// from a thief. Its deed is then saved only for the record, and arrives once its hour is surely over.
 
-import "accord.example/boreal/internal/rules/escrow"
+import (
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+)
 
 // asideMark ends the key of a saved deed that no book may be given.
 const asideMark = '!'
@@ -17,4 +22,37 @@ func (l *Ledger) setAside(d *escrow.Deed) {
 	}
 	l.store.Set(keptKey(d), l.saveDeed(d, asideMark))
 	l.comeLate(d)
+	if slices.ContainsFunc(d.FundedBy, l.isPending) {
+		l.store.Set(awaitedKey(d.Slot()), []byte{})
+	}
+}
+
+func awaitedKey(slot escrow.Slot) []byte {
+	return key(awaitedPrefix, uint64(slot.Hour), uint64(slot.Satellite))
+}
+
+// isPending reports whether the nation has a pending deed under an id's number, in any hour.
+func (l *Ledger) isPending(id escrow.DeedID) (pending bool) {
+	if id.Giver == l.self {
+		_, pending = l.store.Get(key(unsignedPrefix, id.Number))
+	}
+	return pending
+}
+
+// takeFromAside takes in the deeds that have waited for some of the nation's own to be published.
+// One that the book refuses stays aside.
+func (l *Ledger) takeFromAside(published []*escrow.Deed) {
+	for _, own := range published {
+		if _, awaited := l.store.Get(awaitedKey(own.Slot())); !awaited {
+			continue
+		}
+		_, aside := l.savedDeeds(own.Slot())
+		for _, d := range aside {
+			if slices.Contains(d.FundedBy, own.ID) {
+				_ = l.keepWhereItBelongs(d)
+			}
+		}
+	}
+	l.creditLate()
+	l.tellArrivals()
 }

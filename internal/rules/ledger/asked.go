@@ -14,18 +14,24 @@ import (
 // for which hour. No partner's word goes into that, and a deed's word that it is a loan counts for nothing.
 
 // orOnLoans returns own, the first window on the nation's own quota, unless an order that moves the lane could run
-// earlier on what the nation has asked for, in an hour of which its orders have used half of its share.
+// earlier on what the nation has asked for, and either own is delayed or the nation is hungry in that hour.
 func (l *Ledger) orOnLoans(r *Request, first, own Placement, spent *effort) Placement {
 	if r.Target != nil || r.Acknowledge == Request_IN_TURN || !first.OnDeeds {
 		return own
 	}
 	ln := &l.lanes[own.Satellite]
 	p := l.placeOn(ln, r, escrow.Run{Start: first.Start, End: own.Start + r.DurationS - 1}, askedQuota, spent)
-	if p.Reason != msg.Reason_NO_REASON || escrow.Covers(escrow.Scale(l.charter.Share(p.Satellite, l.self), 1, 2), ln.used(p.Start/escrow.HourS)) {
+	if p.Reason != msg.Reason_NO_REASON || own.Start < l.DelayedFrom(r, nil) && !l.hungry(ln, p.Start/escrow.HourS) {
 		return own
 	}
 	p.Range, p.OnDeeds = own.Range, l.restsOnDeeds(r, p)
 	return p
+}
+
+// hungry reports whether the nation has asked several lenders for an hour, or has used half of its share of it.
+func (l *Ledger) hungry(ln *lane, hour int64) bool {
+	half := escrow.Scale(l.charter.Share(ln.satellite, l.self), 1, 2)
+	return len(l.asked[escrow.Slot{Satellite: ln.satellite, Hour: hour}]) > 1 || !escrow.Covers(half, ln.used(hour))
 }
 
 // Asking returns the command that notes an ask, or nil if that would add nothing.

@@ -6,14 +6,17 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
-const (
-	// commandBytes is what a command is allowed on the uplink, with its target and
-	// its epochs.
-	commandBytes = 80
-)
+// commandBytes is what a command is allowed on the uplink, with its epochs, its target, and for a sensor the target's limits.
+func commandBytes(model *charter.Satellite) int {
+	if model.Sensor == charter.NoSensor {
+		return 80
+	}
+	return 90
+}
 
 // A Contact is a satellite's pass over a station that has an antenna for it.
 type Contact struct {
@@ -103,7 +106,7 @@ func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 
 // countsOn reports whether a grant may rest on a contact.
 func (l *Ledger) countsOn(ln *lane, c Contact) bool {
-	return l.reaches(c) && l.stationKnows(c) && l.carries(l.charter.Stations[c.Station].Nation, ln)
+	return l.reaches(c) && l.stationKnows(ln, c) && !l.closures.callOff(c) && l.carries(l.charter.Stations[c.Station].Nation, ln)
 }
 
 // reaches reports whether the nation can expect to get a segment to a contact's station in time.
@@ -112,10 +115,10 @@ func (l *Ledger) reaches(c Contact) bool {
 		l.hopes.has(hopeRestart) && c.Start >= l.Now()+restartLeadS && l.brieflySilent(int32(c.Station))
 }
 
-// stationKnows reports whether a contact's station has been told of it by its own nation.
-func (l *Ledger) stationKnows(c Contact) bool {
+// stationKnows reports whether a contact's station has been told of it by its own nation, and needs no replan for it.
+func (l *Ledger) stationKnows(ln *lane, c Contact) bool {
 	last := l.LastStart(c.Station)
-	return last == 0 || c.Start <= last || l.hopes.has(hopeTimetables)
+	return (last == 0 || c.Start <= last) && (ln.unseen == nil || ln.sees(c)) && !l.tooOldFor(ln, c) || l.hopes.has(hopeTimetables)
 }
 
 // carries reports whether a nation's stations count for a satellite. A partner that has been revoked there has no reason left to keep its timetable.
@@ -129,7 +132,7 @@ func (l *Ledger) carries(nation int, ln *lane) bool {
 // just its first seconds, leaves time to try again if the link drops.
 func (l *Ledger) Earliest(satellite int) int64 { return l.firstEnd(&l.lanes[satellite], 0) }
 
-// firstEnd is the soonest end of a usable contact that starts at a time or later.
+// firstEnd is the soonest end of a usable contact that starts at a time or later, and of a slew after it.
 func (l *Ledger) firstEnd(ln *lane, from int64) int64 {
 	end := l.hopedEnd(ln)
 	for c := range l.usable(ln) {
@@ -137,7 +140,7 @@ func (l *Ledger) firstEnd(ln *lane, from int64) int64 {
 			break
 		}
 		if c.Start >= from {
-			end = min(end, c.End)
+			end = min(end, ln.opens(c))
 		}
 	}
 	return end
@@ -149,7 +152,7 @@ func (l *Ledger) exposed(ln *lane, start int64) bool {
 		if c.Start >= start {
 			break
 		}
-		if c.End <= start && l.owns(c) {
+		if ln.opens(c) <= start && l.owns(c) {
 			return false
 		}
 	}
@@ -180,12 +183,12 @@ func (l *Ledger) assuredFrom(ln *lane) int64 {
 		case c.Start < l.soonest()+l.delayS:
 			continue
 		case nation == l.self:
-			from = min(from, c.End)
+			from = min(from, ln.opens(c))
 		case nation != firstNation:
-			from = min(from, max(c.End, firstEnd))
+			from = min(from, max(ln.opens(c), firstEnd))
 		}
-		if c.End < firstEnd {
-			firstEnd, firstNation = c.End, nation
+		if ln.opens(c) < firstEnd {
+			firstEnd, firstNation = ln.opens(c), nation
 		}
 	}
 	return from
@@ -202,7 +205,7 @@ func (l *Ledger) roomBytes(c Contact) int {
 	return int(min(l.charter.Part(l.self, l.charter.UplinkBytes(c.End-c.Start)), msg.MaxSegmentBytes))
 }
 
-// lastContact returns the last usable contact that ends by a window's start. It is the last chance
+// lastContact returns the last usable contact that ends by a window's slew. It is the last chance
 // of every window that starts before until, when the next contact ends. A grant counts on that
 // contact alone, and leaves earlier ones as slack.
 //
@@ -214,8 +217,8 @@ func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64) 
 		switch {
 		case c.Start >= until:
 			return last, until
-		case c.End > start:
-			until = min(until, c.End)
+		case ln.opens(c) > start:
+			until = min(until, ln.opens(c))
 		case c.End > last.End:
 			last = c
 		}
@@ -230,16 +233,16 @@ func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64) 
 		return last, plannedTo
 	}
 	hour := escrow.Hour(start / escrow.HourS)
-	end := max(last.End, hour.Start)
+	end := max(last.End, hour.Start-ln.slewS)
 	return Contact{longest.Station, end - (longest.End - longest.Start), end}, hour.End
 }
 
 // crowded reports whether a contact is already the last chance of as many commands as the nation's
 // share of it can carry.
 func (l *Ledger) crowded(ln *lane, c Contact, until int64) bool {
-	room := l.roomBytes(c) / commandBytes
-	if ln.unconfirmed < room || until-c.End < int64(room) {
+	room := (l.roomBytes(c) - l.ownBlackouts(ln.satellite).SizeVT()) / ln.commandBytes
+	if ln.unconfirmed < room || until-ln.opens(c) < int64(room) {
 		return false
 	}
-	return len(ln.serials(escrow.Run{Start: c.End, End: until}, math.MaxInt, booking.unconfirmed)) >= room
+	return len(ln.serials(escrow.Run{Start: ln.opens(c), End: until}, math.MaxInt, booking.unconfirmed)) >= room
 }

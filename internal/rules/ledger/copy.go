@@ -6,7 +6,6 @@ package ledger
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
@@ -55,7 +54,9 @@ func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 	var serials []uint64
 	for _, o := range changed {
 		if !o.sealed() || o.Cancelling || o.History[len(o.History)-1].Acknowledges() {
-			serials = append(serials, o.Serial)
+			serials = append(serials, o.Filed())
+		} else if o.State == msg.State_SEALED {
+			c.changes() // a ledger from before the sealing could cancel or expire an order that is on board
 		}
 	}
 	for len(serials) > 0 || c.pending != nil {
@@ -121,6 +122,8 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		entries--
 		changes := decode(entry, new(Changes))
 		piece.Votes, piece.Revoked = append(piece.Votes, changes.Votes...), append(piece.Revoked, changes.Revoked...)
+		piece.Closures, piece.Orbits = append(piece.Closures, changes.Closures...), append(piece.Orbits, changes.Orbits...)
+		piece.Fleet = append(piece.Fleet, changes.Fleet...)
 		enoughBytes -= len(entry)
 		for _, serial := range changes.Orders {
 			if has[serial] {
@@ -143,6 +146,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 
 // takeRecords adds what the ledger lacks of a piece. A new life takes only a former life's orders. Pieces may come in any order, and any number of times.
 func (l *Ledger) takeRecords(piece *Records) {
+	_ = l.changeFleet(piece.Fleet...) // it fails only for a thief's
 	orders := slices.DeleteFunc(slices.Clone(piece.Orders), func(o *Order) bool {
 		return !l.wellFormed(o) || !l.halted() && o.Serial > l.life.formerSerials()
 	})
@@ -165,6 +169,7 @@ func (l *Ledger) takeRecords(piece *Records) {
 		}
 		l.totals.ScheduledTo = l.firstUnscheduled(l.totals.ScheduledTo)
 	}
+	l.restoreFlight(piece)
 	for _, vote := range piece.Votes {
 		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts
 			l.copier.noteVote(vote)
@@ -179,7 +184,7 @@ func (l *Ledger) takeRecords(piece *Records) {
 
 // wellFormed keeps out what only the thief of an old key would have sealed, and no ledger could hold.
 func (l *Ledger) wellFormed(o *Order) bool {
-	if o.Request == nil || len(o.History) == 0 || len(o.History) > maxHistory {
+	if o.Serial == 0 || o.Request == nil || len(o.History) == 0 || len(o.History) > maxHistory {
 		return false
 	}
 	if o.Start == 0 {
@@ -187,85 +192,4 @@ func (l *Ledger) wellFormed(o *Order) bool {
 	}
 	return o.State > msg.State_QUEUED && o.Satellite >= 0 && int(o.Satellite) < len(l.lanes) &&
 		o.Start > 0 && o.Start < maxTime && o.Request.DurationS > 0 && o.Request.DurationS <= MaxDurationS
-}
-
-// takeOrder saves the copy's version of an order, if that is the later one.
-func (l *Ledger) takeOrder(o *Order) {
-	mine, namesake := l.archive().Order(o.Serial), l.archive().Find(o.Request.Id)
-	refusal := mine // that used the serial again, and yields it to a grant
-	if mine.GetState() != msg.State_REFUSED || mine.Request.Id == o.Request.Id || o.Start == 0 {
-		refusal = nil
-	} else {
-		mine = nil
-	}
-	if !l.halted() && mine.GetStart() == 0 {
-		l.endIfFenced(o)
-	}
-	compared := 2
-	if !l.halted() {
-		compared = 1 // only the stage, since this life has added to the history
-	}
-	switch {
-	case mine == nil && o.Serial <= l.totals.SweptThrough:
-		return
-	case mine != nil && (mine.Request.Id != o.Request.Id || mine.Start != 0 && (mine.Start != o.Start || mine.Satellite != o.Satellite)):
-		return // the ledger went on before it knew that it was old, and used the serial again
-	case mine != nil && slices.Compare(o.progress()[:compared], mine.progress()[:compared]) <= 0:
-		if mine.LaneNumber != 0 || o.LaneNumber == 0 {
-			return
-		}
-		mine.LaneNumber, o = o.LaneNumber, mine
-	case mine == nil && namesake != nil && (namesake.State != msg.State_REFUSED || namesake.Serial > o.Serial && o.Start == 0):
-		return
-	case o.Start != 0 && l.live(o) && l.lanes[o.Satellite].clashes(o):
-		return // the end of the other is still to be read, and this one is named again after it
-	}
-	for _, replaced := range []*Order{refusal, namesake} {
-		if replaced.GetState().Ended() {
-			l.forget(replaced)
-			l.store.Delete(key(stragglerPrefix, replaced.Serial))
-			l.store.Delete(key(submittedPrefix, o.Serial))
-		}
-	}
-	l.store.Set(nameKey(idPrefix, o.Request.Id), binary.AppendUvarint(nil, o.Serial))
-	l.totals.Orders = max(l.totals.Orders, o.Serial)
-	if o.Start != 0 {
-		ln := &l.lanes[o.Satellite]
-		ln.LastNumber = max(ln.LastNumber, o.LaneNumber)
-		l.saveLane(ln)
-		if mine.GetStart() == 0 {
-			l.totals.Granted++
-		}
-		if o.GivenUp {
-			l.enquire(o)
-		}
-	}
-	if l.save(o, mine.GetState()); !l.halted() {
-		l.inherit(o)
-	}
-}
-
-// progress orders the versions of one order. An ending that was only given for want of news yields to any other.
-func (o *Order) progress() []int {
-	stage := 0
-	if o.Start != 0 {
-		stage = 2
-	}
-	if o.GivenUp {
-		stage++
-	} else if o.State.Ended() {
-		stage = 4
-	}
-	if stage == 4 && !o.Reason.MayHaveRun() {
-		stage++
-	}
-	return []int{stage, len(o.History)}
-}
-
-// clashes reports whether another order has some of an order's window.
-func (ln *lane) clashes(o *Order) bool {
-	for b := range ln.before(o.Window().End) {
-		return b.serial != o.Serial && b.End > o.Start
-	}
-	return false
 }

@@ -17,8 +17,10 @@ func (l *Ledger) forgetWord(nation int) {
 	l.terms[nation], l.totals.SaidDeed[nation] = DefaultPolicy().terms(), 0
 	l.store.Delete(key(termsPrefix, uint64(nation)))
 	l.store.Delete(wireKey(nation))
+	l.wires[nation] = firstSaidWire
 
 	l.takeRivals(nation)
+	l.forgetFlight(nation)
 
 	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return int(way.receiver) == nation })
 	l.store.DeleteRange(key(heardPrefix, uint64(nation), uint64(max(l.hour()-1, 0))), key(heardPrefix, uint64(nation)+1))

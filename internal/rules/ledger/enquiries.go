@@ -10,7 +10,8 @@ import (
 
 // A satellite says nothing of an order that never reached it. So a sealed order that is given up leaves an
 // enquiry: its command, which segments go on repeating until the satellite answers or the order is forgotten.
-// It can't run, since no satellite loads a command that starts before its segment was written.
+// It can't run, since no satellite loads a command that starts before its segment was written. The window of a
+// displaced order (branches.go) may be still to come, but its mandate has ended.
 //
 // An enquiry holds no quota and no place in its lane. All are in the store, and only the oldest in memory.
 //
@@ -22,7 +23,7 @@ import (
 const maxEnquiries = 1024
 
 func enquiryKey(o *Order) []byte {
-	return key(enquiryPrefix, uint64(o.Satellite), uint64(o.Start), o.Serial)
+	return key(enquiryPrefix, uint64(o.Satellite), uint64(o.Start), o.Filed())
 }
 
 // enquire begins to ask after a sealed order.

@@ -2,8 +2,11 @@ package ledger
 
 // A countersigned deed is good from anyone. So a giver that withholds its log stops no deed that rests on one of its own:
 // whoever has that deed waiting fetches the rest from the waiting deed's giver, which has them if it is honest.
+// And a giver that has missed the countersignatures of its own deed fetches them from the receiver, to which they were delivered.
 
 import (
+	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -17,49 +20,82 @@ const (
 	MaxFetchedBytes = 512 << 10
 )
 
-// A Lack is a slot in which a deed of some giver waits for one that has not come.
+// A Lack is a slot in which a partner has deeds that the nation needs. Either a deed of that partner's waits for one
+// that has not come, or the partner says that it has a deed which is still pending here, or which its giver may have lost.
 type Lack struct {
 	escrow.Slot
-	Giver int
+	Giver int // that partner
 }
 
 // Lacking returns each Lack once, by hour, satellite and giver. It leaves out a giver whose deeds
 // have used up their room, which could otherwise bring more of them this way.
 func (l *Ledger) Lacking() (lacks []Lack) {
 	for _, slot := range l.book.Incomplete() {
-		var givers []int
 		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
 			if d.Standing == escrow.Waiting {
-				givers = append(givers, d.ID.Giver)
-			}
-		}
-		slices.Sort(givers)
-		for _, giver := range slices.Compact(givers) {
-			if l.weight(giver) < l.rooms(giver)*deedsRoomBytes {
-				lacks = append(lacks, Lack{slot, giver})
+				lacks = append(lacks, Lack{slot, d.ID.Giver})
 			}
 		}
 	}
-	return lacks
+	for _, d := range l.unsigned {
+		if !l.InTransit(d) {
+			lacks = append(lacks, Lack{d.Slot(), d.Receiver})
+		}
+	}
+	if givers := l.inNewLives(); givers != nil {
+		for way, number := range l.heard {
+			slot, giver := escrow.Slot{Satellite: int(way.satellite), Hour: way.hour}, int(way.giver)
+			if giver != l.self && int(way.receiver) != l.self && slices.Contains(givers, giver) &&
+				!slices.ContainsFunc(l.book.Newest(slot), func(id escrow.DeedID) bool { return id.Giver == giver && id.Number >= number }) {
+				lacks = append(lacks, Lack{slot, int(way.receiver)})
+			}
+		}
+	}
+	slices.SortFunc(lacks, func(a, b Lack) int { return cmp.Or(a.Compare(b.Slot), a.Giver-b.Giver) })
+	return slices.DeleteFunc(slices.Compact(lacks), func(lack Lack) bool { return l.weight(lack.Giver) >= l.rooms(lack.Giver)*deedsRoomBytes })
 }
 
-// Holds says which of a slot's deeds a partner's DeedsFor need not send. The nation wants none in its own name.
+// inNewLives returns the nations that have lost a ledger, and with it any deeds that were delivered but not yet published.
+func (l *Ledger) inNewLives() (nations []int) {
+	for nation := range l.charter.Nations {
+		if l.newestLifeOf(nation) != nil {
+			nations = append(nations, nation)
+		}
+	}
+	return nations
+}
+
+// HasDeed reports whether the book has a deed with its countersignatures.
+func (l *Ledger) HasDeed(slot escrow.Slot, id escrow.DeedID) bool {
+	d := l.book.Find(slot, id)
+	return d != nil && !d.Pending()
+}
+
+// Holds says which of a slot's deeds a partner's DeedsFor need not send. In its own name the nation wants only those that are pending.
 func (l *Ledger) Holds(slot escrow.Slot) *msg.DeedsHeld {
-	held := l.book.Newest(slot)
-	held.Learn(escrow.Aboard{{Giver: l.self, Number: math.MaxUint64}}.Record(slot.Hour))
+	own := escrow.DeedID{Giver: l.self, Number: math.MaxUint64}
+	if pending := l.pendingIn(slot); len(pending) > 0 {
+		own.Number = pending[0].After.Number
+	}
+	held := slices.DeleteFunc(l.book.Newest(slot), func(id escrow.DeedID) bool { return id.Giver == l.self })
+	held.Learn(escrow.Aboard{own}.Record(slot.Hour))
 	return held.Record(slot.Hour)
 }
 
-// DeedsFor returns the first that a partner lacks of the nation's published deeds in a slot, and of all that those rest on.
-// Each comes after those that it rests on. The arguments may be hostile.
-func (l *Ledger) DeedsFor(satellite int, held *msg.DeedsHeld) (deeds []*msg.Signed) {
+// DeedsFor returns the first that a partner lacks of the nation's deeds in a slot, of those to the nation from that partner or from a lost ledger, and of all that those rest on.
+// It leaves out the pending ones. Each comes after those that it rests on. The satellite and held may be hostile.
+func (l *Ledger) DeedsFor(partner, satellite int, held *msg.DeedsHeld) (deeds []*msg.Signed) {
 	if len(held.GetNewest()) > len(l.charter.Nations) {
 		return nil
 	}
 	var has escrow.Aboard
 	has.Learn(held)
 	bytes := 0
-	for _, d := range l.book.Grounds(l.self, escrow.Slot{Satellite: satellite, Hour: held.GetHour()}, has) {
+	givers := append(l.inNewLives(), partner)
+	served := func(d *escrow.Deed) bool {
+		return d.ID.Giver == l.self || d.Receiver == l.self && slices.Contains(givers, d.ID.Giver)
+	}
+	for _, d := range l.book.Grounds(escrow.Slot{Satellite: satellite, Hour: held.GetHour()}, has, served) {
 		if bytes += d.Signed.WireBytes(); len(deeds) == MaxFetchedDeeds || bytes > MaxFetchedBytes {
 			break
 		}
@@ -79,10 +115,16 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 	}
 	for _, signed := range f.Deeds {
 		d, err := l.openDeed(signed, f.Checked)
-		if err != nil || d.ID.Giver == l.self || d.Hour < l.hour()-1 || l.weight(d.ID.Giver) >= int64(len(l.charter.Nations))*l.rooms(d.ID.Giver)*deedsRoomBytes {
-			continue
-		}
-		if !l.restsOnUnpublished(d) {
+		switch {
+		case err != nil || d.Hour < l.hour()-1:
+		case d.ID.Giver == l.self:
+			if own := l.book.Find(d.Slot(), d.ID); own != nil && own.Pending() && bytes.Equal(own.Signed.Body, d.Signed.Body) {
+				l.publishDeeds(&Publish{Signatures: []*Signature{{Deed: d.ID.Number, Signature: d.Signed.Signature, Countersignatures: d.Signed.Countersignatures}}})
+				if !own.Pending() {
+					applied++
+				}
+			}
+		case l.weight(d.ID.Giver) < int64(len(l.charter.Nations))*l.rooms(d.ID.Giver)*deedsRoomBytes && !l.restsOnUnpublished(d):
 			woken, _ := l.keepDeed(d)
 			applied += len(woken)
 		}

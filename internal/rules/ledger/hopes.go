@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -81,13 +82,13 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 			break
 		}
 		nation := l.charter.Stations[c.Station].Nation
-		if c.Start < l.soonest() || c.End >= starts.End || !l.carries(nation, ln) {
+		if c.Start < l.soonest() || ln.opens(c) >= starts.End || !l.carries(nation, ln) || l.closures.callOff(c) {
 			continue
 		}
 		if h.has(hopeStations) && !l.reaches(c) {
 			m.Stations = including(m.Stations, c.Station)
 		}
-		if h.has(hopeTimetables) && !l.stationKnows(c) {
+		if h.has(hopeTimetables) && !l.stationKnows(ln, c) {
 			m.Timetables = including(m.Timetables, nation)
 		}
 	}
@@ -114,12 +115,16 @@ func including(sorted []int32, n int) []int32 {
 	return sorted
 }
 
-// unpublishedEnd is the soonest that a new command could be on board, through a contact that a nation has yet to publish.
+// unpublishedEnd is the soonest that a new command could start, through a contact that a nation has yet to publish.
 func (l *Ledger) unpublishedEnd(ln *lane, nation int) int64 {
 	if l.publishedTo[nation] == noStations || !l.carries(nation, ln) {
 		return maxTime
 	}
-	return max(l.publishedTo[nation]*escrow.HourS, l.soonest()+l.delayS) + 1
+	from := l.soonest() + l.delayS
+	if !l.fitting(ln, nation) {
+		from = max(from, l.publishedTo[nation]*escrow.HourS)
+	}
+	return from + 1 + ln.slewS
 }
 
 // hopedEnd is the soonest end of a contact that is only hoped for, or maxTime.
@@ -145,7 +150,7 @@ func (l *Ledger) AwaitsClearing(slot escrow.Slot) bool {
 	return l.Uncleared(slot.Satellite, slot.Hour) && !l.hoping(hopeWitnesses).barred(&l.lanes[slot.Satellite], slot.Hour)
 }
 
-// awaitedWitnesses returns those that may yet clear an uncleared hour. They have not testified, or may have named a deed
+// awaitedWitnesses returns those that may yet clear an uncleared hour. They have not testified, keep an earmark, or may have named a deed
 // of the nation's own that is still pending. It returns nil if they are too few, so that the hour is lost for good.
 func (l *Ledger) awaitedWitnesses(ln *lane, hour int64) (awaited []int) {
 	if !l.mayBeGivenAway(ln, hour) {
@@ -159,9 +164,9 @@ func (l *Ledger) awaitedWitnesses(ln *lane, hour int64) (awaited []int) {
 			awaited = append(awaited, witness)
 		} else if hour < t.FromHour {
 			continue
-		} else if _, named := names(t, hour); !named {
+		} else if i, named := names(t, hour); !named {
 			clearing++
-		} else if pending {
+		} else if pending || bytes.Equal(t.Newest[i].Digest, earmarked) {
 			awaited = append(awaited, witness)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // The layout of the store. A key is a prefix and big-endian numbers, or a
-// prefix and a name. Package chain has the prefix 'f', and package sequence 'r' and 'B'.
+// prefix and a name. Package chain has the prefix 'f', package sequence 'r' and 'B', and package fleet '8'.
 const (
 	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix           = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
@@ -24,9 +24,11 @@ const (
 	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day
 	witnessedCountPrefix = 'N' // hour, satellite, giver, mandate: how many of its deeds are in the witness's record
 	shelvedPrefix        = 'H' // hour: the nation's own Timetable, published before the time was set back
-	stalledPrefix        = 'S' // number: nothing; that pending deed is stalled
+	stalledPrefix        = 'S' // number of an own deed that is stalled: one more than the nation whose earmark bars it, if any
 	testimonyPrefix      = 'V' // satellite, witness: its Testimony, less the deeds that the nation has published
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
+	earmarkPrefix        = '1' // borrower: Earmarked
+	epochPrefix          = '2' // nothing: the WordID that the nation's words begin from
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix         = 'c' // record: Certificate
@@ -34,7 +36,8 @@ const (
 	endedPrefix          = 'e' // serial: Order
 	giftPrefix           = 'g' // id: Gift
 	heardPrefix          = 'h' // receiver, hour, satellite, giver: the number of the newest deed that has arrived
-	idPrefix             = 'i' // id: serial
+	idPrefix             = 'i' // id: serial, or after a fork perhaps several
+	displacedPrefix      = '6' // serial: the spare numbers of other orders that had it
 	submittedPrefix      = 'j' // serial: Act, the audit trail's line about an order that is forgotten
 	tokenPrefix          = 'k' // name: Token
 	lanePrefix           = 'l' // satellite: LaneState
@@ -45,11 +48,18 @@ const (
 	waitingPrefix        = 'q' // turn: Waiting
 	lastTurnPrefix       = 'O' // the last turn that an order has had
 	nearMissPrefix       = 'A' // motion: a Certificate with too few votes, until a renewal has voided them
-	rosterPrefix         = 'Y' // nation: its whole RosterChain
+	rosterPrefix         = 'Y' // nation: its whole RosterChain. Alone: the fleet's
+	recorderPrefix       = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix           = 'C' // nothing: CopyProgress
 	lifePrefix           = 'X' // nothing: LifeState
+	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
+	orbitPrefix          = 'J' // satellite: OrbitInUse
+	replanPrefix         = 'M' // hour, nation, satellite: Replan
+	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
+	unseenPrefix         = '#' // satellite: a Recheck, with only its unseen contacts
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
+	awaitedPrefix        = '0' // hour, satellite: nothing; a deed was set aside there while one of the nation's own was pending
 	unsignedPrefix       = 'u' // number: the key of an own deed that is not published yet
 	votePrefix           = 'v' // motion, voter: Signed vote
 	lapsedPrefix         = 'w' // motion: the nation's own lapsed Signed vote, until it is known not to have carried

@@ -17,7 +17,9 @@ import (
 // follow them. Only LaneState is saved as it is. The rest is rebuilt from the store at a start.
 type lane struct {
 	*LaneState
-	satellite int
+	satellite    int
+	slewS        int64
+	commandBytes int // what a command is allowed on the uplink
 
 	bookings    *btree.BTreeG[booking]  // by start
 	end         int64                   // of the last acknowledged booking
@@ -25,8 +27,11 @@ type lane struct {
 	queued      []uint64                // rising serials; some may have left the queue
 	contacts    []Contact               // every nation's, by start
 	aboard      map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
-	enquiries   []booking               // the oldest, by start; they start before every booking that is sealed
+	enquiries   []booking               // the oldest, by start
 	testimonies map[int]*msg.Testimony  // by witness
+	closed      escrow.Runs             // by its pilot's blackouts
+	unseen      []Contact               // those that its orbit rules out, by start
+	doubts      uint64                  // see Ledger.DoubtsOn
 
 	unconfirmed int // bookings that are not on board yet
 	// These bounds spare a tick from walking all the bookings. No booking starts before bookedFrom,
@@ -49,11 +54,13 @@ type booking struct {
 	budget         charter.Budget
 	backing        escrow.Backing
 	lonDeg, latDeg float64
+	minSunDeg      float32
+	maxOffNadirDeg float32
 	mandate        uint32
 	aheadS         int32
 	state          msg.State
 	aimed          bool // it has a target
-	cancelling     bool
+	cancelling     bool // or spoiled
 	setBack        bool // the ledger's time was set back after it was sealed
 }
 
@@ -70,11 +77,12 @@ type use struct {
 	freeKnown bool
 }
 
-func newLanes(satellites int) []lane {
-	lanes := make([]lane, satellites)
+func newLanes(satellites []charter.Satellite) []lane {
+	lanes := make([]lane, len(satellites))
 	for i := range lanes {
 		lanes[i] = lane{
 			LaneState: new(LaneState), satellite: i, uses: map[int64]*use{}, aboard: map[int64]escrow.Aboard{}, testimonies: map[int]*msg.Testimony{},
+			slewS: satellites[i].SlewS, commandBytes: commandBytes(&satellites[i]),
 			bookedFrom: maxTime, heldFrom: maxTime, unsealedFrom: maxTime,
 			bookings: btree.NewBTreeGOptions(
 				func(a, b booking) bool { return a.Start < b.Start }, btree.Options{NoLocks: true, Degree: 16}),
@@ -129,11 +137,13 @@ func anyBooking(booking) bool { return true }
 func (ln *lane) put(o *Order) {
 	b := booking{
 		Run: o.Window(), serial: o.Serial, number: o.LaneNumber, budget: o.Request.Budget(),
-		mandate: o.Mandate, aheadS: int32(o.aheadS()), state: o.State, cancelling: o.Cancelling, setBack: o.SetBackTo != 0,
+		mandate: o.Mandate, aheadS: int32(o.aheadS()), state: o.State, cancelling: o.Cancelling || o.Spoiled != 0, setBack: o.SetBackTo != 0,
 		backing: escrow.Backing{Credit: charter.Budget{EnergyJ: o.BackingJ, StorageMB: o.BackingMb}, Deeds: int(o.BackingDeeds)},
 	}
-	if target := o.Request.Target; target != nil {
-		b.aimed, b.lonDeg, b.latDeg = true, target.LonDeg, target.LatDeg
+	if o.Request.Target != nil {
+		aim := o.Request.Aim()
+		b.aimed, b.lonDeg, b.latDeg = true, aim.LonDeg, aim.LatDeg
+		b.minSunDeg, b.maxOffNadirDeg = float32(aim.MinSunDeg), float32(aim.MaxOffNadirDeg)
 	}
 	was, existed := ln.bookings.Set(b)
 	switch {
@@ -161,13 +171,14 @@ func (ln *lane) put(o *Order) {
 }
 
 // charge takes a new booking's quota: energy and storage from the hour in which it starts, and
-// seconds from both hours if it crosses into the next.
+// seconds from every hour that its claim touches.
 func (ln *lane) charge(b booking) {
 	first := ln.use(b.Start / escrow.HourS)
 	first.budget = escrow.Plus(first.budget, b.budget)
-	first.free.Remove(b.Run)
-	if last := ln.uses[(b.End-1)/escrow.HourS]; last != nil && last != first {
-		last.free.Remove(b.Run)
+	for hour := range ln.claim(b.Run).Hours() {
+		if u := ln.uses[hour]; u != nil {
+			u.free.Remove(ln.claim(b.Run))
+		}
 	}
 }
 
@@ -184,8 +195,9 @@ func (ln *lane) drop(serial uint64, start int64) {
 	if first := ln.uses[b.Start/escrow.HourS]; first != nil {
 		first.budget = escrow.Minus(first.budget, b.budget)
 	}
-	ln.forgetFree(b.Start / escrow.HourS)
-	ln.forgetFree((b.End - 1) / escrow.HourS)
+	for hour := range ln.claim(b.Run).Hours() {
+		ln.forgetFree(hour)
+	}
 	if b.End == ln.end {
 		ln.end = ln.last().End
 	}
@@ -222,10 +234,10 @@ func (ln *lane) claimed(hour int64) (claimed escrow.Runs) {
 		break
 	}
 	for b := range ln.from(bounds.Start) {
-		if b.Start >= bounds.End {
+		if ln.claim(b.Run).Start >= bounds.End {
 			break
 		}
-		claimed.Add(b.Clip(bounds))
+		claimed.Add(ln.claim(b.Run).Clip(bounds))
 	}
 	return claimed
 }
@@ -291,6 +303,9 @@ func (l *Ledger) freeTime(ln *lane, hour int64) escrow.Runs {
 		return u.free
 	}
 	free := l.book.Held(ln.satellite, hour, l.self).Minus(ln.claimed(hour))
+	for _, blackout := range ln.closed {
+		free.Remove(blackout)
+	}
 	if applying := l.store != nil; applying {
 		u := ln.use(hour)
 		u.free, u.freeKnown = free, true

@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -149,9 +148,6 @@ func TestAGrantInTheCopyTakesItsSerialAndItsIDBackFromRefusals(t *testing.T) {
 
 // The first order had reached only stations that the old disks didn't hear as they started.
 func TestAGrantInTheCopyOutlivesAnotherUnderItsSerial(t *testing.T) {
-	if knownbug.Open(t, 284, `order-0 should be expired superseded, and is <nil>`) {
-		return
-	}
 	w := newWorld(t)
 	old := w.nations[0].store.Clone()
 	first, again := w.order(0, w.inHour(5, 1)), w.inHour(5, 1)

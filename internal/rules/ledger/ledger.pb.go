@@ -184,11 +184,19 @@ type Command struct {
 	//	*Command_Assent
 	//	*Command_Roster
 	//	*Command_OwnRosterChange
+	//	*Command_FleetVote
 	//	*Command_SetTime
 	//	*Command_Say
 	//	*Command_Recover
 	//	*Command_Resight
+	//	*Command_Close
+	//	*Command_Reopen
+	//	*Command_LoadOrbits
+	//	*Command_Replans
+	//	*Command_Rechecks
 	//	*Command_Witness
+	//	*Command_Word
+	//	*Command_NewEpoch
 	//	*Command_Fetched
 	//	*Command_Asked
 	//	*Command_Admit
@@ -423,6 +431,15 @@ func (x *Command) GetOwnRosterChange() *msg.SignedRosterChange {
 	return nil
 }
 
+func (x *Command) GetFleetVote() *msg.FleetChange {
+	if x != nil {
+		if x, ok := x.Does.(*Command_FleetVote); ok {
+			return x.FleetVote
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetTime() *SetTime {
 	if x != nil {
 		if x, ok := x.Does.(*Command_SetTime); ok {
@@ -459,6 +476,51 @@ func (x *Command) GetResight() *Resight {
 	return nil
 }
 
+func (x *Command) GetClose() *Close {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Close); ok {
+			return x.Close
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReopen() *Reopen {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Reopen); ok {
+			return x.Reopen
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLoadOrbits() *LoadOrbits {
+	if x != nil {
+		if x, ok := x.Does.(*Command_LoadOrbits); ok {
+			return x.LoadOrbits
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReplans() *msg.Replans {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Replans); ok {
+			return x.Replans
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRechecks() *Rechecks {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Rechecks); ok {
+			return x.Rechecks
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetWitness() *Witness {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Witness); ok {
@@ -466,6 +528,24 @@ func (x *Command) GetWitness() *Witness {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetWord() *msg.Word {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Word); ok {
+			return x.Word
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetNewEpoch() bool {
+	if x != nil {
+		if x, ok := x.Does.(*Command_NewEpoch); ok {
+			return x.NewEpoch
+		}
+	}
+	return false
 }
 
 func (x *Command) GetFetched() *Fetched {
@@ -599,6 +679,10 @@ type Command_OwnRosterChange struct {
 	OwnRosterChange *msg.SignedRosterChange `protobuf:"bytes,411,opt,name=own_roster_change,json=ownRosterChange,proto3,oneof"` // which the replicas have just signed
 }
 
+type Command_FleetVote struct {
+	FleetVote *msg.FleetChange `protobuf:"bytes,640,opt,name=fleet_vote,json=fleetVote,proto3,oneof"` // the nation's own
+}
+
 type Command_SetTime struct {
 	SetTime *SetTime `protobuf:"bytes,40,opt,name=set_time,json=setTime,proto3,oneof"`
 }
@@ -615,8 +699,36 @@ type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
 
+type Command_Close struct {
+	Close *Close `protobuf:"bytes,620,opt,name=close,proto3,oneof"`
+}
+
+type Command_Reopen struct {
+	Reopen *Reopen `protobuf:"bytes,621,opt,name=reopen,proto3,oneof"`
+}
+
+type Command_LoadOrbits struct {
+	LoadOrbits *LoadOrbits `protobuf:"bytes,622,opt,name=load_orbits,json=loadOrbits,proto3,oneof"`
+}
+
+type Command_Replans struct {
+	Replans *msg.Replans `protobuf:"bytes,623,opt,name=replans,proto3,oneof"` // the nation's own
+}
+
+type Command_Rechecks struct {
+	Rechecks *Rechecks `protobuf:"bytes,624,opt,name=rechecks,proto3,oneof"`
+}
+
 type Command_Witness struct {
 	Witness *Witness `protobuf:"bytes,44,opt,name=witness,proto3,oneof"`
+}
+
+type Command_Word struct {
+	Word *msg.Word `protobuf:"bytes,520,opt,name=word,proto3,oneof"` // whose signature and form the proposer has checked
+}
+
+type Command_NewEpoch struct {
+	NewEpoch bool `protobuf:"varint,521,opt,name=new_epoch,json=newEpoch,proto3,oneof"` // for the nation's own words
 }
 
 type Command_Fetched struct {
@@ -679,6 +791,8 @@ func (*Command_Roster) isCommand_Does() {}
 
 func (*Command_OwnRosterChange) isCommand_Does() {}
 
+func (*Command_FleetVote) isCommand_Does() {}
+
 func (*Command_SetTime) isCommand_Does() {}
 
 func (*Command_Say) isCommand_Does() {}
@@ -687,7 +801,21 @@ func (*Command_Recover) isCommand_Does() {}
 
 func (*Command_Resight) isCommand_Does() {}
 
+func (*Command_Close) isCommand_Does() {}
+
+func (*Command_Reopen) isCommand_Does() {}
+
+func (*Command_LoadOrbits) isCommand_Does() {}
+
+func (*Command_Replans) isCommand_Does() {}
+
+func (*Command_Rechecks) isCommand_Does() {}
+
 func (*Command_Witness) isCommand_Does() {}
+
+func (*Command_Word) isCommand_Does() {}
+
+func (*Command_NewEpoch) isCommand_Does() {}
 
 func (*Command_Fetched) isCommand_Does() {}
 
@@ -835,8 +963,9 @@ type Tick struct {
 	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
-	LastStarts []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
-	Copy       *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
+	LastStarts  []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
+	OldStations []int32       `protobuf:"varint,620,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"` // those that can fly no added satellite, if there is one; only if surveyed
+	Copy        *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The satellites, in order, whose segments could not be sent again for some seconds, however urgently.
 	Backlogged    []int32 `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -932,6 +1061,13 @@ func (x *Tick) GetMissingKeys() [][]byte {
 func (x *Tick) GetLastStarts() []int64 {
 	if x != nil {
 		return x.LastStarts
+	}
+	return nil
+}
+
+func (x *Tick) GetOldStations() []int32 {
+	if x != nil {
+		return x.OldStations
 	}
 	return nil
 }
@@ -1091,6 +1227,7 @@ type Hear struct {
 	// The places in the chunk of timetables that the orbits rule out. That takes floating point, on
 	// which replicas might differ.
 	OutOfSight []int32 `protobuf:"varint,9,rep,packed,name=out_of_sight,json=outOfSight,proto3" json:"out_of_sight,omitempty"`
+	Doubtful   []int32 `protobuf:"varint,620,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"` // satellites for which it has a contact that the elements in use rule out
 	// Its head may lack its nation's voice: the proposer has seen a later one that bears it, and vouches for these entries.
 	VouchedFor    bool `protobuf:"varint,59,opt,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1155,6 +1292,13 @@ func (x *Hear) GetOutOfSight() []int32 {
 	return nil
 }
 
+func (x *Hear) GetDoubtful() []int32 {
+	if x != nil {
+		return x.Doubtful
+	}
+	return nil
+}
+
 func (x *Hear) GetVouchedFor() bool {
 	if x != nil {
 		return x.VouchedFor
@@ -1166,7 +1310,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1179,7 +1323,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
 	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xe8\v\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xea\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1202,12 +1346,22 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x0fpartner_assents\x18\xe9\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x0epartnerAssents\x12*\n" +
 	"\x06assent\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x06assent\x12.\n" +
 	"\x06roster\x18\x9a\x03 \x01(\v2\x13.boreal.RosterChainH\x00R\x06roster\x12I\n" +
-	"\x11own_roster_change\x18\x9b\x03 \x01(\v2\x1a.boreal.SignedRosterChangeH\x00R\x0fownRosterChange\x123\n" +
+	"\x11own_roster_change\x18\x9b\x03 \x01(\v2\x1a.boreal.SignedRosterChangeH\x00R\x0fownRosterChange\x125\n" +
+	"\n" +
+	"fleet_vote\x18\x80\x05 \x01(\v2\x13.boreal.FleetChangeH\x00R\tfleetVote\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
 	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
-	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x122\n" +
-	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x122\n" +
+	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x12-\n" +
+	"\x05close\x18\xec\x04 \x01(\v2\x14.boreal.ledger.CloseH\x00R\x05close\x120\n" +
+	"\x06reopen\x18\xed\x04 \x01(\v2\x15.boreal.ledger.ReopenH\x00R\x06reopen\x12=\n" +
+	"\vload_orbits\x18\xee\x04 \x01(\v2\x19.boreal.ledger.LoadOrbitsH\x00R\n" +
+	"loadOrbits\x12,\n" +
+	"\areplans\x18\xef\x04 \x01(\v2\x0f.boreal.ReplansH\x00R\areplans\x126\n" +
+	"\brechecks\x18\xf0\x04 \x01(\v2\x17.boreal.ledger.RechecksH\x00R\brechecks\x122\n" +
+	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x12#\n" +
+	"\x04word\x18\x88\x04 \x01(\v2\f.boreal.WordH\x00R\x04word\x12\x1e\n" +
+	"\tnew_epoch\x18\x89\x04 \x01(\bH\x00R\bnewEpoch\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
 	"\x05admit\x18\xb6\x02 \x01(\v2\x14.boreal.ledger.AdmitH\x00R\x05admit\x120\n" +
@@ -1221,7 +1375,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\x8c\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xb0\x03\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
@@ -1232,7 +1386,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\adoubted\x18\x12 \x03(\x05R\adoubted\x12!\n" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
 	"\vlast_starts\x18\x13 \x03(\x03R\n" +
-	"lastStarts\x120\n" +
+	"lastStarts\x12\"\n" +
+	"\fold_stations\x18\xec\x04 \x03(\x05R\voldStations\x120\n" +
 	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18q \x03(\x05R\n" +
@@ -1245,13 +1400,14 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
 	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x19\n" +
-	"\aarrived\x18\xde\x02 \x01(\x03R\aarrived\"\xa0\x01\n" +
+	"\aarrived\x18\xde\x02 \x01(\x03R\aarrived\"\xbd\x01\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
 	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +
 	"\achecked\x18\x03 \x01(\bR\achecked\x12 \n" +
 	"\fout_of_sight\x18\t \x03(\x05R\n" +
-	"outOfSight\x12\x1f\n" +
+	"outOfSight\x12\x1b\n" +
+	"\bdoubtful\x18\xec\x04 \x03(\x05R\bdoubtful\x12\x1f\n" +
 	"\vvouched_for\x18; \x01(\bR\n" +
 	"vouchedForB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
@@ -1290,19 +1446,26 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*msg.Assents)(nil),            // 18: boreal.Assents
 	(*msg.RosterChain)(nil),        // 19: boreal.RosterChain
 	(*msg.SignedRosterChange)(nil), // 20: boreal.SignedRosterChange
-	(*Recover)(nil),                // 21: boreal.ledger.Recover
-	(*Resight)(nil),                // 22: boreal.ledger.Resight
-	(*Witness)(nil),                // 23: boreal.ledger.Witness
-	(*Fetched)(nil),                // 24: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 25: boreal.ledger.Asked
-	(*Admit)(nil),                  // 26: boreal.ledger.Admit
-	(*Decide)(nil),                 // 27: boreal.ledger.Decide
-	(*Restate)(nil),                // 28: boreal.ledger.Restate
-	(*PassOutcome)(nil),            // 29: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 30: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 31: boreal.Report
-	(*Pass)(nil),                   // 32: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 33: boreal.Chunk
+	(*msg.FleetChange)(nil),        // 21: boreal.FleetChange
+	(*Recover)(nil),                // 22: boreal.ledger.Recover
+	(*Resight)(nil),                // 23: boreal.ledger.Resight
+	(*Close)(nil),                  // 24: boreal.ledger.Close
+	(*Reopen)(nil),                 // 25: boreal.ledger.Reopen
+	(*LoadOrbits)(nil),             // 26: boreal.ledger.LoadOrbits
+	(*msg.Replans)(nil),            // 27: boreal.Replans
+	(*Rechecks)(nil),               // 28: boreal.ledger.Rechecks
+	(*Witness)(nil),                // 29: boreal.ledger.Witness
+	(*msg.Word)(nil),               // 30: boreal.Word
+	(*Fetched)(nil),                // 31: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 32: boreal.ledger.Asked
+	(*Admit)(nil),                  // 33: boreal.ledger.Admit
+	(*Decide)(nil),                 // 34: boreal.ledger.Decide
+	(*Restate)(nil),                // 35: boreal.ledger.Restate
+	(*PassOutcome)(nil),            // 36: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 37: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 38: boreal.Report
+	(*Pass)(nil),                   // 39: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 40: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1326,28 +1489,35 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	18, // 18: boreal.ledger.Command.assent:type_name -> boreal.Assents
 	19, // 19: boreal.ledger.Command.roster:type_name -> boreal.RosterChain
 	20, // 20: boreal.ledger.Command.own_roster_change:type_name -> boreal.SignedRosterChange
-	3,  // 21: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	2,  // 22: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	21, // 23: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
-	22, // 24: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	23, // 25: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	24, // 26: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	25, // 27: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	26, // 28: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	27, // 29: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	28, // 30: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 31: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 32: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	29, // 33: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	30, // 34: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	31, // 35: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	32, // 36: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	33, // 37: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	21, // 21: boreal.ledger.Command.fleet_vote:type_name -> boreal.FleetChange
+	3,  // 22: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 23: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	22, // 24: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
+	23, // 25: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	24, // 26: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
+	25, // 27: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
+	26, // 28: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
+	27, // 29: boreal.ledger.Command.replans:type_name -> boreal.Replans
+	28, // 30: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
+	29, // 31: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	30, // 32: boreal.ledger.Command.word:type_name -> boreal.Word
+	31, // 33: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	32, // 34: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	33, // 35: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	34, // 36: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	35, // 37: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 38: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 39: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	36, // 40: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	37, // 41: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	38, // 42: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	39, // 43: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	40, // 44: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1356,6 +1526,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		return
 	}
 	file_internal_rules_ledger_admin_proto_init()
+	file_internal_rules_ledger_flight_proto_init()
 	file_internal_rules_ledger_hearing_proto_init()
 	file_internal_rules_ledger_life_proto_init()
 	file_internal_rules_ledger_order_proto_init()
@@ -1383,11 +1554,19 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Assent)(nil),
 		(*Command_Roster)(nil),
 		(*Command_OwnRosterChange)(nil),
+		(*Command_FleetVote)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),
 		(*Command_Recover)(nil),
 		(*Command_Resight)(nil),
+		(*Command_Close)(nil),
+		(*Command_Reopen)(nil),
+		(*Command_LoadOrbits)(nil),
+		(*Command_Replans)(nil),
+		(*Command_Rechecks)(nil),
 		(*Command_Witness)(nil),
+		(*Command_Word)(nil),
+		(*Command_NewEpoch)(nil),
 		(*Command_Fetched)(nil),
 		(*Command_Asked)(nil),
 		(*Command_Admit)(nil),

@@ -82,6 +82,11 @@ func (life *LifeState) shares(satellite int, hour int64) bool {
 	return satellite < len(life.FencedFromHour) && hour < life.FencedFromHour[satellite]
 }
 
+// fences reports whether a satellite had heard of this life before a former life's order could start there.
+func (life *LifeState) fences(o *Order) bool {
+	return life.inherited(o) && !life.shares(int(o.Satellite), (o.Window().End-1)/escrow.HourS)
+}
+
 // unaware reports whether a satellite has yet to report this life.
 func (life *LifeState) unaware(satellite int) bool { return life.shares(satellite, unfenced-1) }
 
@@ -129,9 +134,8 @@ func (life *LifeState) formerSerials() uint64 {
 // endIfFenced ends an open order of a former life that is read only now, if its satellite had heard of this life
 // before the order could start. This life may have granted those seconds again.
 func (l *Ledger) endIfFenced(o *Order) {
-	if o.Start != 0 && (!o.State.Ended() || o.GivenUp) && !l.life.shares(int(o.Satellite), (o.Window().End-1)/escrow.HourS) {
-		o.State, o.Reason, o.Cancelling, o.GivenUp = msg.State_EXPIRED, msg.Reason_SUPERSEDED, false, false
-		o.History = append(o.History[:min(len(o.History), maxHistory-1)], &Event{State: o.State, At: l.Now()})
+	if o.Start != 0 && (!o.State.Ended() || o.GivenUp) && l.life.fences(o) {
+		o.endUnsaved(msg.Reason_SUPERSEDED, l.Now())
 	}
 }
 
@@ -253,7 +257,7 @@ func (l *Ledger) tendLife() {
 	}
 	before := life.Unfenced()
 	for satellite, hour := range life.FencedFromHour {
-		if hour == unfenced && hasRuling(l.lanes[satellite].CertificatesHeld, ruling.ID[:]) {
+		if hour == unfenced && (hasRuling(l.lanes[satellite].CertificatesHeld, ruling.ID[:]) || l.charter.Satellites[satellite].Gone(l.Settled())) {
 			life.FencedFromHour[satellite] = firstFencedHour(l.latest())
 			l.stir(satellite)
 		}
@@ -265,7 +269,7 @@ func (l *Ledger) tendLife() {
 
 func (l *Ledger) beginLife(mandate uint32) {
 	life, t := l.life, l.totals
-	life.Reset()
+	*life = LifeState{Displaced: life.Displaced}
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
 	for _, serial := range l.queue.Keys() {
@@ -275,8 +279,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	t.Orders = max(t.Orders, life.formerSerials())
 	for i := range l.lanes {
 		ln := &l.lanes[i]
-		ln.ReinstatedAs, ln.SuspectToHour = max(ln.ReinstatedAs, mandate), maxTime/escrow.HourS
-		l.saveLane(ln)
+		l.suspectFormerLife(ln)
 		unsent := func(b booking) bool { return b.unsealed() || b.state == msg.State_ON_BOARD }
 		for _, serial := range ln.serials(escrow.Run{End: maxTime}, math.MaxInt, unsent) {
 			l.inherit(l.order(serial))
@@ -287,4 +290,10 @@ func (l *Ledger) beginLife(mandate uint32) {
 	l.testifyAgain()
 	l.copier.changes() // so that every keeper is sent a piece, after which an old site can add none
 	l.note("", "life", "a new life began, under mandate %d", mandate)
+}
+
+// suspectFormerLife leaves a lane's hours unused until the witnesses have cleared them.
+func (l *Ledger) suspectFormerLife(ln *lane) {
+	ln.ReinstatedAs, ln.SuspectToHour = max(ln.ReinstatedAs, l.life.Mandate), maxTime/escrow.HourS
+	l.saveLane(ln)
 }

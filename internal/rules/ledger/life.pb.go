@@ -33,6 +33,9 @@ type Changes struct {
 	Timetables    []int64                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"` // their hours
 	Votes         []*msg.Signed          `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
 	Revoked       []*Token               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
+	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
+	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +112,27 @@ func (x *Changes) GetRevoked() []*Token {
 	return nil
 }
 
+func (x *Changes) GetClosures() []*msg.Closures {
+	if x != nil {
+		return x.Closures
+	}
+	return nil
+}
+
+func (x *Changes) GetOrbits() []*OrbitInUse {
+	if x != nil {
+		return x.Orbits
+	}
+	return nil
+}
+
+func (x *Changes) GetFleet() []*msg.Assents {
+	if x != nil {
+		return x.Fleet
+	}
+	return nil
+}
+
 // Records are what a piece of the copy holds: all that some Changes name, as it stood when the piece was made.
 type Records struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -116,6 +140,9 @@ type Records struct {
 	Timetables    []*msg.Timetable       `protobuf:"bytes,2,rep,name=timetables,proto3" json:"timetables,omitempty"`
 	Votes         []*msg.Signed          `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
 	Revoked       []*Token               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
+	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
+	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +201,27 @@ func (x *Records) GetVotes() []*msg.Signed {
 func (x *Records) GetRevoked() []*Token {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Records) GetClosures() []*msg.Closures {
+	if x != nil {
+		return x.Closures
+	}
+	return nil
+}
+
+func (x *Records) GetOrbits() []*OrbitInUse {
+	if x != nil {
+		return x.Orbits
+	}
+	return nil
+}
+
+func (x *Records) GetFleet() []*msg.Assents {
+	if x != nil {
+		return x.Fleet
 	}
 	return nil
 }
@@ -357,6 +405,7 @@ type LifeState struct {
 	// By satellite: the first hour that nothing of a former life can reach. It is beyond all hours until the satellite has heard of this one.
 	FencedFromHour []int64 `protobuf:"varint,6,rep,packed,name=fenced_from_hour,json=fencedFromHour,proto3" json:"fenced_from_hour,omitempty"`
 	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"` // as in Recover: a station's index, or -1 less a partner's
+	Displaced      uint64  `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`    // how many spare numbers all its lives have given to orders whose serials were taken
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -440,11 +489,18 @@ func (x *LifeState) GetDrained() []int32 {
 	return nil
 }
 
+func (x *LifeState) GetDisplaced() uint64 {
+	if x != nil {
+		return x.Displaced
+	}
+	return 0
+}
+
 var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a!internal/rules/ledger/order.proto\x1a\"internal/world/msg/authority.proto\"\xc3\x01\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xce\x02\n" +
 	"\aChanges\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
@@ -453,14 +509,20 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"timetables\x18\x04 \x03(\x03R\n" +
 	"timetables\x12$\n" +
 	"\x05votes\x18\x05 \x03(\v2\x0e.boreal.SignedR\x05votes\x12.\n" +
-	"\arevoked\x18\x06 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\"\xc0\x01\n" +
+	"\arevoked\x18\x06 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\x12-\n" +
+	"\bclosures\x18\xec\x04 \x03(\v2\x10.boreal.ClosuresR\bclosures\x122\n" +
+	"\x06orbits\x18\xed\x04 \x03(\v2\x19.boreal.ledger.OrbitInUseR\x06orbits\x12&\n" +
+	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\"\xcb\x02\n" +
 	"\aRecords\x12,\n" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
 	"\n" +
 	"timetables\x18\x02 \x03(\v2\x11.boreal.TimetableR\n" +
 	"timetables\x12$\n" +
 	"\x05votes\x18\x03 \x03(\v2\x0e.boreal.SignedR\x05votes\x12.\n" +
-	"\arevoked\x18\x04 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\"D\n" +
+	"\arevoked\x18\x04 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\x12-\n" +
+	"\bclosures\x18\xec\x04 \x03(\v2\x10.boreal.ClosuresR\bclosures\x122\n" +
+	"\x06orbits\x18\xed\x04 \x03(\v2\x19.boreal.ledger.OrbitInUseR\x06orbits\x12&\n" +
+	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\"D\n" +
 	"\fCopyProgress\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x05R\areached\"\x94\x01\n" +
@@ -469,7 +531,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
 	"\x03ask\x18\x03 \x01(\x06H\x00R\x03ask\x12\x1a\n" +
 	"\adrained\x18\x04 \x01(\x11H\x00R\adrainedB\x06\n" +
-	"\x04step\"\xcf\x01\n" +
+	"\x04step\"\xee\x01\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -477,7 +539,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\tcopy_read\x18\x04 \x01(\bR\bcopyRead\x12\x1b\n" +
 	"\tread_from\x18\x05 \x01(\x05R\breadFrom\x12(\n" +
 	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHour\x12\x18\n" +
-	"\adrained\x18\a \x03(\x11R\adrainedB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\adrained\x18\a \x03(\x11R\adrained\x12\x1d\n" +
+	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplacedB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_life_proto_rawDescOnce sync.Once
@@ -500,22 +563,31 @@ var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*LifeState)(nil),     // 4: boreal.ledger.LifeState
 	(*msg.Signed)(nil),    // 5: boreal.Signed
 	(*Token)(nil),         // 6: boreal.ledger.Token
-	(*Order)(nil),         // 7: boreal.ledger.Order
-	(*msg.Timetable)(nil), // 8: boreal.Timetable
+	(*msg.Closures)(nil),  // 7: boreal.Closures
+	(*OrbitInUse)(nil),    // 8: boreal.ledger.OrbitInUse
+	(*msg.Assents)(nil),   // 9: boreal.Assents
+	(*Order)(nil),         // 10: boreal.ledger.Order
+	(*msg.Timetable)(nil), // 11: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
-	5, // 0: boreal.ledger.Changes.votes:type_name -> boreal.Signed
-	6, // 1: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
-	7, // 2: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
-	8, // 3: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
-	5, // 4: boreal.ledger.Records.votes:type_name -> boreal.Signed
-	6, // 5: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
-	1, // 6: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5,  // 0: boreal.ledger.Changes.votes:type_name -> boreal.Signed
+	6,  // 1: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
+	7,  // 2: boreal.ledger.Changes.closures:type_name -> boreal.Closures
+	8,  // 3: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
+	9,  // 4: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
+	10, // 5: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
+	11, // 6: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
+	5,  // 7: boreal.ledger.Records.votes:type_name -> boreal.Signed
+	6,  // 8: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
+	7,  // 9: boreal.ledger.Records.closures:type_name -> boreal.Closures
+	8,  // 10: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
+	9,  // 11: boreal.ledger.Records.fleet:type_name -> boreal.Assents
+	1,  // 12: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }
@@ -524,6 +596,7 @@ func file_internal_rules_ledger_life_proto_init() {
 		return
 	}
 	file_internal_rules_ledger_admin_proto_init()
+	file_internal_rules_ledger_flight_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	file_internal_rules_ledger_life_proto_msgTypes[3].OneofWrappers = []any{
 		(*Recover_Records)(nil),

@@ -252,6 +252,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 		if ruling.Covers(i) {
 			l.noteReinstatement(&l.lanes[i])
 			l.adopt(&l.lanes[i], ruling)
+			l.heedBlackouts(&l.lanes[i])
 			l.review(&l.lanes[i])
 		}
 	}

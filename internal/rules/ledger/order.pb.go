@@ -79,6 +79,7 @@ const (
 	Event_CHANGED      Event_Kind = 0 // it entered state
 	Event_ACKNOWLEDGED Event_Kind = 1 // it got its lane number after it was sealed
 	Event_CANCEL_ASKED Event_Kind = 2
+	Event_SPOILED      Event_Kind = 620
 	Event_INHERITED    Event_Kind = 380 // a new life asks its satellite what became of it
 	Event_RESTARTED    Event_Kind = 3   // its satellite restarted, so it must be sent again
 	Event_ADOPTED      Event_Kind = 360 // likewise, since the nation has changed its key
@@ -90,6 +91,7 @@ var (
 		0:   "CHANGED",
 		1:   "ACKNOWLEDGED",
 		2:   "CANCEL_ASKED",
+		620: "SPOILED",
 		380: "INHERITED",
 		3:   "RESTARTED",
 		360: "ADOPTED",
@@ -98,6 +100,7 @@ var (
 		"CHANGED":      0,
 		"ACKNOWLEDGED": 1,
 		"CANCEL_ASKED": 2,
+		"SPOILED":      620,
 		"INHERITED":    380,
 		"RESTARTED":    3,
 		"ADOPTED":      360,
@@ -128,7 +131,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // A Request is an order as its desk wrote it.
@@ -147,6 +150,7 @@ type Request struct {
 	Note          string                 `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
 	Attempt       uint32                 `protobuf:"varint,12,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // a higher one takes the place of a refusal that is worth trying again
 	OnSatellite   bool                   `protobuf:"varint,13,opt,name=on_satellite,json=onSatellite,proto3" json:"on_satellite,omitempty"` // with a target: only the named satellite may take it
+	Image         *Image                 `protobuf:"bytes,600,opt,name=image,proto3" json:"image,omitempty"`                                // only with a target, and nil if it would say nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +276,82 @@ func (x *Request) GetOnSatellite() bool {
 	return false
 }
 
+func (x *Request) GetImage() *Image {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+// An Image says what would make a picture useful. A limit that is the default is left out.
+type Image struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Sensor         int32                  `protobuf:"varint,1,opt,name=sensor,proto3" json:"sensor,omitempty"` // a charter.Sensor; 0 for any
+	MinSunDeg      *float64               `protobuf:"fixed64,2,opt,name=min_sun_deg,json=minSunDeg,proto3,oneof" json:"min_sun_deg,omitempty"`
+	MaxOffNadirDeg *float64               `protobuf:"fixed64,3,opt,name=max_off_nadir_deg,json=maxOffNadirDeg,proto3,oneof" json:"max_off_nadir_deg,omitempty"`
+	BestAngle      bool                   `protobuf:"varint,4,opt,name=best_angle,json=bestAngle,proto3" json:"best_angle,omitempty"` // it prefers that to the earliest window
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Image) Reset() {
+	*x = Image{}
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Image) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Image) ProtoMessage() {}
+
+func (x *Image) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Image.ProtoReflect.Descriptor instead.
+func (*Image) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Image) GetSensor() int32 {
+	if x != nil {
+		return x.Sensor
+	}
+	return 0
+}
+
+func (x *Image) GetMinSunDeg() float64 {
+	if x != nil && x.MinSunDeg != nil {
+		return *x.MinSunDeg
+	}
+	return 0
+}
+
+func (x *Image) GetMaxOffNadirDeg() float64 {
+	if x != nil && x.MaxOffNadirDeg != nil {
+		return *x.MaxOffNadirDeg
+	}
+	return 0
+}
+
+func (x *Image) GetBestAngle() bool {
+	if x != nil {
+		return x.BestAngle
+	}
+	return false
+}
+
 // Submit answers an order at once, on what the nation holds. It is for driving a ledger that has no leader. Desks send an Admit.
 type Submit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -284,7 +364,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[1]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +376,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[1]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +389,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{1}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Submit) GetRequest() *Request {
@@ -337,7 +417,7 @@ type Resight struct {
 
 func (x *Resight) Reset() {
 	*x = Resight{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +429,7 @@ func (x *Resight) String() string {
 func (*Resight) ProtoMessage() {}
 
 func (x *Resight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +442,7 @@ func (x *Resight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resight.ProtoReflect.Descriptor instead.
 func (*Resight) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{2}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Resight) GetSerial() uint64 {
@@ -390,7 +470,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +482,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +495,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Sighting) GetSatellite() int32 {
@@ -454,24 +534,30 @@ type Order struct {
 	Borrowed   bool                   `protobuf:"varint,10,opt,name=borrowed,proto3" json:"borrowed,omitempty"`     // the charter share alone would not have covered it
 	Cancelling bool                   `protobuf:"varint,11,opt,name=cancelling,proto3" json:"cancelling,omitempty"` // it is sealed, so a cancellation needs the satellite's word
 	History    []*Event               `protobuf:"bytes,12,rep,name=history,proto3" json:"history,omitempty"`
-	Advice     *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`       // for one that is refused or queued
-	Sightings  []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"` // while it is queued
+	Spoiled    msg.Reason             `protobuf:"varint,620,opt,name=spoiled,proto3,enum=boreal.Reason" json:"spoiled,omitempty"` // it is sealed, and is being withdrawn for this reason
+	Advice     *Advice                `protobuf:"bytes,13,opt,name=advice,proto3" json:"advice,omitempty"`                        // for one that is refused or queued
+	Sightings  []*Sighting            `protobuf:"bytes,14,rep,name=sightings,proto3" json:"sightings,omitempty"`                  // while it is queued
 	// Its escrow.Backing when it was granted.
-	BackingJ      int64    `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
-	BackingMb     int64    `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
-	BackingDeeds  int32    `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
-	Started       *Bounds  `protobuf:"bytes,350,opt,name=started,proto3" json:"started,omitempty"`                         // if its reason is OFF_TIME or TIME_UNSURE
-	GivenUp       bool     `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`          // it ended as NO_RECORD without its satellite's word, which may still come
-	QueuedOn      *int32   `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"` // the satellite that it showed while queued, if it was granted on another
-	SetBackTo     int64    `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`  // if the ledger's time was set back after it was sealed
-	Missing       *Missing `protobuf:"bytes,25,opt,name=missing,proto3" json:"missing,omitempty"`                          // for one that is refused or queued for want of an answer
+	BackingJ     int64      `protobuf:"varint,15,opt,name=backing_j,json=backingJ,proto3" json:"backing_j,omitempty"`
+	BackingMb    int64      `protobuf:"varint,16,opt,name=backing_mb,json=backingMb,proto3" json:"backing_mb,omitempty"`
+	BackingDeeds int32      `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
+	Awaits       []*Awaited `protobuf:"bytes,520,rep,name=awaits,proto3" json:"awaits,omitempty"`                                        // it is not sealed until all of these count
+	OffNadirDeg  *float32   `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"` // as its satellite reported it
+	Data         *msg.Data  `protobuf:"bytes,640,opt,name=data,proto3" json:"data,omitempty"`                                            // once it has started, if its satellite reports on data
+	Started      *Bounds    `protobuf:"bytes,350,opt,name=started,proto3" json:"started,omitempty"`                                      // if its reason is OFF_TIME or TIME_UNSURE
+	GivenUp      bool       `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                       // it ended as NO_RECORD without its satellite's word, which may still come
+	QueuedOn     *int32     `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"`              // the satellite that it showed while queued, if it was granted on another
+	SetBackTo    int64      `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`               // if the ledger's time was set back after it was sealed
+	Missing      *Missing   `protobuf:"bytes,25,opt,name=missing,proto3" json:"missing,omitempty"`                                       // for one that is refused or queued for want of an answer
+	// If another branch of the nation's history had its serial or its window: the number under which it is stored. It holds no quota.
+	DisplacedTo   uint64 `protobuf:"varint,580,opt,name=displaced_to,json=displacedTo,proto3" json:"displaced_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +569,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +582,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{4}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Order) GetSerial() uint64 {
@@ -583,6 +669,13 @@ func (x *Order) GetHistory() []*Event {
 	return nil
 }
 
+func (x *Order) GetSpoiled() msg.Reason {
+	if x != nil {
+		return x.Spoiled
+	}
+	return msg.Reason(0)
+}
+
 func (x *Order) GetAdvice() *Advice {
 	if x != nil {
 		return x.Advice
@@ -616,6 +709,27 @@ func (x *Order) GetBackingDeeds() int32 {
 		return x.BackingDeeds
 	}
 	return 0
+}
+
+func (x *Order) GetAwaits() []*Awaited {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
+}
+
+func (x *Order) GetOffNadirDeg() float32 {
+	if x != nil && x.OffNadirDeg != nil {
+		return *x.OffNadirDeg
+	}
+	return 0
+}
+
+func (x *Order) GetData() *msg.Data {
+	if x != nil {
+		return x.Data
+	}
+	return nil
 }
 
 func (x *Order) GetStarted() *Bounds {
@@ -653,6 +767,13 @@ func (x *Order) GetMissing() *Missing {
 	return nil
 }
 
+func (x *Order) GetDisplacedTo() uint64 {
+	if x != nil {
+		return x.DisplacedTo
+	}
+	return 0
+}
+
 // Missing names those whose silence may be all that keeps an order from its window.
 type Missing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -665,13 +786,14 @@ type Missing struct {
 	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                    // the leader lacks the key of its mandate
 	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`               // that have yet to report the nation's new life
 	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"` // the log is so slow that the order's last cutoff is too close
+	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                     // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +805,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +818,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{5}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Missing) GetStations() []int32 {
@@ -762,6 +884,13 @@ func (x *Missing) GetSlowCommits() bool {
 	return false
 }
 
+func (x *Missing) GetHolders() []int32 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 // Bounds are the earliest and the latest that something can have happened.
 type Bounds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -773,7 +902,7 @@ type Bounds struct {
 
 func (x *Bounds) Reset() {
 	*x = Bounds{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +914,7 @@ func (x *Bounds) String() string {
 func (*Bounds) ProtoMessage() {}
 
 func (x *Bounds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +927,7 @@ func (x *Bounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
 func (*Bounds) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{6}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Bounds) GetEarliest() int64 {
@@ -820,13 +949,14 @@ type Advice struct {
 	CouldStart    int64                  `protobuf:"varint,1,opt,name=could_start,json=couldStart,proto3" json:"could_start,omitempty"`   // the first window that it could have had without not_after; 0 if none
 	BehindOrder   string                 `protobuf:"bytes,2,opt,name=behind_order,json=behindOrder,proto3" json:"behind_order,omitempty"` // for BEHIND_LANE: the id of the lane's last acknowledged order
 	ClearFrom     int64                  `protobuf:"varint,3,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`      // for UNCLEARED: if its range begins earlier, the first time that enough witnesses have a record of
+	NextLight     int64                  `protobuf:"varint,600,opt,name=next_light,json=nextLight,proto3" json:"next_light,omitempty"`    // for NO_LIGHT: as in a Darkness
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +968,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +981,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{7}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Advice) GetCouldStart() int64 {
@@ -875,6 +1005,13 @@ func (x *Advice) GetClearFrom() int64 {
 	return 0
 }
 
+func (x *Advice) GetNextLight() int64 {
+	if x != nil {
+		return x.NextLight
+	}
+	return 0
+}
+
 // An Event is one step in an order's history.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -893,7 +1030,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1042,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1055,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{8}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -980,7 +1117,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1129,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1142,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{9}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pass) GetStation() int32 {
@@ -1026,7 +1163,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xd3\x03\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\x80\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1044,11 +1181,20 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	" \x01(\bR\x05queue\x12\x12\n" +
 	"\x04note\x18\v \x01(\tR\x04note\x12\x18\n" +
 	"\aattempt\x18\f \x01(\rR\aattempt\x12!\n" +
-	"\fon_satellite\x18\r \x01(\bR\vonSatellite\"1\n" +
+	"\fon_satellite\x18\r \x01(\bR\vonSatellite\x12+\n" +
+	"\x05image\x18\xd8\x04 \x01(\v2\x14.boreal.ledger.ImageR\x05image\"1\n" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
-	"\aIN_TURN\x10\x02\"\x89\x01\n" +
+	"\aIN_TURN\x10\x02\"\xb9\x01\n" +
+	"\x05Image\x12\x16\n" +
+	"\x06sensor\x18\x01 \x01(\x05R\x06sensor\x12#\n" +
+	"\vmin_sun_deg\x18\x02 \x01(\x01H\x00R\tminSunDeg\x88\x01\x01\x12.\n" +
+	"\x11max_off_nadir_deg\x18\x03 \x01(\x01H\x01R\x0emaxOffNadirDeg\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"best_angle\x18\x04 \x01(\bR\tbestAngleB\x0e\n" +
+	"\f_min_sun_degB\x14\n" +
+	"\x12_max_off_nadir_deg\"\x89\x01\n" +
 	"\x06Submit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightingsJ\x04\b\x03\x10\aJ\x04\b\x13\x10\x14J\x04\b5\x106J\x04\b6\x107\"X\n" +
@@ -1058,7 +1204,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xb8\x06\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\x97\b\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1075,20 +1221,26 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"cancelling\x18\v \x01(\bR\n" +
 	"cancelling\x12.\n" +
-	"\ahistory\x18\f \x03(\v2\x14.boreal.ledger.EventR\ahistory\x12-\n" +
+	"\ahistory\x18\f \x03(\v2\x14.boreal.ledger.EventR\ahistory\x12)\n" +
+	"\aspoiled\x18\xec\x04 \x01(\x0e2\x0e.boreal.ReasonR\aspoiled\x12-\n" +
 	"\x06advice\x18\r \x01(\v2\x15.boreal.ledger.AdviceR\x06advice\x125\n" +
 	"\tsightings\x18\x0e \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x1b\n" +
 	"\tbacking_j\x18\x0f \x01(\x03R\bbackingJ\x12\x1d\n" +
 	"\n" +
 	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
-	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x120\n" +
+	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12/\n" +
+	"\x06awaits\x18\x88\x04 \x03(\v2\x16.boreal.ledger.AwaitedR\x06awaits\x12(\n" +
+	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x00R\voffNadirDeg\x88\x01\x01\x12!\n" +
+	"\x04data\x18\x80\x05 \x01(\v2\f.boreal.DataR\x04data\x120\n" +
 	"\astarted\x18\xde\x02 \x01(\v2\x15.boreal.ledger.BoundsR\astarted\x12\x19\n" +
 	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +
-	"\tqueued_on\x18) \x01(\x05H\x00R\bqueuedOn\x88\x01\x01\x12\x1e\n" +
+	"\tqueued_on\x18) \x01(\x05H\x01R\bqueuedOn\x88\x01\x01\x12\x1e\n" +
 	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\x120\n" +
-	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissingB\f\n" +
+	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\"\n" +
+	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\x10\n" +
+	"\x0e_off_nadir_degB\f\n" +
 	"\n" +
-	"_queued_on\"\x92\x02\n" +
+	"_queued_on\"\xad\x02\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1102,16 +1254,19 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"satellites\x18\xfc\x02 \x03(\x05R\n" +
 	"satellites\x12\"\n" +
-	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\"<\n" +
+	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\x12\x19\n" +
+	"\aholders\x18\xf4\x03 \x03(\x05R\aholders\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
-	"\x06latest\x18\x02 \x01(\x03R\x06latest\"k\n" +
+	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\x8b\x01\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
 	"\fbehind_order\x18\x02 \x01(\tR\vbehindOrder\x12\x1d\n" +
 	"\n" +
-	"clear_from\x18\x03 \x01(\x03R\tclearFrom\"\xb8\x02\n" +
+	"clear_from\x18\x03 \x01(\x03R\tclearFrom\x12\x1e\n" +
+	"\n" +
+	"next_light\x18\xd8\x04 \x01(\x03R\tnextLight\"\xc6\x02\n" +
 	"\x05Event\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.boreal.ledger.Event.KindR\x04kind\x12#\n" +
 	"\x05state\x18\x02 \x01(\x0e2\r.boreal.StateR\x05state\x12\x0e\n" +
@@ -1119,11 +1274,12 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12'\n" +
 	"\x04pass\x18\x05 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x16\n" +
 	"\x06grants\x18\x14 \x01(\x04R\x06grants\x12\x14\n" +
-	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"d\n" +
+	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"r\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCHANGED\x10\x00\x12\x10\n" +
 	"\fACKNOWLEDGED\x10\x01\x12\x10\n" +
-	"\fCANCEL_ASKED\x10\x02\x12\x0e\n" +
+	"\fCANCEL_ASKED\x10\x02\x12\f\n" +
+	"\aSPOILED\x10\xec\x04\x12\x0e\n" +
 	"\tINHERITED\x10\xfc\x02\x12\r\n" +
 	"\tRESTARTED\x10\x03\x12\f\n" +
 	"\aADOPTED\x10\xe8\x02\"6\n" +
@@ -1144,48 +1300,55 @@ func file_internal_rules_ledger_order_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rules_ledger_order_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_rules_ledger_order_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_rules_ledger_order_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
 	(*Request)(nil),          // 2: boreal.ledger.Request
-	(*Submit)(nil),           // 3: boreal.ledger.Submit
-	(*Resight)(nil),          // 4: boreal.ledger.Resight
-	(*Sighting)(nil),         // 5: boreal.ledger.Sighting
-	(*Order)(nil),            // 6: boreal.ledger.Order
-	(*Missing)(nil),          // 7: boreal.ledger.Missing
-	(*Bounds)(nil),           // 8: boreal.ledger.Bounds
-	(*Advice)(nil),           // 9: boreal.ledger.Advice
-	(*Event)(nil),            // 10: boreal.ledger.Event
-	(*Pass)(nil),             // 11: boreal.ledger.Pass
-	(*msg.Point)(nil),        // 12: boreal.Point
-	(msg.State)(0),           // 13: boreal.State
-	(msg.Reason)(0),          // 14: boreal.Reason
-	(*msg.Stretch)(nil),      // 15: boreal.Stretch
+	(*Image)(nil),            // 3: boreal.ledger.Image
+	(*Submit)(nil),           // 4: boreal.ledger.Submit
+	(*Resight)(nil),          // 5: boreal.ledger.Resight
+	(*Sighting)(nil),         // 6: boreal.ledger.Sighting
+	(*Order)(nil),            // 7: boreal.ledger.Order
+	(*Missing)(nil),          // 8: boreal.ledger.Missing
+	(*Bounds)(nil),           // 9: boreal.ledger.Bounds
+	(*Advice)(nil),           // 10: boreal.ledger.Advice
+	(*Event)(nil),            // 11: boreal.ledger.Event
+	(*Pass)(nil),             // 12: boreal.ledger.Pass
+	(*msg.Point)(nil),        // 13: boreal.Point
+	(msg.State)(0),           // 14: boreal.State
+	(msg.Reason)(0),          // 15: boreal.Reason
+	(*msg.Stretch)(nil),      // 16: boreal.Stretch
+	(*Awaited)(nil),          // 17: boreal.ledger.Awaited
+	(*msg.Data)(nil),         // 18: boreal.Data
 }
 var file_internal_rules_ledger_order_proto_depIdxs = []int32{
-	12, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
+	13, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
 	0,  // 1: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	2,  // 2: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	5,  // 3: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	5,  // 4: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	2,  // 5: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	13, // 6: boreal.ledger.Order.state:type_name -> boreal.State
-	14, // 7: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	15, // 8: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	10, // 9: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	9,  // 10: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	5,  // 11: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	8,  // 12: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
-	7,  // 13: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	1,  // 14: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	13, // 15: boreal.ledger.Event.state:type_name -> boreal.State
-	11, // 16: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 2: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
+	2,  // 3: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	6,  // 4: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 5: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	2,  // 6: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	14, // 7: boreal.ledger.Order.state:type_name -> boreal.State
+	15, // 8: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	16, // 9: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	11, // 10: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	15, // 11: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
+	10, // 12: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	6,  // 13: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	17, // 14: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
+	18, // 15: boreal.ledger.Order.data:type_name -> boreal.Data
+	9,  // 16: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
+	8,  // 17: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
+	1,  // 18: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	14, // 19: boreal.ledger.Event.state:type_name -> boreal.State
+	12, // 20: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }
@@ -1193,14 +1356,16 @@ func file_internal_rules_ledger_order_proto_init() {
 	if File_internal_rules_ledger_order_proto != nil {
 		return
 	}
-	file_internal_rules_ledger_order_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_rules_ledger_earmark_proto_init()
+	file_internal_rules_ledger_order_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_rules_ledger_order_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_order_proto_rawDesc), len(file_internal_rules_ledger_order_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -140,3 +140,20 @@ func TestAnOrderGoesOnALoanBeforeItsOwnQuotaOnlyIfThatLenderWasAsked(t *testing.
 		})
 	}
 }
+
+func TestANationThatHasAskedSeveralLendersUsesTheirLoansBeforeItsLanePassesThem(t *testing.T) {
+	for _, asked := range [][]int{{2}, {1, 2}} {
+		w := newWorld(t)
+		hour := w.start/hourS + 2
+		for _, lender := range asked {
+			w.must(w.do(0, w.nations[0].Asking(lender, &msg.Ask{Wants: []*msg.Want{{Hour: hour}}})).Err)
+		}
+		block := w.nations[2].Free(0, hour).Time[1]
+		w.must(w.give(2, &ledger.Give{Hour: hour, Time: []*msg.Span{{Start: block.Start, End: block.End}}}).Err)
+		w.must(w.hear(0, 2, false))
+		o := w.submit(0, &ledger.Request{Id: "first", NotBefore: block.Start, DurationS: 10, Acknowledge: ledger.Request_NOW})
+		if o.Start == 0 || o.Borrowed != (len(asked) > 1) {
+			t.Errorf("after asking %v: %v", asked, o)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package ledger
 // A deed is pending from its debit until it is published, with a quorum's countersignatures. It is never refunded.
 
 import (
+	"encoding/binary"
 	"errors"
 	"iter"
 	"math"
@@ -12,7 +13,7 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// ErrStalled means that the nation makes no loans on a satellite, since its witnesses have not countersigned an earlier deed there, or won't.
+// ErrStalled means that the nation makes no loans in a slot, since its witnesses have not countersigned an earlier deed there, or won't.
 var ErrStalled = errors.New("too few witnesses countersign the nation's deeds on that satellite")
 
 // An Unsigned is a pending deed, and the keys that it needs.
@@ -21,9 +22,11 @@ type Unsigned struct {
 	Body   []byte
 	Key    []byte // of the deed's own mandate
 	// The plea for it is made under the live mandate on its satellite, with that mandate's key.
-	Mandate uint32
-	PleaKey []byte
-	Stalled bool // it holds up no deed of another slot
+	Mandate  uint32
+	PleaKey  []byte
+	Stalled  bool // it, or an earlier one of its slot, has waited too long
+	Slot     escrow.Slot
+	Receiver int
 }
 
 // pleas yields the pending deeds, oldest first. An Unsigned has no body if the deed can't be pleaded for now.
@@ -35,10 +38,10 @@ func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
 			mandate, live := l.mandates.Current(l.self, d.Satellite)
 			key, held := l.signingKey(d.Satellite, d.ID.Mandate)
 			pleaKey, pleaHeld := l.signingKey(d.Satellite, mandate)
-			if l.stalled[d.ID.Number] {
+			if l.isStalled(d) {
 				stalled[d.Slot()] = true
 			}
-			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()]}
+			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()], d.Slot(), d.Receiver}
 			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour > l.horizon()/escrow.HourS+witnessSlackHours {
 				barred[d.Slot()], u = true, Unsigned{}
 			}
@@ -76,21 +79,47 @@ func (l *Ledger) Unsigned() []Unsigned {
 // Pending returns the nation's deeds that are debited and not yet published, oldest first. The caller must not change them.
 func (l *Ledger) Pending() []*escrow.Deed { return l.unsigned }
 
-// Stalled reports whether a satellite has a stalled deed for an hour that may be lent, or any new one would stall. The nation
-// then makes no loans there. One that lies beyond the horizon, since the time was set back, could otherwise stop them for years.
-func (l *Ledger) Stalled(satellite int) bool {
-	return l.votedOut(satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.unsigned, func(d *escrow.Deed) bool {
-		return d.Satellite == satellite && d.Hour >= l.hour() && d.Hour <= l.horizon()/escrow.HourS && l.stalled[d.ID.Number]
-	})
+func (l *Ledger) pendingIn(slot escrow.Slot) []*escrow.Deed {
+	if len(l.unsigned) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(l.book.Deeds(slot.Satellite, slot.Hour), func(d *escrow.Deed) bool { return d.ID.Giver != l.self || !d.Pending() })
+}
+
+// UnsignedIn returns the pending deeds of a slot up to a number, oldest first, each with only its body and key.
+func (l *Ledger) UnsignedIn(slot escrow.Slot, last uint64) (unsigned []Unsigned) {
+	for _, d := range l.pendingIn(slot) {
+		if key, _ := l.signingKey(d.Satellite, d.ID.Mandate); d.ID.Number <= last {
+			unsigned = append(unsigned, Unsigned{Number: d.ID.Number, Body: d.Signed.Body, Key: key})
+		}
+	}
+	return unsigned
+}
+
+// Stalled reports whether a slot has a stalled deed, or any new one would stall. The nation then makes no loans there.
+func (l *Ledger) Stalled(slot escrow.Slot) bool {
+	return l.votedOut(slot.Satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.pendingIn(slot), l.isStalled)
+}
+
+func (l *Ledger) isStalled(d *escrow.Deed) bool {
+	_, is := l.stalled[d.ID.Number]
+	return is
+}
+
+// StalledBy returns the nation whose earmark has stalled a slot, or Nobody.
+func (l *Ledger) StalledBy(slot escrow.Slot) int {
+	for _, d := range l.pendingIn(slot) {
+		if holder, is := l.stalled[d.ID.Number]; is && holder != escrow.Nobody {
+			return holder
+		}
+	}
+	return escrow.Nobody
 }
 
 // awaitsKey reports whether one of the nation's deeds in a slot can't be signed. Its later ones
 // there would come after that, and credit nobody.
 func (l *Ledger) awaitsKey(slot escrow.Slot) bool {
-	return slices.ContainsFunc(l.book.Deeds(slot.Satellite, slot.Hour), func(d *escrow.Deed) bool {
-		if d.ID.Giver != l.self || !d.Pending() {
-			return false
-		}
+	return slices.ContainsFunc(l.pendingIn(slot), func(d *escrow.Deed) bool {
 		_, held := l.signingKey(d.Satellite, d.ID.Mandate)
 		return !held
 	})
@@ -100,10 +129,7 @@ func (l *Ledger) awaitsKey(slot escrow.Slot) bool {
 // highest number. The slot's later deeds wait behind it, and none of them ever stalls.
 func (l *Ledger) FirstUnsignable(slot escrow.Slot) uint64 {
 	first := uint64(math.MaxUint64)
-	for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
-		if d.ID.Giver != l.self || !d.Pending() {
-			continue
-		}
+	for _, d := range l.pendingIn(slot) {
 		if _, held := l.signingKey(d.Satellite, d.ID.Mandate); !held || l.LacksKey(d.Satellite) {
 			first = min(first, d.ID.Number)
 		}
@@ -111,18 +137,15 @@ func (l *Ledger) FirstUnsignable(slot escrow.Slot) uint64 {
 	return first
 }
 
-// InTurn returns those of the countersigned deeds that may be published now. A borrower takes a higher number to mean
-// that its loan has come, so each mandate's deeds go in order. Only one that is stalled, or can't be pleaded for,
-// is passed over, and never by a deed of its own slot.
+// InTurn returns those of the countersigned deeds that may be published now. Each slot's go in order.
 func (l *Ledger) InTurn(countersigned func(number uint64) bool) (deeds []*escrow.Deed) {
-	heldSlots, heldMandates := map[escrow.Slot]bool{}, map[uint32]bool{}
-	for d, u := range l.pleas() {
-		if countersigned(d.ID.Number) && !heldSlots[d.Slot()] && !heldMandates[d.ID.Mandate] {
+	held := map[escrow.Slot]bool{}
+	for _, d := range l.unsigned {
+		if countersigned(d.ID.Number) && !held[d.Slot()] {
 			deeds = append(deeds, d)
-			continue
+		} else {
+			held[d.Slot()] = true
 		}
-		heldSlots[d.Slot()] = true
-		heldMandates[d.ID.Mandate] = heldMandates[d.ID.Mandate] || u.Body != nil && !u.Stalled
 	}
 	return deeds
 }
@@ -130,22 +153,25 @@ func (l *Ledger) InTurn(countersigned func(number uint64) bool) (deeds []*escrow
 // publishDeeds attaches signatures to pending deeds, and publishes them. One that comes out of turn is
 // ignored, so the command is safe to repeat.
 func (l *Ledger) publishDeeds(p *Publish) {
-	signatures, stalled := map[uint64]*Signature{}, map[uint64]bool{}
+	signatures, holders := map[uint64]*Signature{}, map[uint64]int{}
 	for _, s := range p.Signatures {
 		if len(s.Signature) > 0 && len(s.Countersignatures) > 0 {
 			signatures[s.Deed] = s
 		}
 	}
-	for _, number := range p.Stalled {
-		stalled[number] = true
-	}
-	for _, d := range l.unsigned {
-		if number := d.ID.Number; stalled[number] && !l.stalled[number] {
-			l.stalled[number] = true
-			l.store.Set(key(stalledPrefix, number), nil)
+	for i, number := range p.Stalled {
+		if holders[number] = escrow.Nobody; i < len(p.Holders) {
+			holders[number] = int(p.Holders[i])
 		}
 	}
-	for _, d := range l.InTurn(func(number uint64) bool { return signatures[number] != nil }) {
+	for _, d := range l.unsigned {
+		if holder, stalls := holders[d.ID.Number]; stalls && (holder != escrow.Nobody || !l.isStalled(d)) {
+			l.stalled[d.ID.Number] = holder
+			l.store.Set(key(stalledPrefix, d.ID.Number), binary.AppendUvarint(nil, uint64(holder+1)))
+		}
+	}
+	published := l.InTurn(func(number uint64) bool { return signatures[number] != nil })
+	for _, d := range published {
 		s := signatures[d.ID.Number]
 		d.Signed = &msg.Signed{Body: d.Signed.Body, Signature: s.Signature, Countersignatures: s.Countersignatures}
 		deedKey, _ := l.store.Get(key(unsignedPrefix, d.ID.Number))
@@ -154,6 +180,7 @@ func (l *Ledger) publishDeeds(p *Publish) {
 		l.acquit(d.Slot())
 	}
 	l.dropPending(func(d *escrow.Deed) bool { return !d.Pending() })
+	l.takeFromAside(published)
 }
 
 func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
@@ -162,7 +189,7 @@ func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
 			return false
 		}
 		l.store.Delete(key(unsignedPrefix, d.ID.Number))
-		if l.stalled[d.ID.Number] {
+		if l.isStalled(d) {
 			delete(l.stalled, d.ID.Number)
 			l.store.Delete(key(stalledPrefix, d.ID.Number))
 		}
@@ -173,7 +200,7 @@ func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
 // forgetDeeds deletes all that is kept of the deeds of hours before the given one. One that is still pending is never
 // published: its hour is long past, and partners allow for a gap in the numbers.
 func (l *Ledger) forgetDeeds(beforeHour uint64) {
-	for _, prefix := range []byte{deedPrefix, keptPrefix, pastPrefix, witnessedPrefix, witnessedCountPrefix} {
+	for _, prefix := range []byte{deedPrefix, keptPrefix, pastPrefix, awaitedPrefix, witnessedPrefix, witnessedCountPrefix} {
 		l.store.DeleteRange(key(prefix), key(prefix, beforeHour))
 	}
 	l.dropPending(func(d *escrow.Deed) bool { return uint64(d.Hour) < beforeHour })

@@ -36,7 +36,7 @@ func (w *world) gather(giver int, plea *msg.Signed) (packed []byte, enough bool)
 
 // countersign is a witness's answer to a plea for one deed, or nil.
 func (w *world) countersign(n int, plea *msg.Signed) []byte {
-	witness, bodies, err := ledger.OpenPlea(w.charter, w.nations[n].Mandates(), plea)
+	witness, bodies, err := ledger.OpenPlea(w.nations[n].Charter(), w.nations[n].Mandates(), plea)
 	if err != nil {
 		return nil
 	}

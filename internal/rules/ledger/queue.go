@@ -121,7 +121,8 @@ func (l *Ledger) retry(serial uint64, spent *effort) {
 	switch p := l.placeCounting(r, queued.Sightings, spent); {
 	case p.Reason == msg.Reason_NO_REASON && !l.halted():
 		l.grant(l.order(serial), p, "")
-	case p.Reason == msg.Reason_REVOKED && !l.halted() && (r.Target == nil || r.OnSatellite || !l.hasAnImager()):
+	case p.Reason == msg.Reason_REVOKED && !l.halted() && (r.Target == nil || r.OnSatellite || !l.hasAnImager()),
+		p.Reason == msg.Reason_RETIRED && !l.halted() && (r.Target == nil || r.OnSatellite):
 		l.expire(l.order(serial), p.Reason)
 	case r.NotAfter-r.DurationS <= l.Now()+l.charter.CutoffS:
 		o := l.order(serial)
@@ -166,7 +167,7 @@ func (l *Ledger) obstacle(queued *Order, p Placement, silent *Missing, spent *ef
 	if p.Reason == msg.Reason_NO_PASS && queued.lacksQuota() && !l.hasQuota(r, queued.Sightings, spent) {
 		return no, false
 	}
-	lenders := &Missing{Partners: silent.GetPartners(), Unwitnessed: silent.GetUnwitnessed(), Search: silent.GetSearch()}
+	lenders := &Missing{Partners: silent.GetPartners(), Unwitnessed: silent.GetUnwitnessed(), Holders: silent.GetHolders(), Search: silent.GetSearch()}
 	if !p.Short() {
 		lenders = nil
 	}

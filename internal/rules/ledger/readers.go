@@ -39,6 +39,17 @@ func WireOf(r store.Reader, nation int) uint32 {
 	return max(uint32(said), firstSaidWire)
 }
 
+func loadWires(r store.Reader, nations, self int) (wires []uint32) {
+	for nation := range nations {
+		wires = append(wires, WireOf(r, nation))
+	}
+	wires[self] = release.Wire
+	return wires
+}
+
+// Reads is WireOf, for a caller that has no store.
+func (l *Ledger) Reads(nation int) uint32 { return l.wires[nation] }
+
 // AllRead reports whether every nation has said that it reads the records of a wire version.
 func AllRead(r store.Reader, c *charter.Charter, wire uint32) bool {
 	for nation := range c.Nations {

@@ -34,7 +34,8 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	// Boot ids are random, so they don't say which of two boots is the later. But a report that
 	// echoes the lane's generation was written after we took up the lane's boot, so its own
 	// boot is the later one.
-	if report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed {
+	restarted := report.Boot != ln.Boot && report.Generation == ln.Generation && l.timed
+	if restarted {
 		l.allowForGaps(ln, report.UptimeS)
 		l.narrowLeeway(ln, report)
 		l.restart(ln, report.Boot)
@@ -52,13 +53,15 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		ln.BootedBy = min(ln.BootedBy, l.latest()-report.UptimeS)
 	}
 	timer, retry := l.runTimer(ln, d), false
+	changed, dataChanged := len(l.outcome.Changed), len(l.outcome.DataChanged)
 	for _, receipt := range report.Receipts {
 		if current && timer.wantsRetry(receipt) && !l.halted() && !l.LacksKey(ln.satellite) {
 			retry = true
 		} else if current || started(receipt) {
-			l.receive(ln, receipt, d.Pass, timer.judge(receipt))
+			l.receive(ln, receipt, d.Pass, timer.judge(receipt), l.dataIn(ln, receipt, current))
 		}
 	}
+	l.awaitData(report, restarted, slices.Concat(l.outcome.Changed[changed:], l.outcome.DataChanged[dataChanged:]))
 	if current {
 		if l.timed && (ln.ReportedBy == 0 || report.WatchS > ln.ReportedWatchS) {
 			ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = report.WatchS, l.latest(), l.doubtS
@@ -123,25 +126,46 @@ func started(r *msg.Receipt) bool {
 	return r.State == msg.State_EXECUTED || r.State == msg.State_EXPIRED && r.Reason == msg.Reason_CUT_SHORT
 }
 
-// receive moves a sealed order to the state that its satellite reports.
-func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing) {
-	o := l.archive().Order(receipt.Order)
-	if o == nil {
-		return
+// receive gives a receipt to the orders with its serial.
+func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing, data *msg.Data) {
+	orders := l.withSerial(receipt.Order)
+	if len(orders) == 0 && receipt.Order > l.totals.SweptThrough {
+		l.haltForUnsent(ln, receipt)
 	}
-	if int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.State == msg.State_REFUSED ||
-		o.Start != receipt.Start || o.aheadS() != receipt.AheadS {
-		l.receiveAnothers(ln, o, receipt, pass)
-		return
+	var meant []*Order
+	for _, o := range orders {
+		if int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.Start == 0 || o.Start != receipt.Start || o.aheadS() != receipt.AheadS {
+			l.receiveAnothers(ln, o, receipt, pass)
+		} else if o.Mandate == receipt.Mandate {
+			meant = append(meant, o)
+		}
 	}
+	for _, o := range meant {
+		if len(meant) > 1 && started(receipt) { // two branches made the very same command
+			l.believe(ln, o, o.ending(msg.Reason_NO_RECORD), pass, timing{}, nil)
+		} else {
+			l.believe(ln, o, receipt, pass, run, data)
+		}
+	}
+}
+
+// believe moves a sealed order to the state that its satellite reports.
+func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, run timing, data *msg.Data) {
 	advances := o.sealed() && o.State != receipt.State
-	// An old disk may know of an order's start and not of its end, so even cut_short can be corrected.
-	corrects := o.Reason.MayHaveRun() && started(receipt) && receipt.Reason != o.Reason || o.GivenUp && receipt.State.Ended()
-	if o.Mandate != receipt.Mandate || l.unloadedSince(ln, receipt) || !advances && !corrects {
-		return
+	// If the ledger has ended an order without sealing it, that was sealed in entries which are lost.
+	unsent := o.State.Ended() && !slices.ContainsFunc(o.History, func(e *Event) bool { return e.State == msg.State_SEALED })
+	if unsent {
+		l.haltForUnsent(ln, receipt)
 	}
-	if o.GivenUp && !slices.ContainsFunc(o.History, func(e *Event) bool { return e.State == msg.State_SEALED }) {
-		l.haltForUnsent(ln, receipt) // it was sealed in entries that are lost
+	// An old disk may know of an order's start and not of its end, so even cut_short can be corrected.
+	corrects := started(receipt) && (o.Reason.MayHaveRun() && receipt.Reason != o.Reason || unsent && msg.Ran(o.State, o.Reason.Doubt()) == "no") ||
+		o.GivenUp && receipt.State.Ended()
+	newData := o.learnOfData(data)
+	if l.unloadedSince(ln, receipt) || !advances && !corrects {
+		if newData && o.State.Ended() {
+			l.saveData(o)
+		}
+		return
 	}
 	switch receipt.State {
 	case msg.State_ON_BOARD:
@@ -163,6 +187,7 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing)
 	default:
 		return
 	}
+	o.OffNadirDeg = receipt.OffNadirDeg
 	state := receipt.State
 	if state.Ended() && !started(receipt) && ln.untraceable(o.Start, o.SetBackTo != 0) {
 		state, o.Reason = msg.State_EXPIRED, msg.Reason_NO_RECORD
@@ -171,9 +196,12 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing)
 	if mayHaveRun := started(receipt) || o.Reason.MayHaveRun(); mayHaveRun && o.LaneNumber == 0 && !l.stranded(o) {
 		l.number(o)
 	}
+	if unsent && o.DisplacedTo == 0 && ln.clashes(o) {
+		o.DisplacedTo = o.Serial
+	}
 	l.endEnquiry(o)
 	o.Cancelling, o.GivenUp = o.Cancelling && !receipt.State.Ended(), false
-	l.move(o, state, &Event{Pass: pass})
+	l.move(o, o.settleSpoiled(state), &Event{Pass: pass})
 }
 
 // receiveAnothers takes a receipt for a command that had o's serial, but was not o. That
@@ -181,11 +209,18 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing)
 func (l *Ledger) receiveAnothers(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass) {
 	l.haltForUnsent(ln, receipt)
 	// The satellite will never answer for o, so nobody can say more of it than this.
-	if int(o.Satellite) == ln.satellite && o.Mandate == receipt.Mandate && (o.sealed() || l.enquiring(o)) && o.Window().End <= l.Now() {
-		l.receive(ln, &msg.Receipt{
-			Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: msg.Reason_NO_RECORD,
-		}, pass, timing{})
+	switch {
+	case int(o.Satellite) != ln.satellite || o.Mandate != receipt.Mandate || !o.sealed() && !l.enquiring(o):
+	case l.life.fences(o):
+		l.believe(ln, o, o.ending(msg.Reason_SUPERSEDED), pass, timing{}, nil)
+	case o.Window().End <= l.Now():
+		l.believe(ln, o, o.ending(msg.Reason_NO_RECORD), pass, timing{}, nil)
 	}
+}
+
+// ending stands in for a receipt that an order's satellite can't give.
+func (o *Order) ending(why msg.Reason) *msg.Receipt {
+	return &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, Start: o.Start, AheadS: o.aheadS(), State: msg.State_EXPIRED, Reason: why}
 }
 
 func (l *Ledger) haltForUnsent(ln *lane, receipt *msg.Receipt) {

@@ -45,12 +45,19 @@ func (m *Missing) Reason() msg.Reason {
 
 // Join returns all that either names, or nil if that is nothing. Both may be nil, and neither is changed.
 func (m *Missing) Join(other *Missing) *Missing {
-	union := func(a, b []int32) []int32 { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	if m.Reason() == msg.Reason_NO_REASON && other.Reason() == msg.Reason_NO_REASON {
+		return nil
+	}
+	union := func(a, b []int32) []int32 {
+		all := slices.Concat(a, b)
+		slices.Sort(all)
+		return slices.Compact(all)
+	}
 	both := &Missing{
 		Stations: union(m.GetStations(), other.GetStations()), Timetables: union(m.GetTimetables(), other.GetTimetables()),
 		Partners: union(m.GetPartners(), other.GetPartners()), Unwitnessed: union(m.GetUnwitnessed(), other.GetUnwitnessed()),
 		Witnesses: union(m.GetWitnesses(), other.GetWitnesses()), Key: m.GetKey() || other.GetKey(),
-		Satellites:  union(m.GetSatellites(), other.GetSatellites()),
+		Satellites: union(m.GetSatellites(), other.GetSatellites()), Holders: union(m.GetHolders(), other.GetHolders()),
 		SlowCommits: m.GetSlowCommits() || other.GetSlowCommits(), Search: m.GetSearch() || other.GetSearch(),
 	}
 	if both.Reason() == msg.Reason_NO_REASON {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -58,7 +59,7 @@ func (r *Request) Check(c *charter.Charter) error {
 	case r.Acknowledge < Request_UNSTATED || r.Acknowledge > Request_IN_TURN:
 		return invalid("acknowledge", "give now or in_turn")
 	}
-	return nil
+	return cmp.Or(r.checkImage(), r.checkFleet(c))
 }
 
 func checkName(field, name string) error {
@@ -86,14 +87,6 @@ func (r *Request) Range(now, horizonS int64) escrow.Run {
 		allowed.End = min(allowed.End, r.NotAfter)
 	}
 	return allowed
-}
-
-// Imager is the one satellite that may image a request's target, or -1 if any may.
-func (r *Request) Imager() int {
-	if r.OnSatellite {
-		return int(r.Satellite)
-	}
-	return -1
 }
 
 // Budget is the energy and storage that a request needs.

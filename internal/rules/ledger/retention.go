@@ -14,7 +14,7 @@ const actRetentionS = 366 * dayS
 // sweep deletes the ended orders that are past retention, oldest first. It passes those that are
 // still open. They are noted as stragglers when they end, and swept from that list.
 func (l *Ledger) sweep(limit int) (swept int) {
-	if l.Now() < l.totals.SweepAfter {
+	if l.Now() < l.totals.SweepAfter || l.AwaitsCopy() {
 		return 0
 	}
 	for k := range scan(l.store, stragglerPrefix) {
@@ -28,7 +28,7 @@ func (l *Ledger) sweep(limit int) (swept int) {
 		if swept == limit || !l.forgetIfDue(o) {
 			break
 		}
-		l.totals.SweptThrough = o.Serial
+		l.totals.SweptThrough = o.Filed()
 		swept++
 	}
 	l.totals.SweepAfter = l.Now() + escrow.HourS/60
@@ -54,10 +54,13 @@ func (l *Ledger) forgetIfDue(o *Order) bool {
 }
 
 func (l *Ledger) forget(o *Order) {
-	l.store.Set(key(submittedPrefix, o.Serial), msg.Encode(o.submission()))
-	l.store.Delete(key(endedPrefix, o.Serial))
+	l.store.Set(key(submittedPrefix, o.Filed()), msg.Encode(o.submission()))
+	l.store.Delete(key(endedPrefix, o.Filed()))
 	l.endEnquiry(o)
-	l.store.Delete(nameKey(idPrefix, o.Request.Id))
+	byID(o.Request.Id).remove(l.store, o.Filed())
+	if o.Filed() != o.Serial {
+		displacedFrom(o.Serial).remove(l.store, o.Filed())
+	}
 	for k := range glanceAt(o, l.charter.HorizonS).days() {
 		l.store.Delete(k)
 	}

@@ -33,8 +33,11 @@ func (l *Ledger) changeOwnRoster(signed *msg.SignedRosterChange, by string) erro
 	return l.takeRoster(&msg.RosterChain{Nation: int32(l.self), Changes: []*msg.SignedRosterChange{signed}}, by)
 }
 
-// takeRoster takes in changes of any nation's roster.
+// takeRoster takes in changes of any nation's roster, or of the fleet.
 func (l *Ledger) takeRoster(offered *msg.RosterChain, by string) error {
+	if len(offered.Fleet) > 0 {
+		return l.changeFleet(offered.Fleet...)
+	}
 	before, nation := l.rosters, int(offered.Nation)
 	after, err := before.Merge(offered)
 	if after == before {
@@ -49,10 +52,7 @@ func (l *Ledger) takeRoster(offered *msg.RosterChain, by string) error {
 		}
 	}
 	if !slices.EqualFunc(before.Charter().Stations, l.charter.Stations, func(a, b charter.Station) bool { return a.OutOfService == b.OutOfService }) {
-		for i := range l.lanes {
-			l.lanes[i].contacts = nil
-		}
-		l.loadContacts(l.store)
+		l.reloadContacts()
 		l.touchAll()
 	}
 	return nil

@@ -38,7 +38,7 @@ func glanceAt(o *Order, horizonS int64) glance {
 	if o.Start == 0 {
 		span = o.asked(horizonS)
 	}
-	return glance{o.Serial, int(o.Satellite), o.State, span, o}
+	return glance{o.Filed(), int(o.Satellite), o.State, span, o}
 }
 
 // maxFiledS bounds the days under which one order is filed, however far the time leaps while it waits.

@@ -23,21 +23,23 @@ type cluttered struct {
 	shredded escrow.Run
 }
 
-func newWorldWithUplink(t *testing.T, bitS int64) *world {
+func newWorldWithUplink(t *testing.T, bitS int64) *world { return newSlewingWorld(t, bitS, 0) }
+
+func newSlewingWorld(t failer, bitS, slewS int64) *world {
 	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 1})
 	if err != nil {
-		t.Fatal(err)
+		t.Fatalf("%v", err)
 	}
-	c.UplinkBitS = bitS
+	c.UplinkBitS, c.Satellites[0].SlewS = bitS, slewS
 	if err := keys.SignAll(c); err != nil {
-		t.Fatal(err)
+		t.Fatalf("%v", err)
 	}
 	return newWorldOf(t, c, keys)
 }
 
-func newCluttered(t *testing.T, seed uint64) cluttered {
+func newCluttered(t *testing.T, seed uint64, slewS int64) cluttered {
 	random := rand.New(rand.NewPCG(seed, 0))
-	w := cluttered{world: newWorldWithUplink(t, []int64{24, 80, 120, 200, 400}[random.IntN(5)]), random: random}
+	w := cluttered{world: newSlewingWorld(t, []int64{24, 80, 120, 200, 400}[random.IntN(5)], slewS), random: random}
 	w.hour = w.start/hourS + []int64{0, 1, 3, 12}[random.IntN(4)] // the timetables end after hour 12
 	w.spreadNews()
 	for range 4 + random.IntN(16) {
@@ -100,8 +102,8 @@ func (w cluttered) request() *ledger.Request {
 }
 
 // holds reports, second by second, whether the nation has the free quota for a window.
-func holds(free map[int64]escrow.Bundle, r *ledger.Request, start int64) bool {
-	for s := start; s < start+r.DurationS; s++ {
+func holds(free map[int64]escrow.Bundle, r *ledger.Request, start, slewS int64) bool {
+	for s := start - slewS; s < start+r.DurationS; s++ {
 		if !slices.ContainsFunc(free[s/hourS].Time, func(run escrow.Run) bool { return run.Start <= s && s < run.End }) {
 			return false
 		}
@@ -117,7 +119,7 @@ func (w cluttered) compareWithBruteForce(t *testing.T, r *ledger.Request) string
 		return "incomplete"
 	}
 	free := map[int64]escrow.Bundle{}
-	for hour := r.NotBefore / hourS; hour <= r.NotAfter/hourS; hour++ {
+	for hour := r.NotBefore/hourS - 1; hour <= r.NotAfter/hourS; hour++ {
 		free[hour] = l.Free(0, hour)
 	}
 	granted, passed, shortfalls := p.Reason == msg.Reason_NO_REASON, false, p.Shortfalls(r)
@@ -126,7 +128,7 @@ func (w cluttered) compareWithBruteForce(t *testing.T, r *ledger.Request) string
 	}
 	for start := r.NotBefore; start+r.DurationS <= r.NotAfter; start++ {
 		one := &ledger.Request{NotBefore: start, NotAfter: start + r.DurationS, DurationS: r.DurationS, EnergyJ: r.EnergyJ}
-		alone, held := l.Place(one, nil), holds(free, r, start)
+		alone, held := l.Place(one, nil), holds(free, r, start, w.charter.Satellites[0].SlewS)
 		fits := alone.Reason == msg.Reason_NO_REASON
 		borrows := slices.ContainsFunc(shortfalls, func(d ledger.Demand) bool { return d.Range.Start <= start && one.NotAfter <= d.Range.End })
 		passed = passed || held && !fits && start >= max(l.Earliest(0), l.LaneEnd(0)) && (!granted || start < p.Start)
@@ -152,10 +154,16 @@ func (w cluttered) compareWithBruteForce(t *testing.T, r *ledger.Request) string
 }
 
 func TestTheSearchFindsWhateverABruteForceDoes(t *testing.T) {
+	for _, slewS := range []int64{0, 3} {
+		t.Run(fmt.Sprint("slew of ", slewS), func(t *testing.T) { searchAgainstBruteForce(t, slewS) })
+	}
+}
+
+func searchAgainstBruteForce(t *testing.T, slewS int64) {
 	kinds := map[string]int{}
 	for seed := range *searchSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := newCluttered(t, seed)
+			w := newCluttered(t, seed, slewS)
 			for range 60 {
 				kinds[w.compareWithBruteForce(t, w.request())]++
 			}
@@ -171,7 +179,7 @@ func TestTheSearchFindsWhateverABruteForceDoes(t *testing.T) {
 func TestARefusalIsFinalOnlyIfNoAnswerWouldHaveHelped(t *testing.T) {
 	final, helped := 0, 0
 	for seed := range *searchSeeds {
-		w := newCluttered(t, seed)
+		w := newCluttered(t, seed, 0)
 		l := w.nations[0]
 		for range 60 {
 			r := w.request()

@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"slices"
 	"sort"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -42,7 +44,7 @@ func (l *Ledger) Revision(satellite int) uint64 { return l.lanes[satellite].revi
 // Needed returns the oldest revision of a satellite's segment with which a contact's station could be left in a cut.
 // An older one lacks an order that the contact can take up, and the nation's own stations can't.
 func (l *Ledger) Needed(satellite int, c Contact) uint64 {
-	if ln := &l.lanes[satellite]; c.End <= ln.exposedTo && !l.owns(c) {
+	if ln := &l.lanes[satellite]; ln.opens(c) <= ln.exposedTo && !l.owns(c) {
 		return ln.exposedIn
 	}
 	return 0
@@ -61,7 +63,7 @@ func (l *Ledger) Open(satellite int) (open []Contact) {
 	near, far, own := l.near(), 0, false
 	for _, c := range l.lanes[satellite].contacts {
 		switch {
-		case c.End <= l.Now() || l.unreachable[c.Station]:
+		case c.End <= l.Now() || l.unreachable[c.Station] || l.closures.callOff(c):
 		case c.Start <= near:
 			open = append(open, c)
 		case !l.countsOn(&l.lanes[satellite], c): // it is booked once it is close, for earlier grants
@@ -169,6 +171,7 @@ func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
 		ReportedWatchS: ln.ReportedWatchS, ReportedBy: ln.ReportedBy, ReportedDoubtS: ln.ReportedDoubtS,
 		Written: l.Now(), Era: l.Era(), Gap: l.totals.Gap, LeewayS: l.leewayS(ln), EarlierBootsTo: l.earlierBootsTo(ln),
 		Certificates: l.certificates(ln, certificatesHeld), OpenVotes: l.votesToEnd(ln), Partial: mandate > escrow.FirstMandate,
+		Blackouts: l.ownBlackouts(ln.satellite),
 	}
 	// A time that no majority has borne out may have been ahead, and be right now only because of a freeze.
 	if ln.ReportedDoubtS > msg.LeastLeewayS && !l.totals.AloneSinceGap {
@@ -222,8 +225,8 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld [][]
 		return d
 	}
 	most := func(from []booking) []booking {
-		return urgent(from, c, sort.Search(len(from), func(n int) bool {
-			_, fits := try(urgent(from, c, n+1))
+		return urgent(from, ln.opens(c), sort.Search(len(from), func(n int) bool {
+			_, fits := try(urgent(from, ln.opens(c), n+1))
 			return !fits
 		}))
 	}
@@ -301,7 +304,11 @@ func (l *Ledger) unsent(ln *lane) (unsent []booking) {
 			unsent = append(unsent, b)
 		}
 	}
-	return slices.Insert(unsent, 0, ln.enquiries[:min(len(ln.enquiries), maxSegmentCommands-len(unsent))]...)
+	unsent = slices.Insert(unsent, 0, ln.enquiries[:min(len(ln.enquiries), maxSegmentCommands-len(unsent))]...)
+	if len(ln.enquiries) > 0 {
+		slices.SortStableFunc(unsent, func(a, b booking) int { return cmp.Compare(a.Start, b.Start) })
+	}
+	return unsent
 }
 
 // overdue reports whether a booking's window is so long past that a segment should ask after it.
@@ -316,10 +323,10 @@ func (l *Ledger) anyOverdue(ln *lane) bool {
 	return false
 }
 
-// urgent picks n bookings. It prefers those that start after the contact, soonest first. Any places
+// urgent picks n bookings. It prefers those that the contact is in time for, soonest first. Any places
 // left go to the latest of the earlier ones, which are sent only to learn their outcome.
-func urgent(unsent []booking, c Contact, n int) []booking {
-	first, _ := slices.BinarySearchFunc(unsent, c.End, func(b booking, t int64) int { return int(b.Start - t) })
+func urgent(unsent []booking, opens int64, n int) []booking {
+	first, _ := slices.BinarySearchFunc(unsent, opens, func(b booking, t int64) int { return int(b.Start - t) })
 	last := min(first+n, len(unsent))
 	return unsent[last-n : last]
 }
@@ -330,11 +337,14 @@ func (l *Ledger) fill(d *Draft, ln *lane, load []booking) {
 		d.Segment.Commands = append(d.Segment.Commands, &msg.Command{
 			Order: b.serial, Mandate: b.mandate, LaneNumber: b.number, Start: b.Start, AheadS: int64(b.aheadS), DurationS: b.Len(),
 			EnergyJ: b.budget.EnergyJ, StorageMb: b.budget.StorageMB, Cancel: b.cancelling || ln.untraceable(b.Start, b.setBack),
-			CreditJ: b.backing.Credit.EnergyJ, CreditMb: b.backing.Credit.StorageMB, Epochs: l.book.Epochs(ln.satellite, b.Run),
+			CreditJ: b.backing.Credit.EnergyJ, CreditMb: b.backing.Credit.StorageMB, Epochs: l.book.Epochs(ln.satellite, ln.claim(b.Run)),
 		})
 		if b.aimed && l.mayRun(b) {
-			point := &msg.Point{LonDeg: b.lonDeg, LatDeg: b.latDeg}
-			d.Targets.Targets = append(d.Targets.Targets, &msg.Target{Order: b.serial, Point: point})
+			target := b.aim().Target(b.serial)
+			if l.charter.Satellites[ln.satellite].Sensor == charter.NoSensor { // it doesn't look
+				target.MinSunDeg, target.MaxOffNadirDeg = nil, 0
+			}
+			d.Targets.Targets = append(d.Targets.Targets, target)
 		}
 	}
 	proof, given := l.proof(ln, load)

@@ -48,7 +48,7 @@ func (l *Ledger) fallShort(ln *lane, r *Request, p Placement, passed []int64, q 
 			continue
 		}
 		last, until := l.lastContact(ln, start)
-		stretch = escrow.Run{Start: last.End, End: until}.Clip(escrow.Hour(start / escrow.HourS))
+		stretch = escrow.Run{Start: ln.opens(last), End: until}.Clip(escrow.Hour(start / escrow.HourS))
 		noSeconds := escrow.Run{Start: start, End: start}
 		if l.crowded(ln, last, until) || !l.provable(ln, last, until, noSeconds, r.Budget(), l.leastDeedBytes(), inVain) {
 			p.barren.Add(stretch)
@@ -74,11 +74,11 @@ func (l *Ledger) fallShort(ln *lane, r *Request, p Placement, passed []int64, q 
 func (l *Ledger) afterFullContacts(ln *lane, starts escrow.Run) (full escrow.Runs) {
 	starts.End = min(starts.End, l.hopedEnd(ln))
 	fits := func(c Contact, commands int) bool {
-		return (commands+1)*commandBytes+l.leastDeedBytes()+envelopeBytes <= l.roomBytes(c)
+		return (commands+1)*ln.commandBytes+l.leastDeedBytes()+envelopeBytes <= l.roomBytes(c)
 	}
 	check := func(start int64) int64 {
 		last, until := l.lastContact(ln, start)
-		stretch := escrow.Run{Start: last.End, End: until}
+		stretch := escrow.Run{Start: ln.opens(last), End: until}
 		if !fits(last, ln.unconfirmed) && !fits(last, len(ln.serials(stretch, math.MaxInt, booking.unconfirmed))) {
 			full.Add(stretch.Clip(starts))
 		}

@@ -67,6 +67,9 @@ type Totals struct {
 	VoiceShown      []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`             // the last voice for which both logs were given an entry
 	BootstrapMark   string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
 	BootstrapKept   string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
+	AllReadFlight   bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"` // every nation has said that it reads closures, orbits and replans
+	OwnReplans      uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`            // see Ledger.OwnReplans
+	OldStations     []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`  // as in the last survey
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -388,6 +391,27 @@ func (x *Totals) GetBootstrapKept() string {
 	return ""
 }
 
+func (x *Totals) GetAllReadFlight() bool {
+	if x != nil {
+		return x.AllReadFlight
+	}
+	return false
+}
+
+func (x *Totals) GetOwnReplans() uint64 {
+	if x != nil {
+		return x.OwnReplans
+	}
+	return 0
+}
+
+func (x *Totals) GetOldStations() []int32 {
+	if x != nil {
+		return x.OldStations
+	}
+	return nil
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -411,6 +435,7 @@ type LaneState struct {
 	ReinstatedFrom uint32 `protobuf:"varint,48,opt,name=reinstated_from,json=reinstatedFrom,proto3" json:"reinstated_from,omitempty"`
 	ReinstatedAs   uint32 `protobuf:"varint,49,opt,name=reinstated_as,json=reinstatedAs,proto3" json:"reinstated_as,omitempty"`
 	SuspectToHour  int64  `protobuf:"varint,50,opt,name=suspect_to_hour,json=suspectToHour,proto3" json:"suspect_to_hour,omitempty"`
+	FittedBy       int64  `protobuf:"varint,620,opt,name=fitted_by,json=fittedBy,proto3" json:"fitted_by,omitempty"` // if the satellite was added: see Ledger.fitting
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -571,11 +596,19 @@ func (x *LaneState) GetSuspectToHour() int64 {
 	return 0
 }
 
+func (x *LaneState) GetFittedBy() int64 {
+	if x != nil {
+		return x.FittedBy
+	}
+	return 0
+}
+
 var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\xea\t\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\xd9\n" +
+	"\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -625,7 +658,11 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\vvoice_shown\x18m \x01(\fR\n" +
 	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
-	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKeptJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xe3\x04\n" +
+	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\x12'\n" +
+	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlight\x12 \n" +
+	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
+	"ownReplans\x12\"\n" +
+	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\x81\x05\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -649,7 +686,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\bleeway_s\x18= \x01(\x03R\aleewayS\x12'\n" +
 	"\x0freinstated_from\x180 \x01(\rR\x0ereinstatedFrom\x12#\n" +
 	"\rreinstated_as\x181 \x01(\rR\freinstatedAs\x12&\n" +
-	"\x0fsuspect_to_hour\x182 \x01(\x03R\rsuspectToHourJ\x04\b3\x104J\x04\b4\x105B-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\x0fsuspect_to_hour\x182 \x01(\x03R\rsuspectToHour\x12\x1c\n" +
+	"\tfitted_by\x18\xec\x04 \x01(\x03R\bfittedByJ\x04\b3\x104J\x04\b4\x105B-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_state_proto_rawDescOnce sync.Once

@@ -29,6 +29,7 @@ import (
 //	snapshot | reboot [empty|old] | skew by=S | lag by=S
 //	backup | restore | show-head from=N
 //	leap hours=H | stand-still until=T | set-time
+//	close [station=N] [from=T] [until=T] | open [station=N] [at=T]
 //
 // A pass is a whole contact, at any time. An uplink is half of one: the report
 // is kept until a downlink delivers it.
@@ -100,6 +101,8 @@ func (s *story) step(a args) error {
 		return s.hear(n, int(a.number("from", 0)), a.HasArg("again"))
 	case "revoke", "grant":
 		return s.tellVote(n, a)
+	case "close", "open":
+		return s.tellClosure(n, a)
 	case "leap":
 		s.leap(n, a.number("hours", 0)*hourS)
 	case "stand-still":
@@ -281,6 +284,7 @@ func (s *story) describe(n int, o *ledger.Order) string {
 	add(o.Mandate > escrow.FirstMandate, "mandate %d", o.Mandate)
 	add(o.Borrowed, "borrowed")
 	add(o.Cancelling, "cancelling")
+	add(o.Spoiled != 0, "spoiled by %s", o.Spoiled.Word())
 	add(o.Advice.GetBehindOrder() != "", "behind %s", o.Advice.GetBehindOrder())
 	add(o.Advice.GetCouldStart() != 0, "could start at %s", s.clock(o.Advice.GetCouldStart()))
 	return fmt.Sprintf("nation %d, order %s: %s", n, o.Request.Id, strings.Join(parts, ", "))

@@ -31,13 +31,13 @@ func (l *Ledger) strideFrom(s *stride, ln *lane, window escrow.Run, until int64,
 	}
 	s.lengthS = min(max(2*s.lengthS, firstStrideS), escrow.HourS)
 	next := min(window.Start+s.lengthS, s.end)
-	givers := l.book.Givers(ln.satellite, window)
+	givers := l.book.Givers(ln.satellite, ln.claim(window))
 	if givers == nil || inVain >= proofsEffort { // it is not the seconds that are too hard to prove
 		return next
 	}
 	if s.short {
-		for t := range l.book.Tenures(ln.satellite, escrow.Run{Start: window.Start, End: s.end}) {
-			return t.End
+		for t := range l.book.Tenures(ln.satellite, escrow.Run{Start: window.Start - ln.slewS, End: s.end - ln.slewS}) {
+			return t.End + ln.slewS
 		}
 	}
 	s.untried = slices.DeleteFunc(s.untried, func(nation int) bool { return slices.Contains(givers, nation) })

@@ -42,6 +42,9 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
 			l.survey(t.Unreachable)
 		}
+		if !slices.Equal(t.OldStations, l.totals.OldStations) {
+			l.totals.OldStations, l.contactsRevision = t.OldStations, l.totals.Revision
+		}
 		l.noteHeardStations()
 	}
 	if !slices.Equal(t.LastStarts, l.totals.LastStarts) { // surveyed or not, since a new leader keeps only those that are fresh
@@ -51,6 +54,8 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		l.store.Set(key(sealingPrefix, uint64(s.Start), uint64(s.Satellite), uint64(s.Station)), msg.Encode(s))
 	}
 	l.notePasses(t.Passes)
+	l.noteReaders()
+	moreSpoiled := l.tendSpoilage()
 	l.tendQueue()
 	work, pressing, first := tickOrders, pressingOrders, int(l.totals.NextLane)
 	for i := 0; i < len(l.lanes) && pressing > 0; i++ {
@@ -69,7 +74,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		}
 	}
 	l.outcome.Ticked, l.outcome.Behind = true, work == 0
-	return work == 0 || l.sweep(work) == work
+	return work == 0 || moreSpoiled || l.sweep(work) == work
 }
 
 // pressing returns the time before which windows can't wait for another tick. They can go up only
@@ -87,12 +92,16 @@ func (l *Ledger) seal(ln *lane, before int64, limit int) int {
 	if ln.unsealedFrom >= reach {
 		return 0
 	}
-	due := ln.serials(escrow.Run{Start: ln.unsealedFrom, End: reach}, limit, booking.unsealed)
+	due := ln.serials(escrow.Run{Start: ln.unsealedFrom, End: reach}, limit, func(b booking) bool {
+		return b.unsealed() && (b.Start <= l.Now() || !l.promises.awaits(b.serial))
+	})
 	first := l.nextPass(ln)
 	for _, serial := range due {
 		switch o := l.order(serial); {
 		case o.Start > l.Now():
 			l.move(o, msg.State_SEALED, &Event{Pass: first})
+		case o.Awaits != nil:
+			l.expire(o, msg.Reason_LOAN_UNCONFIRMED)
 		case l.LacksKey(ln.satellite):
 			l.expire(o, msg.Reason_NO_KEY)
 		default: // the nation was down, whatever passes there were
@@ -121,11 +130,11 @@ func (l *Ledger) reach(ln *lane) int64 {
 	own, all, spare := 0, 0, int64(0)
 	for c := range l.usable(ln) {
 		if all++; all == ownChances+1 {
-			spare = c.End
+			spare = ln.opens(c)
 		}
 		if l.owns(c) {
 			if own++; own > ownChances {
-				return c.End
+				return ln.opens(c)
 			}
 		}
 	}
@@ -212,11 +221,13 @@ func (l *Ledger) turnHour(was int64) {
 	kept := uint64(max(l.Settled()-l.totals.Policy.RetentionS, 0) / escrow.HourS)
 	l.totals.KeptFromHour = max(l.totals.KeptFromHour, int64(kept))
 	l.forgetDeeds(kept)
+	l.earmarks.forget(l.store, int64(kept))
 	l.forgetArrivals(kept)
 	l.repeatArrivals(was)
 	l.forgetUsage()
 	plannedFrom := min(kept, uint64(max(l.NextToSchedule()-ScheduleHours, 0)))
 	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, plannedFrom))
+	l.store.DeleteRange(key(replanPrefix), key(replanPrefix, plannedFrom))
 	l.store.DeleteRange(key(doubtedPrefix), key(doubtedPrefix, kept))
 	l.store.DeleteRange(key(shelvedPrefix), key(shelvedPrefix, plannedFrom))
 	l.store.DeleteRange(key(rivalPrefix), key(rivalPrefix, kept))
@@ -232,8 +243,10 @@ func (l *Ledger) turnHour(was int64) {
 	l.findOpposition()
 	l.countAgain()
 	if was/24 != l.hour()/24 {
+		l.republishFleet()
 		l.republishMotions()
 		l.republishTerms()
+		l.republishFlight()
 		l.testifyAgain()
 		l.republishLastDeed()
 		sayWire(l.store, l.self)

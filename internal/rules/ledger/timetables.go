@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
@@ -67,6 +66,9 @@ func (l *Ledger) republishTimetables() {
 		if t := l.archive().Timetable(l.self, hour); t != nil {
 			l.publish(&msg.Notice{About: &msg.Notice_Timetable{Timetable: t}})
 		}
+		if replans := slices.Collect(l.archive().replans(l.self, hour)); replans != nil {
+			l.publish(&msg.Notice{About: &msg.Notice_Replans{Replans: &msg.Replans{Replans: replans}}})
+		}
 	}
 }
 
@@ -122,6 +124,9 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 	}
 	if t.Hour >= l.hour()-1 {
 		l.indexTimetable(nation, t)
+		for r := range l.archive().replans(nation, t.Hour) {
+			l.indexReplan(nation, r, nil)
+		}
 	}
 	return nil
 }
@@ -166,17 +171,27 @@ func (l *Ledger) indexTimetable(nation int, t *msg.Timetable) {
 	if l.publishedTo[nation] != noStations {
 		l.publishedTo[nation] = max(l.publishedTo[nation], t.Hour+1)
 	}
+	l.orbits.refitted = l.orbits.refitted || t.Refitted
+	l.indexContacts(t.Contacts)
+}
+
+func (l *Ledger) indexContacts(contacts []*msg.Contact) {
 	l.contactsRevision = l.totals.Revision
-	for _, c := range t.Contacts {
+	for _, c := range contacts {
 		if l.charter.Station(int(c.Station)).OutOfService {
 			continue
 		}
 		ln, contact := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
-		i, _ := slices.BinarySearchFunc(ln.contacts, contact, func(a, b Contact) int {
-			return cmp.Or(cmp.Compare(a.Start, b.Start), a.Station-b.Station, cmp.Compare(a.End, b.End))
-		})
+		i, _ := slices.BinarySearchFunc(ln.contacts, contact, Contact.compare)
 		ln.contacts = slices.Insert(ln.contacts, i, contact)
 	}
+}
+
+func (l *Ledger) reloadContacts() {
+	for i := range l.lanes {
+		l.lanes[i].contacts = nil
+	}
+	l.loadContacts(l.store)
 }
 
 func (l *Ledger) loadContacts(r store.Reader) {
@@ -187,4 +202,5 @@ func (l *Ledger) loadContacts(r store.Reader) {
 	for k, value := range scan(r, timetablePrefix, uint64(max(l.hour()-1, 0))) {
 		l.indexTimetable(int(keyNumber(k, 1)), decode(value, new(msg.Timetable)))
 	}
+	l.loadReplans(r)
 }

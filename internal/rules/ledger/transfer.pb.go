@@ -277,7 +277,8 @@ func (x *FloorCount) GetDealt() []int64 {
 type Publish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signatures    []*Signature           `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`
-	Stalled       []uint64               `protobuf:"varint,2,rep,packed,name=stalled,proto3" json:"stalled,omitempty"` // deeds that have waited too long for their witnesses
+	Stalled       []uint64               `protobuf:"varint,2,rep,packed,name=stalled,proto3" json:"stalled,omitempty"`     // deeds that have waited too long for their witnesses
+	Holders       []int32                `protobuf:"zigzag32,500,rep,packed,name=holders,proto3" json:"holders,omitempty"` // by stalled deed: the nation whose earmark bars it, or -1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +323,13 @@ func (x *Publish) GetSignatures() []*Signature {
 func (x *Publish) GetStalled() []uint64 {
 	if x != nil {
 		return x.Stalled
+	}
+	return nil
+}
+
+func (x *Publish) GetHolders() []int32 {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -464,6 +472,7 @@ type Pleaded struct {
 	After         uint64                 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"` // 0 for its giver's first in that slot
 	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	Digest        []byte                 `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of its body
+	Receiver      int32                  `protobuf:"varint,520,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +547,13 @@ func (x *Pleaded) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Pleaded) GetReceiver() int32 {
+	if x != nil {
+		return x.Receiver
+	}
+	return 0
 }
 
 // Fetched brings deeds that others wait for, from a partner that need not be their giver.
@@ -675,12 +691,13 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"\n" +
 	"counted_at\x18\x01 \x01(\x03R\tcountedAt\x12\x12\n" +
 	"\x04kept\x18\x02 \x03(\x03R\x04kept\x12\x14\n" +
-	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\"]\n" +
+	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\"x\n" +
 	"\aPublish\x128\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\v2\x18.boreal.ledger.SignatureR\n" +
 	"signatures\x12\x18\n" +
-	"\astalled\x18\x02 \x03(\x04R\astalled\"k\n" +
+	"\astalled\x18\x02 \x03(\x04R\astalled\x12\x19\n" +
+	"\aholders\x18\xf4\x03 \x03(\x11R\aholders\"k\n" +
 	"\tSignature\x12\x12\n" +
 	"\x04deed\x18\x01 \x01(\x04R\x04deed\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
@@ -689,14 +706,15 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12,\n" +
-	"\x05deeds\x18\x04 \x03(\v2\x16.boreal.ledger.PleadedR\x05deeds\"\x9b\x01\n" +
+	"\x05deeds\x18\x04 \x03(\v2\x16.boreal.ledger.PleadedR\x05deeds\"\xb8\x01\n" +
 	"\aPleaded\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12\x18\n" +
 	"\amandate\x18\x03 \x01(\rR\amandate\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"I\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1b\n" +
+	"\breceiver\x18\x88\x04 \x01(\x05R\breceiver\"I\n" +
 	"\aFetched\x12$\n" +
 	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\x12\x18\n" +
 	"\achecked\x18\x02 \x01(\bR\achecked\"S\n" +

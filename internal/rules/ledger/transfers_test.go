@@ -177,7 +177,7 @@ func TestADeedThatItsGiverWithholdsIsFetchedFromWhoeverPassedItOn(t *testing.T) 
 	passed := w.give(1, &ledger.Give{Id: "b", Receiver: 2, Hour: hour, EnergyJ: shareJ + 500})
 	w.must(passed.Err)
 	w.must(w.do(1, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: 1}}}).Err)
-	if deeds := w.nations[1].DeedsFor(0, &msg.DeedsHeld{Hour: hour}); len(deeds) != 2 {
+	if deeds := w.nations[1].DeedsFor(2, 0, &msg.DeedsHeld{Hour: hour}); len(deeds) != 2 {
 		t.Errorf("nation 1 would send %d deeds, and not just the two that are published", len(deeds))
 	}
 	arrived := func() (gainedJ int64, told bool) {
@@ -189,7 +189,7 @@ func TestADeedThatItsGiverWithholdsIsFetchedFromWhoeverPassedItOn(t *testing.T) 
 		t.Errorf("while the deed waits, nation 2 has gained %d J, and nation 1 is told that it arrived: %t", gainedJ, told)
 	}
 	for _, lack := range w.nations[2].Lacking() {
-		fetched := &ledger.Fetched{Deeds: w.nations[lack.Giver].DeedsFor(lack.Satellite, w.nations[2].Holds(lack.Slot))}
+		fetched := &ledger.Fetched{Deeds: w.nations[lack.Giver].DeedsFor(2, lack.Satellite, w.nations[2].Holds(lack.Slot))}
 		w.must(w.do(2, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}).Err)
 	}
 	if gainedJ, told := arrived(); gainedJ != shareJ+501 || !told || len(w.nations[2].Lacking()) > 0 {

@@ -51,6 +51,7 @@ func (l *Ledger) changeVoices(before *escrow.Voices) {
 		case nation == l.self:
 			l.totals.SaysHad, l.totals.SaysClosed = nil, false
 		default:
+			l.fleetVotes.Forget(l.store, nation)
 			l.store.Set(key(newVoicePrefix, uint64(nation)), []byte{})
 			l.followNewVoice(nation)
 		}

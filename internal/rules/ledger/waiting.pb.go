@@ -27,8 +27,12 @@ const (
 type Admit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"` // the first FewSightings of its target, or all if there are fewer
-	Follows       bool                   `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`    // it is in one desk's batch with the Admit before it, and is decided after that
+	Sightings     []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`                             // the first FewSightings of its target, or all if there are fewer
+	Follows       bool                   `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`                                // it is in one desk's batch with the Admit before it, and is decided after that
+	MustNotWait   bool                   `protobuf:"varint,580,opt,name=must_not_wait,json=mustNotWait,proto3" json:"must_not_wait,omitempty"` // its token has too many orders waiting, so it is turned away unless it can be answered at once
+	Searched      *Bounds                `protobuf:"bytes,600,opt,name=searched,proto3" json:"searched,omitempty"`                             // if the sightings are all that there are in this span
+	Darkness      *Darkness              `protobuf:"bytes,601,opt,name=darkness,proto3" json:"darkness,omitempty"`
+	Sky           uint64                 `protobuf:"fixed64,602,opt,name=sky,proto3" json:"sky,omitempty"` // the Digest of the orbits that were searched
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +88,34 @@ func (x *Admit) GetFollows() bool {
 	return false
 }
 
+func (x *Admit) GetMustNotWait() bool {
+	if x != nil {
+		return x.MustNotWait
+	}
+	return false
+}
+
+func (x *Admit) GetSearched() *Bounds {
+	if x != nil {
+		return x.Searched
+	}
+	return nil
+}
+
+func (x *Admit) GetDarkness() *Darkness {
+	if x != nil {
+		return x.Darkness
+	}
+	return nil
+}
+
+func (x *Admit) GetSky() uint64 {
+	if x != nil {
+		return x.Sky
+	}
+	return 0
+}
+
 // Waiting is an order that has no answer yet. It is not saved, and has no serial.
 type Waiting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -91,8 +123,9 @@ type Waiting struct {
 	Request       *Request               `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Sightings     []*Sighting            `protobuf:"bytes,3,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	By            string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
-	After         uint64                 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"` // the turn of the order that must be decided first, if any
-	Short         bool                   `protobuf:"varint,6,opt,name=short,proto3" json:"short,omitempty"` // it lacked quota on the satellite that it names
+	After         uint64                 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`                                     // the turn of the order that must be decided first, if any
+	Short         bool                   `protobuf:"varint,6,opt,name=short,proto3" json:"short,omitempty"`                                     // it lacked quota on the satellite that it names
+	AllSightings  bool                   `protobuf:"varint,600,opt,name=all_sightings,json=allSightings,proto3" json:"all_sightings,omitempty"` // its range has no others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,19 +202,28 @@ func (x *Waiting) GetShort() bool {
 	return false
 }
 
+func (x *Waiting) GetAllSightings() bool {
+	if x != nil {
+		return x.AllSightings
+	}
+	return false
+}
+
 // Decide proposes the outcome of an order that waits.
 type Decide struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Turn  uint64                 `protobuf:"varint,1,opt,name=turn,proto3" json:"turn,omitempty"`
 	// A grant: the start of a window, and the satellite and range that it was found in. If the nation
 	// could not grant just that window, the order goes on waiting.
-	Start  int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Within *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
+	Start    int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Within   *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
+	Promised *Promised `protobuf:"bytes,520,opt,name=promised,proto3" json:"promised,omitempty"` // on which that grant may rest
 	// Without a start, the order is answered as by a Submit of these sightings.
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	Missing   *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped
 	// Someone was missing when the leader looked. If nobody is now, a loan may have become possible, so the order goes on waiting.
-	Retryable     bool `protobuf:"varint,6,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Retryable     bool      `protobuf:"varint,6,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Darkness      *Darkness `protobuf:"bytes,600,opt,name=darkness,proto3" json:"darkness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +279,13 @@ func (x *Decide) GetWithin() *Sighting {
 	return nil
 }
 
+func (x *Decide) GetPromised() *Promised {
+	if x != nil {
+		return x.Promised
+	}
+	return nil
+}
+
 func (x *Decide) GetSightings() []*Sighting {
 	if x != nil {
 		return x.Sightings
@@ -258,6 +307,60 @@ func (x *Decide) GetRetryable() bool {
 	return false
 }
 
+func (x *Decide) GetDarkness() *Darkness {
+	if x != nil {
+		return x.Darkness
+	}
+	return nil
+}
+
+// A Darkness says that an order has no sighting for want of light.
+type Darkness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of its first sighting after its range. If there is none within the horizon, it is
+	// when the sun is next high enough beyond that, or 0 if it never is.
+	NextLight     int64 `protobuf:"varint,1,opt,name=next_light,json=nextLight,proto3" json:"next_light,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Darkness) Reset() {
+	*x = Darkness{}
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Darkness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Darkness) ProtoMessage() {}
+
+func (x *Darkness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Darkness.ProtoReflect.Descriptor instead.
+func (*Darkness) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Darkness) GetNextLight() int64 {
+	if x != nil {
+		return x.NextLight
+	}
+	return 0
+}
+
 // Restate says which lenders a queued order now waits for in vain, if any.
 type Restate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +372,7 @@ type Restate struct {
 
 func (x *Restate) Reset() {
 	*x = Restate{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +384,7 @@ func (x *Restate) String() string {
 func (*Restate) ProtoMessage() {}
 
 func (x *Restate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +397,7 @@ func (x *Restate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restate.ProtoReflect.Descriptor instead.
 func (*Restate) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Restate) GetSerial() uint64 {
@@ -315,25 +418,35 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/order.proto\"\x8a\x01\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\xac\x02\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
-	"\afollows\x18\x03 \x01(\bR\afollows\"\xc2\x01\n" +
+	"\afollows\x18\x03 \x01(\bR\afollows\x12#\n" +
+	"\rmust_not_wait\x18\xc4\x04 \x01(\bR\vmustNotWait\x122\n" +
+	"\bsearched\x18\xd8\x04 \x01(\v2\x15.boreal.ledger.BoundsR\bsearched\x124\n" +
+	"\bdarkness\x18\xd9\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12\x11\n" +
+	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\"\xe8\x01\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05short\x18\x06 \x01(\bR\x05short\"\xea\x01\n" +
+	"\x05short\x18\x06 \x01(\bR\x05short\x12$\n" +
+	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\xd6\x02\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
-	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x125\n" +
+	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x124\n" +
+	"\bpromised\x18\x88\x04 \x01(\v2\x17.boreal.ledger.PromisedR\bpromised\x125\n" +
 	"\tsightings\x18\x04 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x120\n" +
 	"\amissing\x18\x05 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\x1c\n" +
-	"\tretryable\x18\x06 \x01(\bR\tretryable\"S\n" +
+	"\tretryable\x18\x06 \x01(\bR\tretryable\x124\n" +
+	"\bdarkness\x18\xd8\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\")\n" +
+	"\bDarkness\x12\x1d\n" +
+	"\n" +
+	"next_light\x18\x01 \x01(\x03R\tnextLight\"S\n" +
 	"\aRestate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\amissing\x18\x02 \x01(\v2\x16.boreal.ledger.MissingR\amissingB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
@@ -350,30 +463,37 @@ func file_internal_rules_ledger_waiting_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_waiting_proto_rawDescData
 }
 
-var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Admit)(nil),    // 0: boreal.ledger.Admit
 	(*Waiting)(nil),  // 1: boreal.ledger.Waiting
 	(*Decide)(nil),   // 2: boreal.ledger.Decide
-	(*Restate)(nil),  // 3: boreal.ledger.Restate
-	(*Request)(nil),  // 4: boreal.ledger.Request
-	(*Sighting)(nil), // 5: boreal.ledger.Sighting
-	(*Missing)(nil),  // 6: boreal.ledger.Missing
+	(*Darkness)(nil), // 3: boreal.ledger.Darkness
+	(*Restate)(nil),  // 4: boreal.ledger.Restate
+	(*Request)(nil),  // 5: boreal.ledger.Request
+	(*Sighting)(nil), // 6: boreal.ledger.Sighting
+	(*Bounds)(nil),   // 7: boreal.ledger.Bounds
+	(*Promised)(nil), // 8: boreal.ledger.Promised
+	(*Missing)(nil),  // 9: boreal.ledger.Missing
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
-	4, // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
-	5, // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
-	4, // 2: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
-	5, // 3: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
-	5, // 4: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	5, // 5: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	6, // 6: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	6, // 7: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
+	6,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
+	7,  // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
+	3,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
+	5,  // 4: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
+	6,  // 5: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 6: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
+	8,  // 7: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
+	6,  // 8: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 9: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	3,  // 10: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	9,  // 11: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
@@ -381,6 +501,7 @@ func file_internal_rules_ledger_waiting_proto_init() {
 	if File_internal_rules_ledger_waiting_proto != nil {
 		return
 	}
+	file_internal_rules_ledger_earmark_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -388,7 +509,7 @@ func file_internal_rules_ledger_waiting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_waiting_proto_rawDesc), len(file_internal_rules_ledger_waiting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,6 +63,7 @@ func OpenPlea(c *charter.Charter, mandates *escrow.Mandates, signed *msg.Signed)
 		digest := sha256.Sum256(body)
 		w.Deeds = append(w.Deeds, &Pleaded{
 			Satellite: int32(d.Satellite), Hour: d.Hour, Mandate: d.ID.Mandate, After: d.After.Number, Number: d.ID.Number, Digest: digest[:],
+			Receiver: int32(d.Receiver),
 		})
 	}
 	return w, plea.Deeds, nil
@@ -148,10 +149,15 @@ func recordedKin(r store.Reader, w *Witness, d *Pleaded) uint64 {
 // mayRecord judges a new deed that has no rival.
 func (l *Ledger) mayRecord(r store.Reader, w *Witness, d *Pleaded) bool {
 	giver, satellite := int(w.Giver), int(d.Satellite)
-	mandate, live := l.mandates.Current(giver, satellite)
+	mandate, _ := l.mandates.Current(giver, satellite)
 	signedPlea := func(key ed25519.PublicKey) bool { return bytes.Equal(key, w.Key) }
-	return live && w.Mandate == mandate && d.Mandate <= mandate && slices.ContainsFunc(l.mandates.Keys(giver, satellite, mandate), signedPlea) &&
-		!l.Opposes(giver, satellite) &&
-		d.Hour >= max(l.totals.KeptFromHour, l.life.WitnessFromHour(l.charter.HorizonS)) && d.Hour <= l.horizon()/escrow.HourS+witnessSlackHours &&
-		recordedKin(r, w, d) < escrow.MaxDeeds && l.usage.bytes[witnessedFor.of(giver)] < loanBytesADay
+	return w.Mandate == mandate && d.Mandate <= mandate && slices.ContainsFunc(l.mandates.Keys(giver, satellite, mandate), signedPlea) &&
+		l.signsIn(giver, escrow.Slot{Satellite: satellite, Hour: d.Hour}) && l.earmarks.holder(w.Giver, d) == escrow.Nobody && recordedKin(r, w, d) < escrow.MaxDeeds
+}
+
+// signsIn reports whether the nation would record any new deed of a giver's in a slot.
+func (l *Ledger) signsIn(giver int, slot escrow.Slot) bool {
+	_, live := l.mandates.Current(giver, slot.Satellite)
+	return live && !l.Opposes(giver, slot.Satellite) && l.usage.bytes[witnessedFor.of(giver)] < loanBytesADay &&
+		slot.Hour >= max(l.totals.KeptFromHour, l.life.WitnessFromHour(l.charter.HorizonS)) && slot.Hour <= l.horizon()/escrow.HourS+witnessSlackHours
 }

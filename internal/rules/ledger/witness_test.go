@@ -199,7 +199,7 @@ func TestADeedThatRestsOnTheReceiversUnpublishedOneIsRefused(t *testing.T) {
 }
 
 // A thief has taken the place of nation 2's first deed in the witnesses' records.
-func TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled(t *testing.T) {
+func TestARefusedDeedHoldsUpOnlyItsOwnSlot(t *testing.T) {
 	w := newWorldOfTwoSatellites(t)
 	thiefs := w.spanning(0, 1, 99)
 	w.bestOf(thiefs)
@@ -211,15 +211,18 @@ func TestARefusedDeedHoldsUpOthersOnlyUntilItIsStalled(t *testing.T) {
 		return w.nations[0].Book().Balance(satellite, hour, 0).EnergyJ - w.charter.Share(satellite, 0).EnergyJ
 	}
 	w.must(errors.Join(give("", 0, thiefs.Hour), give("", 0, thiefs.Hour), give("", 1, thiefs.Hour)))
-	if gainedJ(1, thiefs.Hour) != 0 {
-		t.Error("a deed overtook one that may be about to come, whose borrower would then stop waiting")
+	if gainedJ(1, thiefs.Hour) != 1 || gainedJ(0, thiefs.Hour) != 0 {
+		t.Error("it should hold up the later deed of its slot, and no other")
 	}
 	w.do(2, &ledger.Command{Does: &ledger.Command_Publish{Publish: &ledger.Publish{Stalled: []uint64{1}}}})
 	if gainedJ(1, thiefs.Hour) != 1 || gainedJ(0, thiefs.Hour) != 0 || len(w.nations[2].Pending()) != 2 {
 		t.Error("once it is stalled, it should hold up the later deed of its slot, and no other")
 	}
-	if err := give("", 0, thiefs.Hour+1); !errors.Is(err, ledger.ErrStalled) {
-		t.Errorf("a loan on that satellite: %v", err)
+	if err := give("", 0, thiefs.Hour); !errors.Is(err, ledger.ErrStalled) {
+		t.Errorf("a loan in that slot: %v", err)
+	}
+	if w.must(give("", 0, thiefs.Hour+2)); gainedJ(0, thiefs.Hour+2) != 1 {
+		t.Error("a loan of another hour did not arrive")
 	}
 	if w.must(give("by hand", 0, thiefs.Hour+1)); gainedJ(0, thiefs.Hour+1) != 1 {
 		t.Error("an administrator's gift of another hour did not arrive")

@@ -57,8 +57,8 @@ func (v View) Ahead(satellite int, lenders Nations) Wants {
 // that need several lenders, with no separate model for any of them.
 func (v View) rehearse(satellite int, withinS int64, lenders Nations) (r rehearsal) {
 	expected := v.Memory.expect(v.Ledger, satellite, withinS)
-	// On a stalled satellite, what a wrong guess left over could be neither lent nor given back.
-	if len(expected) < leastExpected || v.Ledger.Stalled(satellite) {
+	// Where deeds stall, what a wrong guess left over could be neither lent nor given back.
+	if len(expected) < leastExpected || v.Ledger.Stalled(escrow.Slot{Satellite: satellite, Hour: expected[0].Range.Start / escrow.HourS}) {
 		return r
 	}
 	supply := v.Supply(nil)
@@ -71,11 +71,16 @@ func (v View) rehearse(satellite int, withinS int64, lenders Nations) (r rehears
 		}
 		slot := b.Slots()[0]
 		budget := escrow.Excess(b.Budget, m.pool(slot).holders[m.self].budget)
-		seconds := b.Window.Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Window).Len()
+		var seconds int64
+		if order.scattered {
+			m.takeBudget(slot, b.Budget, lenders, r.wants)
+		} else {
+			seconds = b.Claim().Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Claim()).Len()
+			m.Take(b, lenders, r.wants)
+		}
 		if budget != (charter.Budget{}) || seconds > 0 {
 			r.helped, r.budget, r.seconds = r.helped+1, escrow.Plus(r.budget, budget), r.seconds+seconds
 		}
-		m.Take(b, lenders, r.wants)
 	}
 	for _, want := range r.wants {
 		r.lastCall = r.lastCall || want.LastCall
@@ -90,7 +95,7 @@ func (v View) betterNextHour(slot escrow.Slot, d ledger.Demand) bool {
 	fitsDeal := func(hour int64) bool {
 		within := d.Range.Clip(escrow.Hour(hour))
 		for block := range v.Ledger.Charter().Dealt(d.Satellite, self, within.Start, within.End) {
-			if block.End-block.Start >= d.DurationS {
+			if block.End-block.Start >= d.SlewS+d.DurationS {
 				return true
 			}
 		}

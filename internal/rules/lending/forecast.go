@@ -49,12 +49,13 @@ func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expecte
 	from := max(l.Earliest(satellite), l.LaneEnd(satellite))
 	for i := range count {
 		s := recent[len(recent)-1-i%len(recent)]
-		if !s.Short() && s.Range.End > s.at+plannedS {
+		// An order for exact seconds nearly always waits for those, and its budget comes with them.
+		if s.Range.Len() == s.DurationS || !s.Short() && s.Range.End > s.at+plannedS {
 			continue
 		}
 		at := l.Now() + int64(float64(i)/perS)
 		if sharing[s.Range.End] == 1 {
-			if s.Range.Len() < narrowS {
+			if s.scattered = s.Range.Len() < narrowS; s.scattered {
 				s.Range.Start += at - s.at
 			}
 			s.Range.End += at - s.at

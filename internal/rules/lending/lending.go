@@ -93,6 +93,9 @@ func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 	if v.mirrors(nation) {
 		held = held.Minus(v.Mirror.Claimed(nation, slot.Satellite, slot.Hour))
 	}
+	if closed := v.Ledger.Closed(slot.Satellite); closed != nil {
+		held = held.Minus(closed)
+	}
 	return held.Within(escrow.Run{Start: v.Ledger.Now(), End: escrow.Hour(slot.Hour).End})
 }
 

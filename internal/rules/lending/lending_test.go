@@ -97,14 +97,19 @@ func TestNoLastCallTakesAReserve(t *testing.T) {
 	}
 }
 
-func TestOneOrderLongerThanABlockBringsTheSecondsForTheNext(t *testing.T) {
-	a := newAccord(t)
-	first := a.Request(70, 0)
-	a.deliver(0, a.asksFor(0, first))
-	later := a.Request(70, 0)
-	later.NotBefore += 3000
-	if !a.Submit(0, first) || !a.Submit(0, later) {
-		t.Error("an order elsewhere in the hour would have had to wait too")
+func TestALongOrderBorrowsItsWindowAndAtMostAMargin(t *testing.T) {
+	const durationS = 70
+	for earlierOrders, mostS := range map[int]int64{0: durationS, 10: durationS + 120} {
+		a := newAccord(t)
+		heldS := func() int64 { return a.Nations[0].Ledger.Book().Held(0, a.Slot.Hour, 0).Len() }
+		for range earlierOrders {
+			a.Submit(0, a.Request(1, 0))
+		}
+		r, dealtS := a.Request(durationS, 0), heldS()
+		a.deliver(0, a.asksFor(0, r))
+		if granted := a.Submit(0, r); !granted || heldS()-dealtS > mostS {
+			t.Errorf("after %d orders it is granted: %t, and borrowed %d s", earlierOrders, granted, heldS()-dealtS)
+		}
 	}
 }
 

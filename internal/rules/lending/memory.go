@@ -27,11 +27,14 @@ type Memory struct {
 	recent  [][]seen // by satellite, oldest first
 	stirred map[int]struct{}
 	spent   map[Source]remark
+	floors  map[fleetHour]floorRemark
 }
 
 type seen struct {
 	at int64
 	ledger.Demand
+	// scattered says of an expected order that its range is narrow, and may lie anywhere near there. Only its budget can be foreseen.
+	scattered bool
 }
 
 // A remark is what a lender has said that it has run out of.
@@ -50,7 +53,14 @@ const (
 
 // NewMemory returns an empty memory.
 func NewMemory(c *charter.Charter) *Memory {
-	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}}
+	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}, floors: map[fleetHour]floorRemark{}}
+}
+
+// Follow makes room for the satellites that a later edition of the charter has added.
+func (m *Memory) Follow(c *charter.Charter) {
+	if added := len(c.Satellites) - len(m.recent); added > 0 {
+		m.charter, m.recent = c, append(m.recent, make([][]seen, added)...)
+	}
 }
 
 // Observe notes the nation's orders, granted or not.
@@ -58,6 +68,7 @@ func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 	if now < m.now { // the time has been set back
 		clear(m.recent)
 		clear(m.spent)
+		clear(m.floors)
 	}
 	m.now = now
 	for _, d := range demand {
@@ -68,7 +79,7 @@ func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 		for len(recent) > 0 && recent[0].at+staleS < now {
 			recent = recent[1:]
 		}
-		m.recent[d.Satellite], m.stirred[d.Satellite] = append(recent, seen{now, d}), struct{}{}
+		m.recent[d.Satellite], m.stirred[d.Satellite] = append(recent, seen{at: now, Demand: d}), struct{}{}
 	}
 }
 
@@ -91,6 +102,7 @@ func (m *Memory) NoteSpent(now int64, from Source, lastCall bool) {
 // Forget drops the remarks that have run out.
 func (m *Memory) Forget(now int64) {
 	maps.DeleteFunc(m.spent, func(_ Source, r remark) bool { return r.until <= now })
+	maps.DeleteFunc(m.floors, func(_ fleetHour, r floorRemark) bool { return r.until <= now })
 }
 
 // said returns what a lender has lately said that it lacks of a slot.

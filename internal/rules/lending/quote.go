@@ -31,15 +31,24 @@ type Quote struct {
 	later    bool
 	lastDeed uint64
 	credits  int
+	// Unwitnessed says that the lender's deeds there get no quorum, and Holder whose earmark is the cause, or escrow.Nobody.
+	Unwitnessed bool
+	Holder      int
+	asGiven     *Quote // if this one has promised quota added
 }
 
 // Quotes has the quotes that a Market believes.
 type Quotes map[Source]*Quote
 
+// mostLengths bounds the lengths of order that a lender may give counts for.
+const mostLengths = 64
+
 // NewQuote reads a lender's word on an hour, which may be hostile or nil.
 func NewQuote(s *msg.Spare, hour int64) *Quote {
-	const mostLengths = 64
 	q := &Quote{later: s.GetLater() || s.GetUnwitnessed(), lastDeed: s.GetLastDeed(), credits: int(s.GetCredits())}
+	if q.Unwitnessed, q.Holder = s.GetUnwitnessed(), escrow.Nobody; q.Unwitnessed && s.Holder != nil {
+		q.Holder = int(*s.Holder)
+	}
 	if s == nil || s.Refused {
 		q.credits = math.MaxInt
 	}
@@ -51,6 +60,21 @@ func NewQuote(s *msg.Spare, hour int64) *Quote {
 		}}
 	}
 	return q
+}
+
+// Promising returns the quote as its lender gave it, plus what that has debited for the nation and has yet to come.
+func (q *Quote) Promising(promised escrow.Bundle) *Quote {
+	if q = cmp.Or(q.asGiven, q); promised.Empty() {
+		return q
+	}
+	more := *q
+	more.asGiven, more.spare = q, escrow.Bundle{Time: union(q.spare.Time, promised.Time), Budget: escrow.Plus(q.spare.Budget, promised.Budget)}
+	if q.floor != nil {
+		headroom := *q.floor.Headroom
+		headroom.Kept = headroom.Kept.Minus(promised.Time)
+		more.floor = &floor{Headroom: &headroom}
+	}
+	return &more
 }
 
 // A Standing says whether a refusal may rest on a quote.
@@ -96,15 +120,15 @@ type floor struct {
 }
 
 // barredStarts returns where a window of some length can't start, since it would take too much of the lender's seconds.
-func (f *floor) barredStarts(seconds escrow.Runs, durationS int64) escrow.Runs {
+func (f *floor) barredStarts(seconds escrow.Runs, slewS, durationS int64) escrow.Runs {
 	barred, known := f.barred[durationS]
 	if known {
 		return barred
 	}
 	start := int64(0)
 	for _, run := range seconds.Intersect(f.Kept) {
-		for start = max(start, run.Start-durationS+1); start < run.End; start++ {
-			if !f.Allows(seconds.Within(escrow.Run{Start: start, End: start + durationS})) {
+		for start = max(start, run.Start-durationS+1); start < run.End+slewS; start++ {
+			if !f.Allows(seconds.Within(escrow.Run{Start: start - slewS, End: start + durationS})) {
 				barred.Add(escrow.Run{Start: start, End: start + 1})
 			}
 		}
@@ -133,10 +157,13 @@ func spans(runs escrow.Runs) (spans []*msg.Span) {
 
 // union returns the seconds that are in any of some sets.
 func union(sets ...escrow.Runs) (all escrow.Runs) {
-	runs := slices.Concat(sets...)
-	slices.SortFunc(runs, func(a, b escrow.Run) int { return cmp.Compare(a.Start, b.Start) })
-	for _, run := range runs {
-		all.Add(run)
+	if half := len(sets) / 2; half > 1 {
+		return union(sets[:half]...).Plus(union(sets[half:]...))
+	}
+	for _, set := range sets {
+		if len(set) > 0 {
+			all = all.Plus(set)
+		}
 	}
 	return all
 }

@@ -2,6 +2,7 @@ package lending
 
 import (
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -17,10 +18,13 @@ type Supply struct {
 
 // A stock is the supply of one slot, by nation.
 type stock struct {
-	budgets  []charter.Budget
-	cushions []charter.Budget // besides, for a last call or an order that waits
-	willing  Nations
-	times    map[int]escrow.Runs // those that have been needed
+	budgets   []charter.Budget
+	cushions  []charter.Budget // besides, for a last call or an order that waits
+	overdrawn charter.Budget   // what the nation's orders await beyond all that, which any further order must make up first
+	borrowing Nations          // those that hold more than their shares, and so are about to use what they have
+	willing   Nations
+	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
+	times     map[int]escrow.Runs      // those that have been needed
 }
 
 // Supply returns the supply for orders that wait. It counts some deeds that the ledger is about to take in.
@@ -51,9 +55,16 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 	for _, d := range s.arrived[slot] {
 		st.budgets[self] = escrow.Plus(st.budgets[self], d.Budget)
 	}
+	if overdrawn := l.Overdrawn(slot); !s.ahead {
+		st.budgets[self], st.overdrawn = escrow.Excess(st.budgets[self], overdrawn), escrow.Excess(overdrawn, st.budgets[self])
+	}
 	for partner := range nations {
-		// One that is borrowing itself is troubled only for an order that waits.
-		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && v.hasBorrowed(partner, slot) {
+		if v.hasBorrowed(partner, slot) {
+			st.borrowing.Add(partner)
+		}
+		room := v.likelyHeadroom(Source{partner, slot})
+		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.
+		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (st.borrowing.Has(partner) || room != nil) {
 			continue
 		}
 		st.willing.Add(partner)
@@ -62,6 +73,12 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		free, said := v.freeBudget(partner, slot), v.Memory.said(l.Now(), Source{partner, slot})
 		if said == noLack || !s.ahead && v.hasLent(self, slot) {
 			st.budgets[partner] = escrow.Excess(free, v.cushion(partner, slot.Satellite))
+		}
+		if room != nil {
+			if st.headrooms == nil {
+				st.headrooms = map[int]*ledger.Headroom{}
+			}
+			st.headrooms[partner], st.budgets[partner] = room, escrow.Least(st.budgets[partner], room.Budget)
 		}
 		if !s.ahead || said != noCushion {
 			st.cushions[partner] = escrow.Excess(escrow.Excess(free, l.Reserve(slot.Satellite, partner)), st.budgets[partner])
@@ -83,6 +100,9 @@ func (s *Supply) time(slot escrow.Slot, nation int) escrow.Runs {
 			for _, tenure := range d.Time {
 				time.Add(tenure.Run)
 			}
+		}
+		if len(s.arrived[slot]) > 0 { // orders may have been granted on a promised one already
+			time = time.Minus(s.view.Ledger.Claimed(slot.Satellite, slot.Hour).Time)
 		}
 	case st.willing.Has(nation):
 		time = s.view.spareTime(nation, slot)

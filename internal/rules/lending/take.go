@@ -12,12 +12,10 @@ import (
 const (
 	// MaxWants bounds an ask.
 	MaxWants = 256
-	// marginS is asked for on either side of a window. The exact shortfall would
-	// bring the borrower back for its next order.
-	marginS = 60
-	// A window that spans this many nations' seconds can't be pieced together from
-	// margins, so the nation asks for the whole hour.
-	manyHolders = 3
+	// On a busy satellite, a window's lenders are also asked for what they have within marginS of it. The exact
+	// shortfall would bring the borrower back for its next order. On a quiet one, a margin would only have to go back.
+	marginS    = 60
+	busyOrders = 16 // within aheadS
 	// When seconds are asked for along with a budget, one block in so many is left for the lender's cushion.
 	keptEvery = 4
 )
@@ -62,40 +60,46 @@ func (m *Market) Asked(from Source, want Want) {
 func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
 	slots := b.Slots()
 	for _, slot := range slots {
-		m.takeTime(slot, b.Window.Clip(escrow.Hour(slot.Hour)), lenders, wants)
+		m.takeTime(slot, b, lenders, wants)
 	}
 	m.takeBudget(slots[0], b.Budget, lenders, wants)
 }
 
-func (m *Market) takeTime(slot escrow.Slot, window escrow.Run, lenders Nations, wants Wants) {
+// withMargin returns a booking's window, and the seconds around it that more such orders could soon use.
+func (m *Market) withMargin(b Booking) escrow.Run {
+	v := m.supply.view
+	if !m.supply.ahead && aheadS*v.Memory.rate(b.Satellite, v.Ledger.Now()) < busyOrders {
+		return b.Window
+	}
+	return b.Range.Clip(escrow.Run{Start: max(b.Window.Start-marginS, v.Ledger.LaneEnd(b.Satellite)), End: b.Window.End + marginS})
+}
+
+func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wants) {
+	window := b.Claim().Clip(escrow.Hour(slot.Hour))
 	if m.seconds(slot, Nations{}).Covers(window) {
 		lenders = Nations{}
 	}
-	p, holders := m.timedPool(slot, lenders), 0
-	for nation := range p.holders {
-		holders += min(len(p.holders[nation].time.Within(window)), 1)
-	}
-	around := escrow.Run{Start: window.Start - marginS, End: window.End + marginS}
-	if holders >= manyHolders {
-		around = escrow.Hour(slot.Hour)
-	}
-	around.Start = min(window.Start, max(around.Start, m.supply.view.Ledger.LaneEnd(slot.Satellite)))
+	p := m.timedPool(slot, lenders)
 	for nation := range p.holders {
 		h := &p.holders[nation]
 		taken := h.time.Within(window)
-		if nation != m.self && lenders.Has(nation) && (len(taken.Minus(h.asked.Time)) > 0 || holders >= manyHolders) {
+		if len(taken) == 0 {
+			continue
+		}
+		if nation != m.self && lenders.Has(nation) && len(taken.Minus(h.asked.Time)) > 0 {
 			want := Want{Bundle: escrow.Bundle{Time: taken.Minus(h.asked.Time)}}
 			if h.floor == nil { // or the margin might use up what the floor allows
-				want.Margin = h.time.Within(around).Minus(h.asked.Time)
+				want.Margin = h.time.Within(m.withMargin(b)).Minus(h.asked.Time)
 			}
 			if from := (Source{nation, slot}); len(want.Time)+len(want.Margin) > 0 {
 				wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time, want.Margin)
 			}
 		}
-		if len(taken) > 0 {
-			if h.time = h.time.Minus(taken); h.floor != nil {
-				h.floor = &floor{Headroom: h.floor.Without(taken)}
-			}
+		if !h.ownsTime {
+			h.time, h.ownsTime = slices.Clone(h.time), true
+		}
+		if h.time.Remove(window); h.floor != nil {
+			h.floor = &floor{Headroom: h.floor.Without(taken)}
 		}
 	}
 	for lenders, all := range p.anyones {
@@ -107,6 +111,7 @@ func (m *Market) takeTime(slot escrow.Slot, window escrow.Run, lenders Nations, 
 // takeBudget spends the nation's own first, then what has been asked for, then what lenders have spare, and last their cushions.
 func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Nations, wants Wants) {
 	p := m.pool(slot)
+	need, p.overdrawn = escrow.Plus(need, p.overdrawn), charter.Budget{}
 	draw := func(from *charter.Budget, most charter.Budget) charter.Budget {
 		taken := escrow.Least(escrow.Least(need, most), *from)
 		need, *from = escrow.Minus(need, taken), escrow.Minus(*from, taken)
@@ -121,6 +126,9 @@ func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Natio
 	}
 	for need != (charter.Budget{}) {
 		lender, spare := m.nextLender(slot, need, lenders, wants, false)
+		if _, askedAnyway := wants[Source{lender, slot}]; !askedAnyway && !m.supply.ahead {
+			lender = m.ownLender(slot, need, lenders, lender)
+		}
 		if !spare {
 			var found bool
 			if lender, found = m.nextLender(slot, need, lenders, nil, true); !found {
@@ -167,6 +175,25 @@ func (m *Market) nextLender(slot escrow.Slot, need charter.Budget, lenders Natio
 		}
 	}
 	return best, found
+}
+
+// ownLender shares out the idle lenders that can spare all of a need among a slot's borrowers, so that two seldom
+// ask the same one at once. It returns the nation's, or another lender if there is none.
+func (m *Market) ownLender(slot escrow.Slot, need charter.Budget, lenders Nations, other int) int {
+	borrowing, rank := m.supply.stock(slot).borrowing, 0
+	var idle []int
+	for nation, h := range m.pools[slot].holders {
+		if borrowing.Has(nation) && nation < m.self {
+			rank++
+		}
+		if nation != m.self && lenders.Has(nation) && !borrowing.Has(nation) && escrow.Covers(h.budget, need) {
+			idle = append(idle, nation)
+		}
+	}
+	if idle == nil || borrowing == (Nations{}) {
+		return other
+	}
+	return idle[(rank+slot.Satellite)%len(idle)]
 }
 
 // takeBlocks returns most of a lender's seconds, to be asked for along with its budget, and counts them as the

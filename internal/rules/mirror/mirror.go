@@ -38,6 +38,9 @@ type Mirror struct {
 	saved   store.Reader
 	save    func(func(store.Store))
 	shelves []*shelf // by nation
+
+	following sync.Mutex
+	fleet     []charter.Satellite // with those that have been added. Guarded by following
 }
 
 // A shelf is what is in memory of one nation's claims.
@@ -73,7 +76,7 @@ func (c Counts) Total() (total int64) {
 // New returns the mirror that saved holds. The function save must apply its
 // argument's writes all or not at all; it is never asked to read.
 func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *Mirror {
-	m := &Mirror{charter: c, saved: saved, save: save}
+	m := &Mirror{charter: c, saved: saved, save: save, fleet: c.Satellites}
 	for n := range nation(len(c.Nations)) {
 		m.shelves = append(m.shelves, &shelf{nation: n, summary: n.summary(saved), hours: map[int64]*hour{}})
 		if _, cutShort := saved.Get(n.key(partUnfinished)); cutShort {
@@ -81,6 +84,13 @@ func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *
 		}
 	}
 	return m
+}
+
+// Follow has claims judged by a later edition of the charter.
+func (m *Mirror) Follow(c *charter.Charter) {
+	m.following.Lock()
+	defer m.following.Unlock()
+	m.fleet = c.Satellites
 }
 
 // Accept takes in a chunk of a nation's claims log. If err is set, nothing has

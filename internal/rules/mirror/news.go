@@ -59,6 +59,9 @@ func (c *change) satellites() []int32 {
 // digest sets the claims' states in the shelf's pages, and returns all else that they do.
 func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 	n := &news{hours: map[int64]*change{}}
+	m.following.Lock()
+	fleet := m.fleet
+	m.following.Unlock()
 	var claims []msg.Claim
 	for _, entry := range entries {
 		var err error
@@ -68,11 +71,12 @@ func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 		}
 		for i := range claims {
 			c := &claims[i]
-			if why := fault(m.charter, c); why != "" && n.refused == nil {
+			model := modelOf(fleet, c)
+			if why := fault(model, c); why != "" && n.refused == nil {
 				n.refused = fmt.Errorf("%w: order %d %s", ErrBadClaim, c.Order, why)
 			} else if why == "" && sh.summary.keeps(c.Order, c.Start, m.charter.HorizonS) {
 				was := sh.pages.set(m.saved, sh.nation, c.Order, standingOf(c))
-				if n.add(c, was); was == lacked {
+				if n.add(c, was, model.SlewS); was == lacked {
 					n.lacked = append(n.lacked, glance{c.Order, c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb})
 				}
 			}
@@ -105,20 +109,35 @@ func openEntry(claims []msg.Claim, entry []byte) ([]msg.Claim, error) {
 	return claims, nil
 }
 
+// unheardOf stands in for an added satellite whose claims have overtaken its ruling. They never come again, so they must not be left out.
+var unheardOf = charter.Satellite{Budget: charter.Budget{EnergyJ: 1 << 40, StorageMB: 1 << 40}}
+
+// modelOf returns a claim's satellite, or nil.
+func modelOf(known []charter.Satellite, claim *msg.Claim) *charter.Satellite {
+	const mostUnheardOf = 1000
+	switch i := int(claim.Satellite); {
+	case i >= 0 && i < len(known):
+		return &known[i]
+	case i >= 0 && i < len(known)+mostUnheardOf && claim.Added:
+		return &unheardOf
+	}
+	return nil
+}
+
 // fault says what is wrong with a claim, or is empty.
-func fault(c *charter.Charter, claim *msg.Claim) string {
+func fault(model *charter.Satellite, claim *msg.Claim) string {
 	published := func(s msg.State) bool { return s >= msg.State_HELD && s <= msg.State_CANCELLED }
-	if claim.Satellite < 0 || int(claim.Satellite) >= len(c.Satellites) {
+	if model == nil {
 		return "is for no satellite of the charter"
 	}
-	switch budget := c.Satellites[claim.Satellite].Budget; {
+	switch budget := model.Budget; {
 	case claim.Order > lastSerial:
 		return "has an impossible serial"
 	case !published(claim.State), claim.Was != msg.State_STATE_UNKNOWN && !published(claim.Was):
 		return "is in no state that a granted order can have"
 	case claim.Doubt != msg.Doubt_NO_DOUBT && (claim.State != msg.State_EXPIRED || msg.Doubt_name[int32(claim.Doubt)] == ""):
 		return "has a doubt that no order in its state can have"
-	case claim.Start < 0 || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
+	case claim.Start < model.SlewS || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
 		return "has an impossible window"
 	case claim.EnergyJ < 0 || claim.EnergyJ > budget.EnergyJ || claim.StorageMb < 0 || claim.StorageMb > budget.StorageMB:
 		return "claims less than nothing, or more than the satellite has"
@@ -131,7 +150,7 @@ func takesQuota(state msg.State, s standing) bool {
 	return s&stranded == 0 && (state.Claims() || state == msg.State_EXPIRED && doubtOf(s) != msg.Doubt_NO_DOUBT)
 }
 
-func (n *news) add(claim *msg.Claim, was standing) {
+func (n *news) add(claim *msg.Claim, was standing, slewS int64) {
 	n.counts[claim.State]++
 	first := claim.Was == msg.State_STATE_UNKNOWN
 	if !first {
@@ -154,12 +173,14 @@ func (n *news) add(claim *msg.Claim, was standing) {
 	if sign == 0 && !first {
 		return
 	}
-	use := Use{EnergyJ: sign * claim.EnergyJ, StorageMB: sign * claim.StorageMb}
-	for start, end := claim.Start, claim.Start+claim.DurationS; start < end; use = (Use{}) {
+	for start, end := claim.Start-slewS, claim.Start+claim.DurationS; start < end; {
 		number := start / hourS
 		next := min(end, (number+1)*hourS)
 		h := n.hour(number, claim)
-		use.Seconds = sign * (next - start)
+		use := Use{Seconds: sign * (next - start)}
+		if number == claim.Start/hourS {
+			use.EnergyJ, use.StorageMB = sign*claim.EnergyJ, sign*claim.StorageMb
+		}
 		if sign != 0 {
 			h.edits = append(h.edits, edit{claim.Satellite, escrow.Run{Start: start, End: next}, use})
 		}

@@ -7,6 +7,8 @@ package onboard
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
@@ -15,9 +17,25 @@ import (
 // authority returns the mandate whose key signed an order.
 func (o *order) authority() uint32 { return cmp.Or(o.AdoptedBy, o.Mandate) }
 
-// timeLane returns the lane whose word on the time and on safe mode an order goes by. That is its authority's. But a new
-// key's first segment may be too old to give the time, so until the next, what an earlier key vouched for still holds.
+// timeLane returns the lane whose word on the time an order goes by. That is its senderLane, unless only a newer key has
+// given the time: the segment that brought the order may have been too old to, and the owner replies under its newest key.
 func (c *Computer) timeLane(o *order) *lane {
+	sender, lanes := c.senderLane(o), c.owners[o.Nation].lanes
+	if c.vouches(sender, o) || !c.adopted(o.Nation, o.authority()) {
+		return sender
+	}
+	for _, mandate := range slices.Sorted(maps.Keys(lanes)) {
+		heir := mandate > o.authority() && (c.live(o.Nation, mandate) || c.adopted(o.Nation, mandate))
+		if l := lanes[mandate]; heir && l.era == sender.era && c.vouches(l, o) {
+			return l
+		}
+	}
+	return sender
+}
+
+// senderLane returns the lane whose word on safe mode an order goes by. That is its authority's. But a new
+// key's first segment may be too old to give the time, so until the next, what an earlier key vouched for still holds.
+func (c *Computer) senderLane(o *order) *lane {
 	own := c.owners[o.Nation].lane(o.authority())
 	if former := o.formerLane; former != nil && former.era == own.era && (!c.vouches(own, o) || former.resumed && !own.resumed) {
 		return former

@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/imaging"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -31,15 +32,18 @@ type order struct {
 
 	State     msg.State // EXECUTED from its start on, with the reason CUT_SHORT unless it has run to its end
 	Reason    msg.Reason
-	At        int64  // when it took this state
-	Boot      uint64 // in which it did
-	Confirmed bool   // its owner has saved the receipt for this state
-	Stranded  bool   `json:",omitempty"` // it ran by a time that its owner took back, and has no place in its lane
-	Run       *run   `json:",omitempty"` // from its start on
+	At        int64        // when it took this state
+	Boot      uint64       // in which it did
+	Confirmed bool         // its owner has saved the receipt for this state
+	Stranded  bool         `json:",omitempty"` // it ran by a time that its owner took back, and has no place in its lane
+	Run       *run         `json:",omitempty"` // from its start on
+	Data      *whereabouts `json:",omitempty"` // likewise, if it uses storage
+	// OffNadirDeg is where its target truly lay, if the satellite looked.
+	OffNadirDeg *float32 `json:",omitempty"`
 
 	epochs []*msg.Stretch
 	credit charter.Budget // that it was granted on
-	target *[2]float64
+	target *imaging.Aim
 
 	formerLane   *lane // the one that it went by before a new key sent it again
 	onOwnersWord bool  // as in its receipt
@@ -49,6 +53,7 @@ type order struct {
 type lane struct {
 	orders   map[uint64]*order        // by serial
 	numbered btree.Map[int64, *order] // waiting and executed, with a lane number, by start
+	recorded int                      // how many of orders have data on the recorder
 
 	heard          bool   // a segment has named this boot
 	era            uint64 // of the owner's time
@@ -77,6 +82,9 @@ type lane struct {
 	heardS     int64 // the uptime at which its last segment came
 	answeredS  int64 // the uptime of the newest report that a segment has answered
 }
+
+// counted is how many orders count towards maxOrders. The recorder has a bound of its own, and must not crowd out commands.
+func (l *lane) counted() int { return len(l.orders) - l.recorded }
 
 // An account is one nation's part of one hour.
 type account struct {
@@ -107,9 +115,9 @@ func (c *Computer) horizon() int64 { return c.now + c.config.Charter.HorizonS + 
 
 // takeCommands loads, refuses or cancels each of a segment's commands. If incomplete is set,
 // some of the segment's deeds could not be applied yet.
-func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, incomplete bool) {
+func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*imaging.Aim, incomplete bool) {
 	owner := &c.owners[s.Nation]
-	if len(owner.lane(s.Mandate).orders)+len(s.Commands) > maxOrders {
+	if owner.lane(s.Mandate).counted()+len(s.Commands) > maxOrders {
 		c.makeRoom(owner, owner.lane(s.Mandate), len(s.Commands))
 	}
 	former := c.unloadOldKey(s)
@@ -126,7 +134,7 @@ func (c *Computer) takeCommands(s *msg.Segment, targets map[uint64]*[2]float64, 
 			lane := owner.lane(command.Mandate)
 			if known := lane.orders[command.Order]; known != nil {
 				c.takeRepeat(known, command)
-			} else if len(lane.orders) < maxOrders && s.ReceiptsThrough >= lane.clearedThrough && (cancel || command.Start <= c.horizon()) {
+			} else if lane.counted() < maxOrders && s.ReceiptsThrough >= lane.clearedThrough && (cancel || command.Start <= c.horizon()) {
 				if !cancel && command.Start > c.now && command.DurationS <= c.config.Charter.HorizonS {
 					if leftS -= max(command.DurationS, 0); leftS < 0 {
 						return
@@ -163,7 +171,7 @@ func (c *Computer) takeRepeat(o *order, command *msg.Command) {
 
 // takeNew loads or refuses a command that is not on board. Where it can't tell yet, it gives no
 // answer, and the owner sends the command again.
-func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]float64, former *lane, incomplete bool) {
+func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *imaging.Aim, former *lane, incomplete bool) {
 	o := &order{
 		Nation: int(s.Nation), Mandate: command.Mandate, Serial: command.Order, LaneNumber: command.LaneNumber,
 		Start: command.Start, AheadS: command.AheadS, DurationS: command.DurationS,
@@ -218,8 +226,8 @@ func (c *Computer) takeNew(s *msg.Segment, command *msg.Command, target *[2]floa
 }
 
 func (c *Computer) wellFormed(o *order) bool {
-	return o.Start > 0 && o.DurationS > 0 && o.DurationS <= c.config.Charter.HorizonS &&
-		escrow.Covers(o.Budget, charter.Budget{}) && int64(len(o.epochs)) <= o.DurationS
+	return o.Start > c.model().SlewS && o.DurationS > 0 && o.DurationS <= c.config.Charter.HorizonS &&
+		escrow.Covers(o.Budget, charter.Budget{}) && int64(len(o.epochs)) <= c.model().SlewS+o.DurationS
 }
 
 // mayHaveRun reports whether this command could have run, with its outcome since lost or
@@ -238,22 +246,22 @@ func (c *Computer) checkArrival(o *order) msg.Reason {
 		return reason
 	}
 	switch {
-	case c.overlaps(o):
+	case c.overlaps(o, 0):
 		return msg.Reason_OVERLAP
 	case !c.inLaneOrder(o):
 		return msg.Reason_OUT_OF_ORDER
 	case !c.backed(o) || !c.affords(o, c.used(o.Nation, o.hour()).claimed):
 		return msg.Reason_OVER_BUDGET
 	}
-	return msg.Reason_NO_REASON
+	return c.checkInstrument(o)
 }
 
-// checkAuthority checks the command's mandate, and the holder and epoch of each of its seconds.
+// checkAuthority checks the command's mandate, and the holder and epoch of each of its seconds, with its slew's.
 func (c *Computer) checkAuthority(o *order) msg.Reason {
 	if !c.live(o.Nation, o.authority()) && !c.adopted(o.Nation, o.authority()) {
 		return c.mandates.WhyEnded(o.Nation, c.config.Satellite, o.authority())
 	}
-	switch err := c.book.Check(c.config.Satellite, o.Nation, o.Start, o.DurationS, o.epochs); {
+	switch err := c.book.Check(c.config.Satellite, o.Nation, o.Start-c.model().SlewS, c.model().SlewS+o.DurationS, o.epochs); {
 	case err == nil:
 		return msg.Reason_NO_REASON
 	case errors.Is(err, escrow.ErrStaleEpoch):
@@ -287,9 +295,10 @@ func (c *Computer) backed(o *order) bool {
 	return escrow.Covers(c.book.Credit(slot, o.Nation, c.given[giver{o.Nation, o.authority(), o.hour()}]), needed)
 }
 
-func (c *Computer) overlaps(o *order) bool {
+// overlaps reports whether an order would leave less than a gap to one of its neighbours.
+func (c *Computer) overlaps(o *order, gapS int64) bool {
 	before, after := neighbours(&c.timeline, o.Start)
-	return before != nil && before.Start+before.DurationS > o.Start || after != nil && after.Start < o.Start+o.DurationS
+	return before != nil && before.Start+before.DurationS+gapS > o.Start || after != nil && after.Start < o.Start+o.DurationS+gapS
 }
 
 // inLaneOrder reports whether windows would still rise with lane numbers. A
@@ -359,13 +368,13 @@ func (c *Computer) logOrder(event Event, o *order) {
 		Order: o.Serial, LaneNumber: o.LaneNumber, Start: o.Start, DurationS: o.DurationS,
 		EnergyJ: o.Budget.EnergyJ, StorageMB: o.Budget.StorageMB, AdoptedBy: o.AdoptedBy,
 	}
-	start := o.Start
+	start := o.Start - c.model().SlewS
 	for _, stretch := range o.epochs {
 		logged.Epochs = append(logged.Epochs, LoggedSeconds{Start: start, LengthS: stretch.LengthS, Epoch: stretch.Epoch})
 		start += stretch.LengthS
 	}
-	if event == Executed {
-		logged.Target = o.target
+	if event == Executed && o.target != nil {
+		logged.Target = &[2]float64{o.target.LonDeg, o.target.LatDeg}
 	}
 	c.log(Entry{Event: event, Nation: o.Nation, Mandate: o.Mandate, Command: logged, Reason: o.Reason.Word()})
 }

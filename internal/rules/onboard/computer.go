@@ -24,7 +24,7 @@
 // A command's way through the files: segment.go opens it, authority.go takes the
 // deeds and certificates that came with it, command.go checks and loads it,
 // execute.go runs it once time.go agrees that it is due and safemode.go that no lost
-// certificate can have revoked it, and receipts.go reports it. doubt.go and steer.go
+// certificate can have revoked it, and receipts.go reports it. recorder.go sends its data down. doubt.go and steer.go
 // use what a majority of the owners say of the time.
 package onboard
 
@@ -37,6 +37,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // Config says which satellite this is.
@@ -44,6 +45,9 @@ type Config struct {
 	Charter   *charter.Charter
 	Satellite int
 	Key       ed25519.PrivateKey
+	// Flight is where the satellite truly is around a time, as its own navigation receiver would tell it. If it is
+	// nil, the satellite flies the charter's elements.
+	Flight func(t int64) *orbit.Propagator
 	// Meanwhile, if it is set, is called between the steps of Receive, which together can take
 	// seconds. It may call Next, Flush and Advance, so that no window waits for a segment. What they
 	// return must be saved together with what Receive does.
@@ -109,6 +113,7 @@ type Computer struct {
 	waiting  btree.Map[int64, *order]
 	usage    map[account]*usage
 	hardware hardware
+	recorder recorder
 
 	lastWritten   int64 // the latest time that any owner's segment showed
 	compactedHour int64
@@ -176,13 +181,6 @@ func (c *Computer) Report(m Moment, nation int) Output {
 	c.advance(m)
 	c.report(nation)
 	return c.flush()
-}
-
-// Downlink frees as much of the recorder as some seconds of contact can send down. That is
-// saved only with the next execution, so a restart may find the recorder fuller than it is, but
-// never emptier.
-func (c *Computer) Downlink(seconds int64) {
-	c.hardware.downlink(c.config.Charter.DownlinkBitS / 8 * seconds / 1e6)
 }
 
 func (c *Computer) meanwhile() {

@@ -35,6 +35,7 @@ func (d Disk) Apply(save Disk) {
 
 // Keys sort in the order in which they must be restored.
 const (
+	blackoutsPrefix   = "blackouts/"
 	certificatePrefix = "certificate/"
 	deedPrefix        = "deed/"
 	givenPrefix       = "given/"
@@ -91,6 +92,8 @@ func (c *Computer) restore(disk Disk) error {
 	for _, key := range slices.Sorted(maps.Keys(disk)) {
 		var err error
 		switch value := disk[key]; {
+		case strings.HasPrefix(key, blackoutsPrefix):
+			err = c.restoreBlackouts(value)
 		case strings.HasPrefix(key, certificatePrefix):
 			err = c.restoreCertificate(value)
 		case strings.HasPrefix(key, deedPrefix):
@@ -170,7 +173,10 @@ func (c *Computer) restoreOutcome(key string, value []byte) error {
 		c.spend(o)
 		c.now = max(c.now, o.Start) // until most owners say that it is earlier
 	}
-	if !o.Confirmed {
+	if o.onRecorder() {
+		c.keepData(o)
+	}
+	if !o.Confirmed || o.onRecorder() { // its owner doubts all data that a new boot doesn't speak of
 		c.issueReceipt(o)
 	}
 	return nil
@@ -183,14 +189,15 @@ func (c *Computer) past() int64 { return min(c.now, c.lastWritten) }
 
 // compact drops, once an hour, what can no longer decide anything.
 func (c *Computer) compact() {
-	hour := c.past() / escrow.HourS
+	hour := (c.past() - c.model().SlewS) / escrow.HourS // an hour's first orders may slew on the last one's deeds
 	if _, o, ok := c.waiting.Min(); ok {
-		hour = min(hour, o.hour()) // it may wait for the order before it until the next hour
+		hour = min(hour, (o.Start-c.model().SlewS)/escrow.HourS) // it may wait for the order before it until the next hour
 	}
 	if hour <= c.compactedHour {
 		return
 	}
 	c.compactedHour = hour
+	c.eraseOldData(c.past())
 	c.book.Forget(hour)
 	for deedHour, keys := range c.deedKeys {
 		if deedHour < hour {
@@ -217,7 +224,7 @@ func (c *Computer) compact() {
 func (c *Computer) forgetOutcomes(lane *lane, ageS int64) {
 	before := c.past() - ageS
 	for serial, o := range lane.orders {
-		if !o.State.Ended() || !o.Confirmed || max(o.Start, o.At) >= before {
+		if !o.State.Ended() || !o.Confirmed || o.onRecorder() || max(o.Start, o.At) >= before {
 			continue
 		}
 		if o.State == msg.State_EXECUTED {
@@ -237,7 +244,7 @@ func (c *Computer) forgetOutcomes(lane *lane, ageS int64) {
 // confirmed. Their owner has ended those, so only its older segments can hold
 // them. No later boot takes commands from any of these.
 func (c *Computer) makeRoom(owner *owner, lane *lane, commands int) {
-	if c.forgetOutcomes(lane, keepWhenFullS); len(lane.orders)+commands <= maxOrders {
+	if c.forgetOutcomes(lane, keepWhenFullS); lane.counted()+commands <= maxOrders {
 		return
 	}
 	for serial, o := range lane.orders {

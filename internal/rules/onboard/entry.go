@@ -11,12 +11,15 @@ const (
 	MandateGranted Event = "mandate_granted" // from here on it knows of Nation's new Mandate
 	MandateRenewed Event = "mandate_renewed" // from here on it ignores one motion to revoke Nation's Mandate, whose votes had lapsed
 	DeedApplied    Event = "deed_applied"    // from here on it goes by Deed
+	BlackoutsSet   Event = "blackouts_set"   // from here on it runs nothing in Closed, while Nation is its pilot
 	Loaded         Event = "loaded"          // Command passed every check, and waits
 	Refused        Event = "refused"         // Command failed a check on arrival, for Reason; it is reported expired
 	Cancelled      Event = "cancelled"       // Command will never run
 	Expired        Event = "expired"         // Command was waiting and will never run, for Reason
 	Executed       Event = "executed"        // Command started
 	Finished       Event = "finished"        // Command ran to its end, unless there is a Reason
+	Downlinked     Event = "downlinked"      // Data has come down
+	Erased         Event = "erased"          // Data grew too old on the recorder
 	Rejected       Event = "rejected"        // a whole segment was forged or malformed, as Detail says; Nation is -1
 )
 
@@ -36,6 +39,8 @@ type Entry struct {
 
 	Command *LoggedCommand `json:"command,omitempty"`
 	Deed    *LoggedDeed    `json:"deed,omitempty"`
+	Closed  [][2]int64     `json:"closed,omitempty"` // each from a start up to, but without, an end
+	Data    *LoggedData    `json:"data,omitempty"`
 	Reason  string         `json:"reason,omitempty"` // a msg.Reason's word
 	Disk    string         `json:"disk,omitempty"`   // "kept" (though it may be old) or "empty"
 	Detail  string         `json:"detail,omitempty"`
@@ -49,10 +54,17 @@ type LoggedCommand struct {
 	DurationS  int64           `json:"duration_s"`
 	EnergyJ    int64           `json:"energy_j"`
 	StorageMB  int64           `json:"storage_mb"`
-	Epochs     []LoggedSeconds `json:"epochs,omitempty"` // none means epoch 0 throughout
+	Epochs     []LoggedSeconds `json:"epochs,omitempty"` // from the start of its slew; none means epoch 0 throughout
 	Target     *[2]float64     `json:"target,omitempty"` // lon and lat; on execution only
 	// AdoptedBy is the later mandate whose key signed it, if any.
 	AdoptedBy uint32 `json:"adopted_by,omitempty"`
+}
+
+// LoggedData is an order's data as it left the recorder.
+type LoggedData struct {
+	Order   uint64 `json:"order"`
+	At      int64  `json:"at"` // when its last byte did
+	Station *int   `json:"station,omitempty"`
 }
 
 // A LoggedDeed is a deed as the satellite applied it.

@@ -1,7 +1,7 @@
 package onboard
 
 import (
-	"slices"
+	"cmp"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
@@ -55,7 +55,8 @@ func (c *Computer) start(o *order, m Moment) {
 	c.running, c.busyToS = o, c.watch.uptimeAt(c.due(o)+o.DurationS, m)
 	o.Run = c.measure(o)
 	c.spend(o)
-	c.hardware.run(c.model(), o)
+	c.hardware.BatteryJ -= o.Budget.EnergyJ
+	c.record(o)
 	c.saveJSON(hardwareKey, &c.hardware)
 	c.logOrder(Executed, o)
 	o.State, o.Reason, o.At, o.Boot, o.Confirmed = msg.State_EXECUTED, msg.Reason_CUT_SHORT, c.now, c.boot, false
@@ -84,10 +85,13 @@ func (c *Computer) checkExecution(o *order, m Moment) msg.Reason {
 	if reason := c.checkAuthority(o); reason != msg.Reason_NO_REASON {
 		return reason
 	}
+	if c.blackedOut(o) {
+		return msg.Reason_BLACKOUT
+	}
 	if !c.affords(o, c.used(o.Nation, o.hour()).spent) {
 		return msg.Reason_OVER_BUDGET
 	}
-	return c.hardware.check(c.model(), o)
+	return cmp.Or(c.hardware.check(c.model(), o), c.checkRecorder(o), c.checkTarget(o))
 }
 
 // spend notes that an order has run.
@@ -123,65 +127,22 @@ func (c *Computer) strand(l *lane, horizon int64) {
 	}
 }
 
-// hardware is the battery and the recorder. An order takes all that it needs as
-// its window opens, which is the worst case. A valid charter's budgets fit the
-// hardware, so these limits bite only if something else has gone wrong.
+// hardware is the battery. An order takes all that it needs as its window opens, which is the worst case. A valid
+// charter's budgets fit the battery and the recorder, so their limits bite only if something else has gone wrong.
 type hardware struct {
 	BatteryJ  int64
 	ChargedTo int64
-	Recorder  []recording // oldest first
 }
 
-// A recording is the data that is due to be erased in one step.
-type recording struct{ Until, MB int64 }
-
-const erasureStepS = 600
-
-// check brings the hardware up to an order's start, and says if it can't run.
+// check charges the battery up to an order's start, and says if that can't run.
 func (h *hardware) check(model *charter.Satellite, o *order) msg.Reason {
 	if elapsedS := o.Start - h.ChargedTo; elapsedS > 0 && model.ChargeW > 0 {
 		untilFullS := (model.BatteryJ-h.BatteryJ)/model.ChargeW + 1
 		h.BatteryJ = min(model.BatteryJ, h.BatteryJ+model.ChargeW*min(elapsedS, untilFullS))
 		h.ChargedTo = o.Start
 	}
-	h.Recorder = slices.DeleteFunc(h.Recorder, func(r recording) bool { return r.Until <= o.Start })
-	freeMB := model.RecorderMB
-	for _, r := range h.Recorder {
-		freeMB -= r.MB
-	}
-	switch {
-	case o.Budget.EnergyJ > h.BatteryJ:
+	if o.Budget.EnergyJ > h.BatteryJ {
 		return msg.Reason_BATTERY_LOW
-	case o.Budget.StorageMB > freeMB:
-		return msg.Reason_RECORDER_FULL
 	}
 	return msg.Reason_NO_REASON
-}
-
-func (h *hardware) run(model *charter.Satellite, o *order) {
-	h.BatteryJ -= o.Budget.EnergyJ
-	until := (o.Start + model.RetentionS) / erasureStepS * erasureStepS
-	if n := len(h.Recorder); n == 0 || h.Recorder[n-1].Until != until {
-		h.Recorder = append(h.Recorder, recording{Until: until})
-	}
-	h.Recorder[len(h.Recorder)-1].MB += o.Budget.StorageMB
-}
-
-// setBack has the battery charge and the recorder empty from now on, if they were waiting for a
-// time that proved wrong.
-func (h *hardware) setBack(model *charter.Satellite, now int64) {
-	h.ChargedTo = min(h.ChargedTo, now)
-	for i := range h.Recorder {
-		h.Recorder[i].Until = min(h.Recorder[i].Until, now+model.RetentionS)
-	}
-}
-
-func (h *hardware) downlink(mb int64) {
-	for len(h.Recorder) > 0 && mb > 0 {
-		sent := min(mb, h.Recorder[0].MB)
-		mb -= sent
-		if h.Recorder[0].MB -= sent; h.Recorder[0].MB == 0 {
-			h.Recorder = h.Recorder[1:]
-		}
-	}
 }

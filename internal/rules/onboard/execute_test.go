@@ -24,7 +24,7 @@ func TestHardwareLimits(t *testing.T) {
 			"executed executed recorder_full recorder_full"},
 		{"retention empties it", func(s *charter.Satellite) { s.RecorderMB, s.RetentionS = 50, 1200 }, nil,
 			"executed executed recorder_full executed"},
-		{"a downlink empties it", func(s *charter.Satellite) { s.RecorderMB = 50 }, func(c *Computer) { c.Downlink(1) },
+		{"a downlink empties it", func(s *charter.Satellite) { s.RecorderMB = 50 }, func(c *Computer) { c.SignOff(Moment{Now: c.now + 1}, 0, 1) },
 			"executed executed recorder_full executed"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -35,7 +35,7 @@ func TestHardwareLimits(t *testing.T) {
 			var got []string
 			note := func(out Output) {
 				for _, e := range out.Log {
-					if e.Event != Finished {
+					if e.Event != Finished && e.Data == nil {
 						got = append(got, strings.TrimPrefix(string(e.Event)+e.Reason, string(Expired)))
 					}
 				}

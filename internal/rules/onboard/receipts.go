@@ -14,13 +14,14 @@ const maxReportReceipts = 16384
 type owner struct {
 	lanes        map[uint32]*lane // by mandate
 	highest      highestOrder
+	blackouts    blackouts
 	generation   uint64
 	knowsRulings bool // its last segment was under its live mandate, and came after the last ruling on it
 	// putOff says that commands came while the time might go back, and may have had no answer.
 	putOff bool
 
 	// Unconfirmed receipts, oldest first; the first has number confirmed+1. An
-	// order has at most two here: that it is on board, and how it ended.
+	// order has at most three here: that it is on board, how it ended, and where its data went.
 	receipts  []*msg.Receipt
 	confirmed uint64
 }
@@ -78,7 +79,8 @@ func (c *Computer) dated(o *order) *msg.Run {
 func (c *Computer) issueReceipt(o *order) {
 	o.Confirmed = false
 	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At, Start: o.Start, AheadS: o.AheadS}
-	receipt.OnOwnersWord = o.onOwnersWord
+	receipt.OnOwnersWord, receipt.OffNadirDeg = o.onOwnersWord, o.OffNadirDeg
+	receipt.Data = o.Data.reported()
 	if o.State == msg.State_ON_BOARD {
 		receipt.AdoptedBy = o.AdoptedBy
 	}
@@ -105,7 +107,7 @@ func (c *Computer) confirm(owner *owner, mandate uint32, through uint64) {
 			break
 		}
 		dropped++
-		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o != nil && o.State.Ended() == receipt.State.Ended() {
+		if o := owner.lane(receipt.Mandate).orders[receipt.Order]; o != nil && o.isToldBy(receipt) {
 			if o.Confirmed = true; o.State.Ended() {
 				c.saveJSON(o.key(), o)
 			}
@@ -113,6 +115,11 @@ func (c *Computer) confirm(owner *owner, mandate uint32, through uint64) {
 	}
 	owner.receipts = slices.Delete(owner.receipts, 0, dropped)
 	owner.confirmed += uint64(dropped)
+}
+
+// isToldBy reports whether a receipt is an order's latest.
+func (o *order) isToldBy(r *msg.Receipt) bool {
+	return o.State.Ended() == r.State.Ended() && (o.Data == nil || o.Data.Fate == r.Data.GetFate())
 }
 
 func (c *Computer) report(nation int) {

@@ -95,4 +95,4 @@ func mostVotesToEnd(mandate uint32, votes []*msg.OpenVote) (most int) {
 }
 
 // outOfSafeMode reports whether an order's mandate is known to stand. Its lenders' need not be, since no ruling bears on a deed.
-func (c *Computer) outOfSafeMode(o *order) bool { return c.timeLane(o).resumed }
+func (c *Computer) outOfSafeMode(o *order) bool { return c.senderLane(o).resumed }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/imaging"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -86,7 +87,7 @@ func (c *Computer) receive(signed *msg.Signed) error {
 
 // targets checks that the commands are the segment's to give, and decrypts
 // where they point.
-func (c *Computer) targets(s *msg.Segment) (map[uint64]*[2]float64, error) {
+func (c *Computer) targets(s *msg.Segment) (map[uint64]*imaging.Aim, error) {
 	for _, command := range s.Commands {
 		if command.Mandate < escrow.FirstMandate || command.Mandate > s.Mandate {
 			return nil, fmt.Errorf("a segment under mandate %d can't speak for mandate %d", s.Mandate, command.Mandate)
@@ -99,13 +100,13 @@ func (c *Computer) targets(s *msg.Segment) (map[uint64]*[2]float64, error) {
 	if err != nil {
 		return nil, err
 	}
-	targets := map[uint64]*[2]float64{}
+	targets := map[uint64]*imaging.Aim{}
 	for _, t := range opened.Targets {
 		lon, lat := t.Point.GetLonDeg(), t.Point.GetLatDeg()
 		if !(-360 <= lon && lon <= 360 && -90 <= lat && lat <= 90) {
 			return nil, fmt.Errorf("the target of order %d is not on Earth", t.Order)
 		}
-		targets[t.Order] = &[2]float64{lon, lat}
+		targets[t.Order] = new(imaging.AimOf(t))
 	}
 	return targets, nil
 }
@@ -125,6 +126,7 @@ func (c *Computer) listen(s *msg.Segment) {
 	c.keepTime()
 	owner.knowsRulings = live && !superseded
 	if owner.knowsRulings {
+		c.takeBlackouts(s)
 		c.lastWritten = max(c.lastWritten, min(s.Written, c.notBefore()))
 	}
 	if s.Boot != c.boot {

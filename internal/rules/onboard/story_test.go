@@ -102,6 +102,8 @@ func (s *story) step(t *testing.T, d *datadriven.TestData) string {
 	case "snapshot":
 		s.old = maps.Clone(s.disk)
 		return ""
+	case "signoff":
+		tell(s.computer.SignOff(Moment{Now: s.now}, 0, a.number("after", 0)))
 	case "hail":
 		tell(s.computer.Hail(Moment{Now: s.now}))
 	case "wait":
@@ -245,6 +247,8 @@ func subject(e Entry) string {
 		return e.Detail
 	case e.Deed != nil:
 		return fmt.Sprintf("from %s to nation %d", whose, e.Deed.Receiver)
+	case e.Data != nil:
+		return fmt.Sprintf("the data of order %d of %s", e.Data.Order, whose)
 	case e.Command == nil:
 		return whose
 	case e.Reason != "":

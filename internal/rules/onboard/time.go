@@ -212,7 +212,8 @@ func (c *Computer) keepTime() {
 	// Nothing that was dated by the wrong time may outlast it.
 	c.now, c.bootedAt = now, min(c.bootedAt, now-c.watch.uptimeS)
 	c.lastWritten, c.compactedHour = min(c.lastWritten, now), min(c.compactedHour, now/escrow.HourS)
-	c.hardware.setBack(c.model(), now)
+	c.hardware.ChargedTo = min(c.hardware.ChargedTo, now)
+	c.recorder.setBack(now)
 	for i := range c.owners {
 		for _, l := range c.owners[i].lanes {
 			if c.reached(l) > now {

@@ -15,7 +15,8 @@ func expectOutcome(t *testing.T, c *Computer, setS int64, want Event) {
 	if !ok {
 		t.Fatal("no command is waiting")
 	}
-	if log := c.Advance(Moment{Now: start, SetS: setS}).Log; len(log) != 1 || log[0].Event != want {
+	ofData := func(e Entry) bool { return e.Data != nil }
+	if log := slices.DeleteFunc(c.Advance(Moment{Now: start, SetS: setS}).Log, ofData); len(log) != 1 || log[0].Event != want {
 		t.Errorf("the satellite logged %+v, want %s", log, want)
 	} else if want == Executed {
 		expectOutcome(t, c, setS, Finished)

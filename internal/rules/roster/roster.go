@@ -7,7 +7,7 @@
 // The exception is a change that brings in a new charter key, with the certificate of its grant. It may reclaim the
 // roster: follow any version, with no replica's signature. That is the way back from a thief who had more.
 //
-// change.go checks one change, and this file chooses among chains. spec/roster.pml is the model.
+// change.go checks one change, and this file chooses among chains. fleet.go lets the changes of the fleet travel with them. spec/roster.pml is the model.
 package roster
 
 import (
@@ -19,6 +19,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/fleet"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -30,6 +31,7 @@ var ErrOutranked = errors.New("another change of the roster came first")
 type Set struct {
 	founding, edition *charter.Charter
 	chains            [][]link // by nation and version
+	fleet             *fleet.Fleet
 	digest            msg.Digest
 }
 
@@ -42,7 +44,7 @@ type link struct {
 
 // Founding returns the rosters with which the Accord began.
 func Founding(c *charter.Charter) *Set {
-	s := &Set{founding: c, edition: c}
+	s := &Set{founding: c, edition: c, fleet: fleet.Founding(c)}
 	for _, nation := range c.Nations {
 		s.chains = append(s.chains, []link{{head: &msg.RosterHead{Key: nation.Key, Mandate: escrow.FirstMandate}}})
 	}
@@ -69,8 +71,7 @@ func (s *Set) Head(nation int) *msg.RosterHead { return headOf(s.chains[nation])
 
 func headOf(chain []link) *msg.RosterHead { return chain[len(chain)-1].head }
 
-// Heads returns every nation's.
-func (s *Set) Heads() (heads []*msg.RosterHead) {
+func (s *Set) nationsHeads() (heads []*msg.RosterHead) {
 	for _, chain := range s.chains {
 		heads = append(heads, headOf(chain))
 	}
@@ -112,7 +113,7 @@ func (s *Set) News(heads []*msg.RosterHead, first, mostBytes int) (news []*msg.R
 			news, mostBytes = append(news, lacking), mostBytes-lacking.SizeVT()
 		}
 	}
-	return news
+	return append(news, s.fleetNews(heads, mostBytes)...)
 }
 
 // Since returns all that another set lacks and would take.
@@ -130,9 +131,12 @@ func (s *Set) All() []*msg.RosterChain { return s.News(nil, 0, math.MaxInt) }
 // says why some were left out.
 func (s *Set) Merge(offered ...*msg.RosterChain) (_ *Set, refused error) {
 	chains, changed := slices.Clone(s.chains), false
-	for _, offer := range offered[:min(len(offered), len(chains))] {
+	next := &Set{founding: s.founding, chains: chains, fleet: s.fleet}
+	for _, offer := range offered[:min(len(offered), len(chains)+1)] {
 		nation := int(offer.GetNation())
-		if nation < 0 || nation >= len(chains) {
+		if nation == ofFleet {
+			refused = errors.Join(refused, next.extendFleet(offer.Fleet))
+		} else if nation < 0 || nation >= len(chains) {
 			refused = fmt.Errorf("a roster of nation %d, which the charter lacks", nation)
 		} else if chain, err := s.follow(nation, chains[nation], offer.Changes); err != nil {
 			refused = err
@@ -140,11 +144,10 @@ func (s *Set) Merge(offered ...*msg.RosterChain) (_ *Set, refused error) {
 			chains[nation], changed = chain, true
 		}
 	}
-	if !changed {
+	if !changed && next.fleet == s.fleet {
 		return s, refused
 	}
-	next := &Set{founding: s.founding, edition: s.editionAfter(chains...), chains: chains}
-	next.digest = msg.DigestOf(&msg.Rosters{Heads: next.Heads()})
+	next.edition, next.digest = next.editionAfter(chains...), next.digestNow()
 	return next, refused
 }
 
@@ -188,7 +191,7 @@ func (s *Set) follow(nation int, held []link, changes []*msg.SignedRosterChange)
 }
 
 func (s *Set) editionAfter(chains ...[]link) *charter.Charter {
-	edition := s.founding.Edition()
+	edition := s.fleet.Charter().Edition()
 	for _, chain := range chains {
 		for _, link := range chain[1:] {
 			apply(edition, link.change)
@@ -198,7 +201,9 @@ func (s *Set) editionAfter(chains ...[]link) *charter.Charter {
 }
 
 // HasListed reports whether a key is or was in the charter or a roster.
-func (s *Set) HasListed(key ed25519.PublicKey) bool { return hasListed(s.founding, key, s.chains...) }
+func (s *Set) HasListed(key ed25519.PublicKey) bool {
+	return hasListed(s.fleet.Charter(), key, s.chains...)
+}
 
 // History returns all that a replica has been listed as, the oldest first.
 func (s *Set) History(nation, replica int) []charter.Replica {

@@ -91,7 +91,7 @@ type Time struct {
 	// LeadS is how far this machine's clock is ahead of Now, or 0 if they agree.
 	LeadS int64
 	// Premature says that this machine's clock has only just leapt ahead, and nobody has yet said whether that is right.
-	// Or the stations have shown a later time, which the siblings have yet to hear.
+	// Or the stations have shown a later time, which the siblings have yet to hear. Or they are being asked about a sign of a thaw.
 	// Nothing should be decided by Now meanwhile.
 	Premature bool
 }
@@ -120,6 +120,7 @@ type Keeper struct {
 	patientToMs  int64 // the uptime until which it waits for the last siblings
 	followedToMs int64 // the uptime until which it keeps to a time that the stations gave
 
+	thaw thawWatch
 	cold *coldStart // nil once it has had a time
 }
 
@@ -137,7 +138,7 @@ const (
 func New(replicas, nations, stations int) *Keeper {
 	return &Keeper{
 		siblings: make([]heard, replicas), partners: make([]heard, nations), stations: make([]heard, stations), anchors: make([]Anchor, stations),
-		patientToMs: siblingFreshMs, cold: &coldStart{restarts: make([]bool, stations)},
+		patientToMs: siblingFreshMs, cold: &coldStart{restarts: make([]bool, stations)}, thaw: thawWatch{ahead: map[Source]bool{}},
 	}
 }
 
@@ -185,6 +186,7 @@ func (k *Keeper) Tell(m Moment) Time {
 	}
 	if k.state == set && m.ClockMs-m.SteadyMs > k.setByMs+m.toleranceMs() {
 		k.leaptMs = m.UptimeMs
+		k.suspectThaw(m) // siblings that were frozen too would refute the leap until their clocks are set
 	}
 	k.setByMs = m.ClockMs - m.SteadyMs
 	if k.speed != m.Speed {
@@ -258,7 +260,7 @@ func (k *Keeper) Tell(m Moment) Time {
 		t.LeadS = m.ClockMs/1000 - t.Now
 	}
 	t.Premature = t.LeadS > 0 && k.leaptMs != 0 && m.UptimeMs < k.leaptMs+askAroundMs && !k.leapIsRefuted(m, instant(told.earliest)) ||
-		followed && !m.agree(own, instant(told.earliest))
+		followed && !m.agree(own, instant(told.earliest)) || k.AwaitsStations(m)
 	if t.CountedFrom = t.Now; k.state != unset {
 		t.CountedFrom = min(k.countedFromMs/1000, t.Now)
 		t.BridgedS = max(t.CountedFrom-k.gapMs/1000, 0)

@@ -76,6 +76,9 @@ func (k *Keeper) HearStation(m Moment, i int, c Count, tookMs int64) {
 	if strayed && k.state == set && (m.agree(own, instant(m.ClockMs)) || k.stationsBearOut(m, own, max(k.leaptMs, k.leadSinceMs))) {
 		*anchor = fit
 	}
+	if last := k.stations[i]; anchor.Boot == c.Boot && !strayed && leadMs > m.toleranceMs() && (!last.fresh(m) || m.agree(last.now(m, last.KeptMs), own)) {
+		k.suspectThaw(m)
+	}
 	if k.stations[i] = (heard{}); anchor.Boot == c.Boot {
 		k.stations[i] = heard{Reading{KeptMs: c.SteadyMs + anchor.OffsetMs, Speed: c.Speed}, m.UptimeMs, tookMs, m.UptimeMs + partnerFreshMs}
 	}

@@ -1,10 +1,6 @@
 package timekeeping
 
-import (
-	"testing"
-
-	"accord.example/boreal/internal/platform/knownbug"
-)
+import "testing"
 
 const frozenS = 6 * 3600
 
@@ -45,14 +41,52 @@ func (g *group) powerCut(forS int64) {
 	}
 }
 
-func TestANationWhoseEveryClockWasStoppedDecidesNothingByTheOldTime(t *testing.T) {
-	if knownbug.Open(t, 173, `it decides by a time that is 21600 s old`) {
-		return
+func TestAfterAnySignOfAThawNothingIsDecidedByTheOldTime(t *testing.T) {
+	for name, sign := range map[string]func(*group, *replica){
+		"one station's uptime":  func(g *group, r *replica) { g.hearStation(r, 0) },
+		"a station's heartbeat": func(g *group, r *replica) { r.Glimpse(g.moment(r), Source{Station: true}, g.moment(r).ClockMs+6000) },
+		"a sibling's clock":     func(g *group, r *replica) { r.Glimpse(g.moment(r), Source{Index: 1}, g.nowMs) },
+		"its own clock, which its siblings refute": func(g *group, r *replica) {
+			g.skew(0, 0)
+			g.tell(0)
+			g.nowMs++
+			for j, sibling := range g.replicas[1:] {
+				r.HearSibling(g.moment(r), j+1, sibling.Read(g.moment(sibling)), 0)
+			}
+		},
+	} {
+		g := withStations(t, 3)
+		g.nowMs += 100
+		g.freeze(frozenS)
+		if sign(g, g.replicas[0]); !g.tell(0).Premature {
+			t.Errorf("after %s it decides by a time that is %d s old", name, g.nowMs/1000-g.tell(0).Now)
+		}
+		g.wait(1)
+		if g.expect(0, 0); g.tell(0).Premature {
+			t.Errorf("a second after %s it still waits", name)
+		}
 	}
-	g := withStations(t, 3)
-	g.freeze(frozenS)
-	if told := g.tell(0); told.Now != 0 && !told.Premature && apart(told.Now, g.nowMs/1000) > 1 {
-		t.Errorf("it decides by a time that is %d s old", g.nowMs/1000-told.Now)
+}
+
+// The thief has one station of two. It never answers, so that no hold ends early.
+func TestFalseSignsOfAThawHoldANationUpOnlyOnce(t *testing.T) {
+	g := withStations(t, 2)
+	g.stations[1].boot = 0
+	r, heldMs := g.replicas[0], 0
+	for range 20 {
+		for beat := range int64(4) {
+			g.nowMs += 50
+			r.Glimpse(g.moment(r), Source{Station: true, Index: 1}, g.nowMs+beat%2*yearS*1000)
+		}
+		if g.tell(0).Premature {
+			heldMs += holdForMs
+		}
+		if g.wait(1); g.tell(0).Premature {
+			t.Fatal("a hold lasts over a second")
+		}
+	}
+	if g.expect(0, 0); heldMs != holdForMs {
+		t.Errorf("it was held up for %d ms", heldMs)
 	}
 }
 

@@ -92,19 +92,26 @@ func Queryables() Document {
 	return schema("Queryables", Document{
 		"satellite":    whole(0, "The imager's number"),
 		"availability": choice("On the nation's own quota, or in need of borrowing", "own", "borrow"),
+		"sensor":       choice("The imager's kind", "optical", "radar"),
+		offNadir:       degrees(0, 45, "The angle from straight down, at an opportunity's best"),
+		sunElevation:   degrees(-90, 90, "The sun's height over the target, at an opportunity's best"),
 	})
 }
 
 // OrderParameters is the JSON Schema of an order's order_parameters.
 func OrderParameters() Document {
 	return schema("OrderParameters", Document{
-		"duration_s":  whole(1, "Seconds of imaging. Left out: 4"),
-		"energy_j":    whole(0, "Left out: 200 for each second"),
-		"storage_mb":  whole(0, "Left out: 100 for each second"),
-		"acknowledge": choice("When it takes its place in the nation's lane. Left out: now", "now", "in_turn"),
-		"if_short":    choice("What to do if quota can't be had. Left out: refuse", "refuse", "queue"),
-		"attempt":     whole(0, "To try a retryable rejection again, send the same order and Idempotency-Key with a higher one. Left out: 0"),
-		"note":        Document{"type": "string", "description": "Free text, which never leaves the nation"},
+		"duration_s":        whole(1, "Seconds of imaging. Left out: 4"),
+		"energy_j":          whole(0, "Left out: 200 for each second"),
+		"storage_mb":        whole(0, "Left out: 100 for each second"),
+		"acknowledge":       choice("When it takes its place in the nation's lane. Left out: now", "now", "in_turn"),
+		"if_short":          choice("What to do if quota can't be had. Left out: refuse", "refuse", "queue"),
+		"attempt":           whole(0, "To try a retryable rejection again, send the same order and Idempotency-Key with a higher one. Left out: 0"),
+		"sensor":            choice("The kind of imager. Left out: any", "optical", "radar"),
+		"min_sun_deg":       degrees(0, 90, "The sun's least elevation for an optical image. Left out: 10"),
+		"max_off_nadir_deg": degrees(1, 45, "The widest angle from straight down. Left out: 45"),
+		"prefer":            choice("Which window to take. Left out: earliest", "earliest", "best_angle"),
+		"note":              Document{"type": "string", "description": "Free text, which never leaves the nation"},
 	})
 }
 
@@ -117,6 +124,10 @@ func schema(title string, properties Document) Document {
 
 func whole(minimum int, description string) Document {
 	return Document{"type": "integer", "minimum": minimum, "description": description}
+}
+
+func degrees(minimum, maximum int, description string) Document {
+	return Document{"type": "number", "minimum": minimum, "maximum": maximum, "description": description}
 }
 
 func choice(description string, words ...string) Document {

@@ -26,7 +26,7 @@ func statusCode(o client.Order, step int) string {
 		return statusCodes[state]
 	case o.Ran == client.RanUnknown, o.Ran == client.RanPartly, step < len(o.History)-1: // only those two endings are ever corrected
 		return "failed"
-	case o.Reason == "missed", o.Window == nil && o.Reason != "revoked":
+	case o.Reason == "missed", o.Reason == "loan_unconfirmed", o.Window == nil && o.Reason != "revoked":
 		return "expired"
 	}
 	return "cancelled"
@@ -64,6 +64,7 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 	opportunity := Document{}
 	if o.Window != nil {
 		opportunity = Document{"product_id": Product, "datetime": interval(o.Window.Start, o.Window.End), "satellite": o.Satellite, "borrowed": o.Borrowed}
+		withView(opportunity, o.View)
 	}
 	search := Document{"datetime": interval(cmp.Or(o.NotBefore, created), cmp.Or(o.NotAfter, created.Add(horizon))), "geometry": pointAt(*o.Target)}
 	if o.OnSatellite {
@@ -71,14 +72,17 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 	}
 	properties := Document{
 		"product_id": Product, "created": created, "status": statuses[len(statuses)-1], "opportunity_properties": opportunity, "search_parameters": search,
-		"order_parameters": Document{
+		"order_parameters": withLimits(o.Image, Document{
 			"duration_s": o.DurationS, "energy_j": o.EnergyJ, "storage_mb": o.StorageMB,
 			"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note, "attempt": o.Attempt,
-		},
+		}),
 		"retryable": o.Retryable,
 	}
 	if o.Ran != "" {
 		properties["ran"] = o.Ran
+	}
+	if o.Data != nil {
+		properties["data"] = o.Data
 	}
 	if o.SatelliteSilent {
 		properties["satellite_silent"] = true

@@ -3,7 +3,7 @@
 //
 // It promises that every contact lies inside a pass, that an antenna serves one
 // satellite at a time, and that the nation never has two contacts with one
-// satellite at once. An hour's plan is a function of the charter and of the
+// satellite at once. An hour's plan is a function of the charter, the orbits and the
 // hours before, so any leader can carry on where another stopped. No other
 // nation is consulted, and a satellite may be in several nations' contacts.
 package antenna
@@ -45,6 +45,7 @@ func Timetable(hour int64, contacts []Contact) *msg.Timetable {
 // A Planner plans for one nation. It is safe for concurrent use.
 type Planner struct {
 	nation      int
+	fleet       []charter.Satellite
 	satellites  []*orbit.Propagator
 	sites       []orbit.Site
 	stations    []int // by site: the charter's number
@@ -54,7 +55,7 @@ type Planner struct {
 
 // NewPlanner prepares to schedule the stations that a nation has in the charter.
 func NewPlanner(c *charter.Charter, nation int) *Planner {
-	p := &Planner{nation: nation}
+	p := &Planner{nation: nation, fleet: c.Satellites}
 	for _, satellite := range c.Satellites {
 		p.satellites = append(p.satellites, orbit.NewPropagator(satellite.Orbit))
 	}
@@ -72,6 +73,24 @@ func NewPlanner(c *charter.Charter, nation int) *Planner {
 	return p
 }
 
+// Flying returns a planner that goes by a sky's orbits instead of the charter's.
+func (p *Planner) Flying(sky *orbit.Sky) *Planner {
+	flying := *p
+	flying.satellites = make([]*orbit.Propagator, len(p.satellites))
+	for i := range flying.satellites {
+		flying.satellites[i] = sky.Propagator(i)
+	}
+	return &flying
+}
+
+// passes returns a satellite's over the nation's stations, unless it has long been retired.
+func (p *Planner) passes(satellite int, from, to int64) []orbit.Pass {
+	if p.fleet[satellite].Gone(from) {
+		return nil
+	}
+	return p.satellites[satellite].Passes(p.sites, from, to)
+}
+
 // MemoryHours is how many earlier hours Hour looks at. With fewer its plans are
 // still sound, but it can't tell who has waited longest.
 func (p *Planner) MemoryHours() int64 { return p.memoryHours }
@@ -83,9 +102,9 @@ func (p *Planner) Hour(hour int64, earlier []Contact) []Contact {
 	plan := p.resume(hour, earlier)
 	waiting := make([]int, len(p.satellites))
 	passes := make([][]orbit.Pass, len(p.satellites))
-	for i, satellite := range p.satellites {
+	for i := range p.satellites {
 		waiting[i] = i
-		passes[i] = satellite.Passes(p.sites, plan.start, plan.end)
+		passes[i] = p.passes(i, plan.start, plan.end)
 	}
 	// Everyone has a turn before anyone has a second, which is also the order of
 	// who has been unseen longest.
@@ -99,9 +118,7 @@ func (p *Planner) Hour(hour int64, earlier []Contact) []Contact {
 		}
 		waiting = served
 	}
-	slices.SortFunc(plan.contacts, func(a, b Contact) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Station, b.Station), cmp.Compare(a.Antenna, b.Antenna))
-	})
+	slices.SortFunc(plan.contacts, byStart)
 	return plan.contacts
 }
 

@@ -46,6 +46,7 @@ type Charter struct {
 	Rosters []byte
 
 	grownBy     int // how many of Stations an Edition has added
+	launched    int // likewise, of Satellites
 	deal        atomic.Pointer[deal]
 	fingerprint atomic.Pointer[[32]byte]
 }
@@ -83,6 +84,11 @@ type Satellite struct {
 	Kind   Kind
 	Orbit  orbit.Elements
 	Budget Budget // for all owners together, each hour
+	Pilot  *int   // nil: the nations in turn. Read it by Charter.Pilot
+
+	Sensor    Sensor
+	SlewS     int64  // the longest that it takes to turn and settle; every order claims this before its work
+	LeastRate Budget // the least that a second of work takes
 
 	BatteryJ   int64
 	ChargeW    int64 // left for orders, averaged over an orbit
@@ -92,9 +98,19 @@ type Satellite struct {
 	Address string
 	Key     ed25519.PublicKey
 	SealKey []byte // the X25519 public key to which targets are encrypted
+
+	RetiredAt int64 // only in an Edition: no window is granted that ends later. 0 if it is not retired
 }
 
-// A Budget is energy and storage for one hour of one satellite.
+// Pilot is the nation that publishes a satellite's orbit, and may close it.
+func (c *Charter) Pilot(satellite int) int {
+	if named := c.Satellites[satellite].Pilot; named != nil {
+		return *named
+	}
+	return satellite % max(len(c.Nations), 1) // a draft may have none
+}
+
+// A Budget is an amount of energy and storage, such as one hour's of one satellite.
 type Budget struct{ EnergyJ, StorageMB int64 }
 
 // Kind is what a satellite does.

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync/atomic"
 )
 
 // A Block is the seconds [Start, End) of a satellite, dealt to one nation.
@@ -58,7 +59,7 @@ func (c *Charter) walk(satellite, nation int, from, to int64, yield func(Block) 
 		yield(Block{Start: from, End: to})
 		return
 	}
-	round := &c.dealt().rounds[c.Satellites[satellite].Kind]
+	round := c.dealt().round(&c.Satellites[satellite])
 	blocks := round.blocks
 	if nation != everyNation {
 		blocks = round.byNation[nation]
@@ -75,10 +76,11 @@ func (c *Charter) walk(satellite, nation int, from, to int64, yield func(Block) 
 	}
 }
 
-// deal is what the shares come to, for each kind of satellite.
+// deal is what the shares come to.
 type deal struct {
+	shares      []int64
 	totalShares int64
-	rounds      [2]round
+	rounds      [2][maxSlewS + 1]atomic.Pointer[round] // by kind and slew, once needed
 }
 
 func (c *Charter) dealt() *deal {
@@ -86,15 +88,27 @@ func (c *Charter) dealt() *deal {
 		return d
 	}
 	d := &deal{}
-	shares := make([]int64, len(c.Nations))
-	for i, nation := range c.Nations {
-		shares[i] = nation.Share
+	for _, nation := range c.Nations {
+		d.shares = append(d.shares, nation.Share)
 		d.totalShares += nation.Share
 	}
-	d.rounds[Imaging] = newRound(shares, 20, 10)
-	d.rounds[Relay] = newRound(shares, 60, 60)
 	c.deal.Store(d)
 	return d
+}
+
+// round returns a satellite's pattern of blocks. They are longer by its slew: each must hold a slew and a typical
+// order, or a nation that is cut off could place nothing.
+func (d *deal) round(s *Satellite) *round {
+	kept := &d.rounds[s.Kind][s.SlewS]
+	if r := kept.Load(); r != nil {
+		return r
+	}
+	usualS, leastS := int64(20), int64(10)
+	if s.Kind == Relay {
+		usualS, leastS = 60, 60
+	}
+	kept.Store(new(newRound(d.shares, usualS+s.SlewS, leastS+s.SlewS)))
+	return kept.Load()
 }
 
 // A round is the pattern of blocks that repeats for ever. Each nation's seconds

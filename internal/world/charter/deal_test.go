@@ -57,7 +57,7 @@ func TestQuotaFollowsSharesAndEveryBlockFitsATypicalOrder(t *testing.T) {
 		c, satellite := anyShares(t), rapid.IntRange(4, 5).Draw(t, "satellite")
 		kind := c.Satellites[satellite].Kind
 		from := c.Start.Unix()
-		roundS := c.dealt().rounds[kind].lengthS
+		roundS := c.dealt().round(&Satellite{Kind: kind}).lengthS
 		var sum Budget
 		for nation := range c.Nations {
 			var seconds int64

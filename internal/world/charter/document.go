@@ -66,11 +66,17 @@ type modelEntry struct {
 	ChargeW    int64  `yaml:"charge_w"`
 	RecorderMB int64  `yaml:"recorder_mb"`
 	RetentionS int64  `yaml:"retention_s"`
+
+	Sensor   string `yaml:"sensor,omitempty"`
+	SlewS    int64  `yaml:"slew_s,omitempty"`
+	LeastJS  int64  `yaml:"least_j_s,omitempty"`
+	LeastMBS int64  `yaml:"least_mb_s,omitempty"`
 }
 
 type satelliteEntry struct {
 	Name    string     `yaml:"name"`
 	Model   string     `yaml:"model"`
+	Pilot   string     `yaml:"pilot,omitempty"`
 	Address string     `yaml:"address"`
 	Orbit   orbitEntry `yaml:"orbit"`
 	Key     encoded    `yaml:"key"`
@@ -165,13 +171,23 @@ func (d *document) charter() (*Charter, error) {
 			return nil, fmt.Errorf("satellite %d (%s): the model %q is not listed under models", i, s.Name, s.Model)
 		}
 		kind, err := ParseKind(m.Kind)
-		if err != nil {
+		sensor, sensorErr := ParseSensor(m.Sensor)
+		if err := errors.Join(err, sensorErr); err != nil {
 			return nil, fmt.Errorf("model %s: %w", s.Model, err)
+		}
+		var pilot *int
+		if s.Pilot != "" {
+			nation, err := c.FindNation(s.Pilot)
+			if err != nil {
+				return nil, fmt.Errorf("satellite %d (%s): pilot: %w", i, s.Name, err)
+			}
+			pilot = &nation
 		}
 		c.Satellites = append(c.Satellites, Satellite{
 			Name: s.Name, Kind: kind, Orbit: orbit.Elements(s.Orbit), Budget: Budget{m.EnergyJ, m.StorageMB},
 			BatteryJ: m.BatteryJ, ChargeW: m.ChargeW, RecorderMB: m.RecorderMB, RetentionS: m.RetentionS,
 			Address: s.Address, Key: ed25519.PublicKey(s.Key), SealKey: s.SealKey,
+			Pilot: pilot, Sensor: sensor, SlewS: m.SlewS, LeastRate: Budget{m.LeastJS, m.LeastMBS},
 		})
 	}
 	return c, nil
@@ -203,13 +219,23 @@ func (c *Charter) document() (*document, error) {
 	}
 	names, ofKind := map[modelEntry]string{}, map[Kind]int{}
 	for _, s := range c.Satellites {
-		m := modelEntry{s.Kind.String(), s.Budget.EnergyJ, s.Budget.StorageMB, s.BatteryJ, s.ChargeW, s.RecorderMB, s.RetentionS}
+		m := modelEntry{
+			s.Kind.String(), s.Budget.EnergyJ, s.Budget.StorageMB, s.BatteryJ, s.ChargeW, s.RecorderMB, s.RetentionS,
+			s.Sensor.Word(), s.SlewS, s.LeastRate.EnergyJ, s.LeastRate.StorageMB,
+		}
+		pilot := ""
+		if s.Pilot != nil {
+			if *s.Pilot < 0 || *s.Pilot >= len(c.Nations) {
+				return nil, fmt.Errorf("satellite %s: the charter has no nation %d to pilot it", s.Name, *s.Pilot)
+			}
+			pilot = c.Nations[*s.Pilot].Name
+		}
 		if names[m] == "" {
 			ofKind[s.Kind]++
 			names[m] = fmt.Sprintf("%s-%d", s.Kind, ofKind[s.Kind])
 			d.Models[names[m]] = m
 		}
-		d.Satellites = append(d.Satellites, satelliteEntry{s.Name, names[m], s.Address, orbitEntry(s.Orbit), encoded(s.Key), s.SealKey})
+		d.Satellites = append(d.Satellites, satelliteEntry{s.Name, names[m], pilot, s.Address, orbitEntry(s.Orbit), encoded(s.Key), s.SealKey})
 	}
 	return d, nil
 }

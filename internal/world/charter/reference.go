@@ -20,6 +20,9 @@ type Size struct {
 	Antennas   int       // a station; default satellites over stations, rounded up
 	Shares     []int64   // default equal
 	Start      time.Time // default the first hour of 2027
+	// Physical asks for the physical fleet: the same orbits and budgets, but with
+	// sensors, slew and least costs, and with stations on land.
+	Physical bool
 }
 
 // Reference is Draft with fresh keys. The caller fills in the addresses that it
@@ -45,7 +48,7 @@ func Draft(size Size) (*Charter, error) {
 	var p problems
 	p.within("the Accord", "the number of nations", int64(nations), 1, maxNations)
 	p.within("the Accord", "the number of stations", int64(stations), 1, maxStations)
-	p.within("the Accord", "the number of satellites", int64(satellites), 1, maxSatellites)
+	p.within("the Accord", "the number of satellites", int64(satellites), 1, MaxSatellites)
 	p.replicas("each nation", replicas)
 	if len(size.Shares) != 0 && len(size.Shares) != nations {
 		p.add("the Accord", "there are %d shares for %d nations; give one each", len(size.Shares), nations)
@@ -80,6 +83,9 @@ func Draft(size Size) (*Charter, error) {
 		}
 		name := fmt.Sprintf("%s-%d", [...]string{Imaging: "imager", Relay: "relay"}[kind], i)
 		c.Satellites = append(c.Satellites, NewSatellite(name, kind, referenceOrbit(i, kind, c.Start)))
+	}
+	if size.Physical {
+		c.makePhysical()
 	}
 	return c, nil
 }

@@ -40,6 +40,12 @@ func (c *Charter) Fingerprint() [32]byte {
 		t.whole(o.Epoch.UnixNano())
 		t.real(o.InclinationDeg, o.NodeDeg, o.Eccentricity, o.PerigeeDeg, o.AnomalyDeg, o.MotionRevDay, o.Drag)
 	}
+	// The first charters had none of these fields, and keep their fingerprints.
+	for i, s := range c.Satellites {
+		if s.Pilot != nil || s.Sensor != NoSensor || s.SlewS != 0 || s.LeastRate != (Budget{}) {
+			t.whole(int64(i), int64(c.Pilot(i)), int64(s.Sensor), s.SlewS, s.LeastRate.EnergyJ, s.LeastRate.StorageMB)
+		}
+	}
 	sum := sha256.Sum256(t)
 	c.fingerprint.Store(&sum)
 	return sum

@@ -30,6 +30,8 @@ func eachField(path string, value reflect.Value, visit func(path string)) {
 	case value.Kind() == reflect.Slice:
 		eachField(path, value.Index(value.Len()-1), visit)
 		return
+	case value.Kind() == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
 	case value.Kind() == reflect.Bool:
 		value.SetBool(!value.Bool())
 	case value.CanInt():
@@ -51,7 +53,7 @@ func TestSignaturesCoverEverythingButAddresses(t *testing.T) {
 	eachField("", reflect.ValueOf(c).Elem(), func(path string) {
 		c.fingerprint.Store(nil)
 		free := strings.HasSuffix(path, ".Address") || strings.HasSuffix(path, ".API") ||
-			path == ".Rosters" || path == ".Stations.OutOfService" // rosters bear signatures of their own
+			path == ".Rosters" || path == ".Stations.OutOfService" || path == ".Satellites.RetiredAt" // rosters and rulings bear signatures of their own
 		if err := c.Verify(); (err == nil) != free {
 			t.Errorf("after a change to %s, Verify says %v", path, err)
 		}

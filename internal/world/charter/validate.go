@@ -16,13 +16,13 @@ import (
 // The limits keep every product of a budget, a share and a count of hours far
 // inside an int64.
 const (
-	maxNations    = 128
-	maxStations   = 10_000
-	maxSatellites = 50_000
-	maxAntennas   = 1_000
-	maxShare      = 10_000
-	maxAmount     = 1_000_000_000_000
-	maxSpanS      = 30 * 24 * 3600
+	maxNations  = 128
+	maxStations = 10_000
+	maxAntennas = 1_000
+	maxShare    = 10_000
+	maxAmount   = 1_000_000_000_000
+	maxSlewS    = 120
+	maxSpanS    = 30 * 24 * 3600
 )
 
 // Validate reports what would stop an Accord from running on this charter. It
@@ -47,7 +47,7 @@ func (c *Charter) validate(p *problems) error {
 	p.within(where, "horizon_s", c.HorizonS, 3600, maxSpanS)
 	p.within(where, "the number of nations", int64(len(c.Nations)), 1, maxNations)
 	p.within(where, "the number of stations", int64(len(c.Stations)), 1, maxStations)
-	p.within(where, "the number of satellites", int64(len(c.Satellites)), 1, maxSatellites)
+	p.within(where, "the number of satellites", int64(len(c.Satellites)), 1, MaxSatellites)
 	for i, nation := range c.Nations {
 		p.nation(fmt.Sprintf("nation %d (%s)", i, nation.Name), nation)
 	}
@@ -55,7 +55,11 @@ func (c *Charter) validate(p *problems) error {
 		p.station(fmt.Sprintf("station %d (%s)", i, station.Name), station, len(c.Nations))
 	}
 	for i, satellite := range c.Satellites {
-		p.satellite(fmt.Sprintf("satellite %d (%s)", i, satellite.Name), satellite, c.Start.Unix())
+		where := fmt.Sprintf("satellite %d (%s)", i, satellite.Name)
+		p.satellite(where, satellite, c.Start.Unix())
+		if satellite.Pilot != nil {
+			p.within(where, "pilot", int64(*satellite.Pilot), 0, int64(len(c.Nations))-1)
+		}
 	}
 	return p.err()
 }
@@ -138,6 +142,12 @@ func (p *problems) satellite(where string, s Satellite, startS int64) {
 	p.within(where, "charge_w", s.ChargeW, 0, maxAmount)
 	p.within(where, "recorder_mb", s.RecorderMB, 0, maxAmount)
 	p.within(where, "retention_s", s.RetentionS, 1, maxSpanS)
+	if s.Sensor != NoSensor && (s.Kind != Imaging || s.Sensor != Optical && s.Sensor != Radar) {
+		p.add(where, "the sensor is %v; only an imager has one, which is optical or radar", s.Sensor)
+	}
+	p.within(where, "slew_s", s.SlewS, 0, maxSlewS)
+	p.within(where, "least_j_s", s.LeastRate.EnergyJ, 0, max(0, s.Budget.EnergyJ))
+	p.within(where, "least_mb_s", s.LeastRate.StorageMB, 0, max(0, s.Budget.StorageMB))
 
 	// Escrow keeps owners within the budgets. These keep the budgets within the hardware.
 	if need := 2 * s.Budget.EnergyJ; s.BatteryJ < need {

@@ -405,7 +405,8 @@ type Plea struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
 	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	Deeds         [][]byte               `protobuf:"bytes,3,rep,name=deeds,proto3" json:"deeds,omitempty"` // their bodies
+	Deeds         [][]byte               `protobuf:"bytes,3,rep,name=deeds,proto3" json:"deeds,omitempty"`                                    // their bodies
+	DeliverTo     []int32                `protobuf:"varint,500,rep,packed,name=deliver_to,json=deliverTo,proto3" json:"deliver_to,omitempty"` // receivers whose orders wait, and who should be sent a Delivery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +458,13 @@ func (x *Plea) GetMandate() uint32 {
 func (x *Plea) GetDeeds() [][]byte {
 	if x != nil {
 		return x.Deeds
+	}
+	return nil
+}
+
+func (x *Plea) GetDeliverTo() []int32 {
+	if x != nil {
+		return x.DeliverTo
 	}
 	return nil
 }
@@ -871,6 +879,7 @@ type Subject struct {
 	// Types that are valid to be assigned to Is:
 	//
 	//	*Subject_Motion
+	//	*Subject_Fleet
 	Is            isSubject_Is `protobuf_oneof:"is"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -922,6 +931,15 @@ func (x *Subject) GetMotion() *Motion {
 	return nil
 }
 
+func (x *Subject) GetFleet() *FleetChange {
+	if x != nil {
+		if x, ok := x.Is.(*Subject_Fleet); ok {
+			return x.Fleet
+		}
+	}
+	return nil
+}
+
 type isSubject_Is interface {
 	isSubject_Is()
 }
@@ -930,7 +948,13 @@ type Subject_Motion struct {
 	Motion *Motion `protobuf:"bytes,1,opt,name=motion,proto3,oneof"`
 }
 
+type Subject_Fleet struct {
+	Fleet *FleetChange `protobuf:"bytes,640,opt,name=fleet,proto3,oneof"`
+}
+
 func (*Subject_Motion) isSubject_Is() {}
+
+func (*Subject_Fleet) isSubject_Is() {}
 
 // A Vote is one nation's yes, signed with that nation's charter key.
 type Vote struct {
@@ -1258,6 +1282,7 @@ type Timetable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hour          int64                  `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
 	Contacts      []*Contact             `protobuf:"bytes,2,rep,name=contacts,proto3" json:"contacts,omitempty"`
+	Refitted      bool                   `protobuf:"varint,620,opt,name=refitted,proto3" json:"refitted,omitempty"` // it was planned by other elements than the charter's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1331,118 @@ func (x *Timetable) GetContacts() []*Contact {
 	return nil
 }
 
+func (x *Timetable) GetRefitted() bool {
+	if x != nil {
+		return x.Refitted
+	}
+	return false
+}
+
+// A Replan takes the place of a nation's contacts with one satellite in one hour. Its timetable stays as it was published.
+type Replan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hour          int64                  `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Contacts      []*Contact             `protobuf:"bytes,3,rep,name=contacts,proto3" json:"contacts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replan) Reset() {
+	*x = Replan{}
+	mi := &file_internal_world_msg_authority_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replan) ProtoMessage() {}
+
+func (x *Replan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_authority_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replan.ProtoReflect.Descriptor instead.
+func (*Replan) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Replan) GetHour() int64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Replan) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *Replan) GetContacts() []*Contact {
+	if x != nil {
+		return x.Contacts
+	}
+	return nil
+}
+
+type Replans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replans       []*Replan              `protobuf:"bytes,1,rep,name=replans,proto3" json:"replans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replans) Reset() {
+	*x = Replans{}
+	mi := &file_internal_world_msg_authority_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replans) ProtoMessage() {}
+
+func (x *Replans) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_authority_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replans.ProtoReflect.Descriptor instead.
+func (*Replans) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Replans) GetReplans() []*Replan {
+	if x != nil {
+		return x.Replans
+	}
+	return nil
+}
+
 // Heard says which deeds have credited the publisher, and so are no longer in transit.
 type Heard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1316,7 +1453,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1465,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[15]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1478,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{15}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Heard) GetArrivals() []*Arrival {
@@ -1365,7 +1502,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1514,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[16]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1527,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{16}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Arrival) GetGiver() int32 {
@@ -1435,7 +1572,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1584,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[17]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1597,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{17}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Testimony) GetGiver() int32 {
@@ -1511,7 +1648,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1660,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[18]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1673,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{18}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recorded) GetHour() int64 {
@@ -1569,7 +1706,7 @@ type Testimonies struct {
 
 func (x *Testimonies) Reset() {
 	*x = Testimonies{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1718,7 @@ func (x *Testimonies) String() string {
 func (*Testimonies) ProtoMessage() {}
 
 func (x *Testimonies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[19]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1731,7 @@ func (x *Testimonies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimonies.ProtoReflect.Descriptor instead.
 func (*Testimonies) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{19}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Testimonies) GetTestimonies() []*Testimony {
@@ -1616,7 +1753,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1765,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[20]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1778,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{20}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Terms) GetReservePercent() int64 {
@@ -1681,6 +1818,11 @@ type Notice struct {
 	//	*Notice_Assents
 	//	*Notice_NearMiss
 	//	*Notice_Wire
+	//	*Notice_Closures
+	//	*Notice_Orbits
+	//	*Notice_Replans
+	//	*Notice_FleetVote
+	//	*Notice_FleetRuling
 	About         isNotice_About `protobuf_oneof:"about"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1688,7 +1830,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[21]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1842,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[21]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1855,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{21}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Notice) GetAbout() isNotice_About {
@@ -1822,6 +1964,51 @@ func (x *Notice) GetWire() uint32 {
 	return 0
 }
 
+func (x *Notice) GetClosures() *Closures {
+	if x != nil {
+		if x, ok := x.About.(*Notice_Closures); ok {
+			return x.Closures
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetOrbits() *Orbits {
+	if x != nil {
+		if x, ok := x.About.(*Notice_Orbits); ok {
+			return x.Orbits
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetReplans() *Replans {
+	if x != nil {
+		if x, ok := x.About.(*Notice_Replans); ok {
+			return x.Replans
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetFleetVote() *FleetVote {
+	if x != nil {
+		if x, ok := x.About.(*Notice_FleetVote); ok {
+			return x.FleetVote
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetFleetRuling() *Assents {
+	if x != nil {
+		if x, ok := x.About.(*Notice_FleetRuling); ok {
+			return x.FleetRuling
+		}
+	}
+	return nil
+}
+
 type isNotice_About interface {
 	isNotice_About()
 }
@@ -1870,6 +2057,26 @@ type Notice_Wire struct {
 	Wire uint32 `protobuf:"varint,300,opt,name=wire,proto3,oneof"` // the newest version of records that the nation reads
 }
 
+type Notice_Closures struct {
+	Closures *Closures `protobuf:"bytes,620,opt,name=closures,proto3,oneof"`
+}
+
+type Notice_Orbits struct {
+	Orbits *Orbits `protobuf:"bytes,621,opt,name=orbits,proto3,oneof"`
+}
+
+type Notice_Replans struct {
+	Replans *Replans `protobuf:"bytes,622,opt,name=replans,proto3,oneof"`
+}
+
+type Notice_FleetVote struct {
+	FleetVote *FleetVote `protobuf:"bytes,640,opt,name=fleet_vote,json=fleetVote,proto3,oneof"`
+}
+
+type Notice_FleetRuling struct {
+	FleetRuling *Assents `protobuf:"bytes,641,opt,name=fleet_ruling,json=fleetRuling,proto3,oneof"`
+}
+
 func (*Notice_Deed) isNotice_About() {}
 
 func (*Notice_Vote) isNotice_About() {}
@@ -1892,13 +2099,23 @@ func (*Notice_NearMiss) isNotice_About() {}
 
 func (*Notice_Wire) isNotice_About() {}
 
+func (*Notice_Closures) isNotice_About() {}
+
+func (*Notice_Orbits) isNotice_About() {}
+
+func (*Notice_Replans) isNotice_About() {}
+
+func (*Notice_FleetVote) isNotice_About() {}
+
+func (*Notice_FleetRuling) isNotice_About() {}
+
 // A Claim is what partners may know of a granted order. It is published whole
 // when the order is granted and whenever its state or doubt changes.
 type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"` // the owner's serial number for it
 	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Start         int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	Start         int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"` // of its work; it also takes the satellite's slew before that
 	DurationS     int64                  `protobuf:"varint,4,opt,name=duration_s,json=durationS,proto3" json:"duration_s,omitempty"`
 	EnergyJ       int64                  `protobuf:"varint,5,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,6,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
@@ -1906,13 +2123,14 @@ type Claim struct {
 	Was           State                  `protobuf:"varint,8,opt,name=was,proto3,enum=boreal.State" json:"was,omitempty"`     // its state as last published; STATE_UNKNOWN the first time
 	Doubt         Doubt                  `protobuf:"varint,9,opt,name=doubt,proto3,enum=boreal.Doubt" json:"doubt,omitempty"` // only if it has expired
 	Stranded      bool                   `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"`            // it has ended, and keeps no quota since the time was set back far before it
+	Added         bool                   `protobuf:"varint,640,opt,name=added,proto3" json:"added,omitempty"`                 // a ruling has added its satellite, of which the reader may hear only later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[22]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2142,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[22]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2155,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{22}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Claim) GetOrder() uint64 {
@@ -2010,6 +2228,13 @@ func (x *Claim) GetStranded() bool {
 	return false
 }
 
+func (x *Claim) GetAdded() bool {
+	if x != nil {
+		return x.Added
+	}
+	return false
+}
+
 // Claims is one entry of a nation's claims log.
 type Claims struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2020,7 +2245,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[23]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2257,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[23]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2270,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{23}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Claims) GetClaims() []*Claim {
@@ -2076,7 +2301,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[24]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2313,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[24]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2326,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{24}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Head) GetNation() int32 {
@@ -2175,7 +2400,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[25]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2412,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[25]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2425,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{25}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Pulse) GetNation() int32 {
@@ -2257,7 +2482,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[26]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2494,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[26]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2507,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{26}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -2331,13 +2556,14 @@ func (x *Chunk) GetCheckpoint() *Signed {
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wants         []*Want                `protobuf:"bytes,1,rep,name=wants,proto3" json:"wants,omitempty"`
+	Early         bool                   `protobuf:"varint,500,opt,name=early,proto3" json:"early,omitempty"` // the answer should promise pending deeds, and not wait for them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[27]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2575,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[27]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2588,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{27}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ask) GetWants() []*Want {
@@ -2370,6 +2596,13 @@ func (x *Ask) GetWants() []*Want {
 		return x.Wants
 	}
 	return nil
+}
+
+func (x *Ask) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
 }
 
 // A Want is quota that is lacking in one hour of one satellite.
@@ -2391,7 +2624,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[28]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2636,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[28]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2649,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{28}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Want) GetSatellite() int32 {
@@ -2500,7 +2733,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_world_msg_authority_proto_msgTypes[29]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2745,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_authority_proto_msgTypes[29]
+	mi := &file_internal_world_msg_authority_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2758,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{29}
+	return file_internal_world_msg_authority_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2546,7 +2779,7 @@ var File_internal_world_msg_authority_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/world/msg/authority.proto\x12\x06boreal\x1a!internal/world/msg/sequence.proto\"h\n" +
+	"\"internal/world/msg/authority.proto\x12\x06boreal\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/flight.proto\x1a!internal/world/msg/sequence.proto\"h\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
@@ -2554,11 +2787,13 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\rCountersigned\"6\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04deed\x18\x01 \x01(\fR\x04deed\x12\x1a\n" +
-	"\bmandates\x18\x02 \x01(\fR\bmandates\"L\n" +
+	"\bmandates\x18\x02 \x01(\fR\bmandates\"l\n" +
 	"\x04Plea\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x14\n" +
-	"\x05deeds\x18\x03 \x03(\fR\x05deeds\"\xfc\x02\n" +
+	"\x05deeds\x18\x03 \x03(\fR\x05deeds\x12\x1e\n" +
+	"\n" +
+	"deliver_to\x18\xf4\x03 \x03(\x05R\tdeliverTo\"\xfc\x02\n" +
 	"\x04Deed\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.boreal.DeedIDR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -2605,9 +2840,10 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x06REVOKE\x10\x00\x12\t\n" +
 	"\x05GRANT\x10\x01\x12\n" +
 	"\n" +
-	"\x05RENEW\x10\xe8\x02\"9\n" +
+	"\x05RENEW\x10\xe8\x02\"g\n" +
 	"\aSubject\x12(\n" +
-	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionH\x00R\x06motionB\x04\n" +
+	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionH\x00R\x06motion\x12,\n" +
+	"\x05fleet\x18\x80\x05 \x01(\v2\x13.boreal.FleetChangeH\x00R\x05fleetB\x04\n" +
 	"\x02is\"\xf5\x01\n" +
 	"\x04Vote\x12&\n" +
 	"\x06motion\x18\x01 \x01(\v2\x0e.boreal.MotionR\x06motion\x12\x14\n" +
@@ -2632,10 +2868,17 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x18\n" +
-	"\aantenna\x18\x05 \x01(\x05R\aantenna\"L\n" +
+	"\aantenna\x18\x05 \x01(\x05R\aantenna\"i\n" +
 	"\tTimetable\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12+\n" +
-	"\bcontacts\x18\x02 \x03(\v2\x0f.boreal.ContactR\bcontacts\"4\n" +
+	"\bcontacts\x18\x02 \x03(\v2\x0f.boreal.ContactR\bcontacts\x12\x1b\n" +
+	"\brefitted\x18\xec\x04 \x01(\bR\brefitted\"g\n" +
+	"\x06Replan\x12\x12\n" +
+	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x1c\n" +
+	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12+\n" +
+	"\bcontacts\x18\x03 \x03(\v2\x0f.boreal.ContactR\bcontacts\"3\n" +
+	"\aReplans\x12(\n" +
+	"\areplans\x18\x01 \x03(\v2\x0e.boreal.ReplanR\areplans\"4\n" +
 	"\x05Heard\x12+\n" +
 	"\barrivals\x18\x04 \x03(\v2\x0f.boreal.ArrivalR\barrivals\"e\n" +
 	"\aArrival\x12\x14\n" +
@@ -2658,7 +2901,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05Terms\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
-	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xe9\x03\n" +
+	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\"\xdf\x05\n" +
 	"\x06Notice\x12$\n" +
 	"\x04deed\x18\x01 \x01(\v2\x0e.boreal.SignedH\x00R\x04deed\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\x04vote\x127\n" +
@@ -2670,8 +2913,14 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\tlast_deed\x18\b \x01(\x04H\x00R\blastDeed\x12,\n" +
 	"\aassents\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\aassents\x123\n" +
 	"\tnear_miss\x18\xe9\x02 \x01(\v2\x13.boreal.CertificateH\x00R\bnearMiss\x12\x15\n" +
-	"\x04wire\x18\xac\x02 \x01(\rH\x00R\x04wireB\a\n" +
-	"\x05about\"\xb1\x02\n" +
+	"\x04wire\x18\xac\x02 \x01(\rH\x00R\x04wire\x12/\n" +
+	"\bclosures\x18\xec\x04 \x01(\v2\x10.boreal.ClosuresH\x00R\bclosures\x12)\n" +
+	"\x06orbits\x18\xed\x04 \x01(\v2\x0e.boreal.OrbitsH\x00R\x06orbits\x12,\n" +
+	"\areplans\x18\xee\x04 \x01(\v2\x0f.boreal.ReplansH\x00R\areplans\x123\n" +
+	"\n" +
+	"fleet_vote\x18\x80\x05 \x01(\v2\x11.boreal.FleetVoteH\x00R\tfleetVote\x125\n" +
+	"\ffleet_ruling\x18\x81\x05 \x01(\v2\x0f.boreal.AssentsH\x00R\vfleetRulingB\a\n" +
+	"\x05about\"\xc8\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -2685,7 +2934,8 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x03was\x18\b \x01(\x0e2\r.boreal.StateR\x03was\x12#\n" +
 	"\x05doubt\x18\t \x01(\x0e2\r.boreal.DoubtR\x05doubt\x12\x1a\n" +
 	"\bstranded\x18\n" +
-	" \x01(\bR\bstranded\"/\n" +
+	" \x01(\bR\bstranded\x12\x15\n" +
+	"\x05added\x18\x80\x05 \x01(\bR\x05added\"/\n" +
 	"\x06Claims\x12%\n" +
 	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\xf5\x01\n" +
 	"\x04Head\x12\x16\n" +
@@ -2713,9 +2963,10 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x06 \x01(\v2\x0e.boreal.SignedR\n" +
 	"checkpointB\v\n" +
-	"\t_confirms\"5\n" +
+	"\t_confirms\"L\n" +
 	"\x03Ask\x12\"\n" +
-	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wantsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xb8\x02\n" +
+	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x15\n" +
+	"\x05early\x18\xf4\x03 \x01(\bR\x05earlyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xb8\x02\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +
@@ -2768,7 +3019,7 @@ func file_internal_world_msg_authority_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_world_msg_authority_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_world_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_world_msg_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_world_msg_authority_proto_goTypes = []any{
 	(State)(0),            // 0: boreal.State
 	(Doubt)(0),            // 1: boreal.Doubt
@@ -2789,23 +3040,29 @@ var file_internal_world_msg_authority_proto_goTypes = []any{
 	(*Certificate)(nil),   // 16: boreal.Certificate
 	(*Contact)(nil),       // 17: boreal.Contact
 	(*Timetable)(nil),     // 18: boreal.Timetable
-	(*Heard)(nil),         // 19: boreal.Heard
-	(*Arrival)(nil),       // 20: boreal.Arrival
-	(*Testimony)(nil),     // 21: boreal.Testimony
-	(*Recorded)(nil),      // 22: boreal.Recorded
-	(*Testimonies)(nil),   // 23: boreal.Testimonies
-	(*Terms)(nil),         // 24: boreal.Terms
-	(*Notice)(nil),        // 25: boreal.Notice
-	(*Claim)(nil),         // 26: boreal.Claim
-	(*Claims)(nil),        // 27: boreal.Claims
-	(*Head)(nil),          // 28: boreal.Head
-	(*Pulse)(nil),         // 29: boreal.Pulse
-	(*Chunk)(nil),         // 30: boreal.Chunk
-	(*Ask)(nil),           // 31: boreal.Ask
-	(*Want)(nil),          // 32: boreal.Want
-	(*Span)(nil),          // 33: boreal.Span
-	(*Possession)(nil),    // 34: boreal.Possession
-	(*Assents)(nil),       // 35: boreal.Assents
+	(*Replan)(nil),        // 19: boreal.Replan
+	(*Replans)(nil),       // 20: boreal.Replans
+	(*Heard)(nil),         // 21: boreal.Heard
+	(*Arrival)(nil),       // 22: boreal.Arrival
+	(*Testimony)(nil),     // 23: boreal.Testimony
+	(*Recorded)(nil),      // 24: boreal.Recorded
+	(*Testimonies)(nil),   // 25: boreal.Testimonies
+	(*Terms)(nil),         // 26: boreal.Terms
+	(*Notice)(nil),        // 27: boreal.Notice
+	(*Claim)(nil),         // 28: boreal.Claim
+	(*Claims)(nil),        // 29: boreal.Claims
+	(*Head)(nil),          // 30: boreal.Head
+	(*Pulse)(nil),         // 31: boreal.Pulse
+	(*Chunk)(nil),         // 32: boreal.Chunk
+	(*Ask)(nil),           // 33: boreal.Ask
+	(*Want)(nil),          // 34: boreal.Want
+	(*Span)(nil),          // 35: boreal.Span
+	(*FleetChange)(nil),   // 36: boreal.FleetChange
+	(*Possession)(nil),    // 37: boreal.Possession
+	(*Assents)(nil),       // 38: boreal.Assents
+	(*Closures)(nil),      // 39: boreal.Closures
+	(*Orbits)(nil),        // 40: boreal.Orbits
+	(*FleetVote)(nil),     // 41: boreal.FleetVote
 }
 var file_internal_world_msg_authority_proto_depIdxs = []int32{
 	9,  // 0: boreal.Deed.id:type_name -> boreal.DeedID
@@ -2814,43 +3071,51 @@ var file_internal_world_msg_authority_proto_depIdxs = []int32{
 	9,  // 3: boreal.Deed.funded_by:type_name -> boreal.DeedID
 	3,  // 4: boreal.Motion.kind:type_name -> boreal.Motion.Kind
 	11, // 5: boreal.Subject.motion:type_name -> boreal.Motion
-	11, // 6: boreal.Vote.motion:type_name -> boreal.Motion
-	14, // 7: boreal.Vote.voices:type_name -> boreal.Voice
-	15, // 8: boreal.Vote.endorsements:type_name -> boreal.Endorsement
-	34, // 9: boreal.Vote.possession:type_name -> boreal.Possession
-	4,  // 10: boreal.Certificate.votes:type_name -> boreal.Signed
-	35, // 11: boreal.Certificate.ruling:type_name -> boreal.Assents
-	17, // 12: boreal.Timetable.contacts:type_name -> boreal.Contact
-	20, // 13: boreal.Heard.arrivals:type_name -> boreal.Arrival
-	22, // 14: boreal.Testimony.newest:type_name -> boreal.Recorded
-	21, // 15: boreal.Testimonies.testimonies:type_name -> boreal.Testimony
-	4,  // 16: boreal.Notice.deed:type_name -> boreal.Signed
-	4,  // 17: boreal.Notice.vote:type_name -> boreal.Signed
-	16, // 18: boreal.Notice.certificate:type_name -> boreal.Certificate
-	18, // 19: boreal.Notice.timetable:type_name -> boreal.Timetable
-	19, // 20: boreal.Notice.heard:type_name -> boreal.Heard
-	24, // 21: boreal.Notice.terms:type_name -> boreal.Terms
-	23, // 22: boreal.Notice.testimonies:type_name -> boreal.Testimonies
-	35, // 23: boreal.Notice.assents:type_name -> boreal.Assents
-	16, // 24: boreal.Notice.near_miss:type_name -> boreal.Certificate
-	0,  // 25: boreal.Claim.state:type_name -> boreal.State
-	0,  // 26: boreal.Claim.was:type_name -> boreal.State
-	1,  // 27: boreal.Claim.doubt:type_name -> boreal.Doubt
-	26, // 28: boreal.Claims.claims:type_name -> boreal.Claim
-	2,  // 29: boreal.Head.log:type_name -> boreal.Log
-	15, // 30: boreal.Head.endorsements:type_name -> boreal.Endorsement
-	15, // 31: boreal.Pulse.endorsements:type_name -> boreal.Endorsement
-	4,  // 32: boreal.Chunk.head:type_name -> boreal.Signed
-	4,  // 33: boreal.Chunk.checkpoint:type_name -> boreal.Signed
-	32, // 34: boreal.Ask.wants:type_name -> boreal.Want
-	33, // 35: boreal.Want.time:type_name -> boreal.Span
-	33, // 36: boreal.Want.margin:type_name -> boreal.Span
-	9,  // 37: boreal.Want.held:type_name -> boreal.DeedID
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	36, // 6: boreal.Subject.fleet:type_name -> boreal.FleetChange
+	11, // 7: boreal.Vote.motion:type_name -> boreal.Motion
+	14, // 8: boreal.Vote.voices:type_name -> boreal.Voice
+	15, // 9: boreal.Vote.endorsements:type_name -> boreal.Endorsement
+	37, // 10: boreal.Vote.possession:type_name -> boreal.Possession
+	4,  // 11: boreal.Certificate.votes:type_name -> boreal.Signed
+	38, // 12: boreal.Certificate.ruling:type_name -> boreal.Assents
+	17, // 13: boreal.Timetable.contacts:type_name -> boreal.Contact
+	17, // 14: boreal.Replan.contacts:type_name -> boreal.Contact
+	19, // 15: boreal.Replans.replans:type_name -> boreal.Replan
+	22, // 16: boreal.Heard.arrivals:type_name -> boreal.Arrival
+	24, // 17: boreal.Testimony.newest:type_name -> boreal.Recorded
+	23, // 18: boreal.Testimonies.testimonies:type_name -> boreal.Testimony
+	4,  // 19: boreal.Notice.deed:type_name -> boreal.Signed
+	4,  // 20: boreal.Notice.vote:type_name -> boreal.Signed
+	16, // 21: boreal.Notice.certificate:type_name -> boreal.Certificate
+	18, // 22: boreal.Notice.timetable:type_name -> boreal.Timetable
+	21, // 23: boreal.Notice.heard:type_name -> boreal.Heard
+	26, // 24: boreal.Notice.terms:type_name -> boreal.Terms
+	25, // 25: boreal.Notice.testimonies:type_name -> boreal.Testimonies
+	38, // 26: boreal.Notice.assents:type_name -> boreal.Assents
+	16, // 27: boreal.Notice.near_miss:type_name -> boreal.Certificate
+	39, // 28: boreal.Notice.closures:type_name -> boreal.Closures
+	40, // 29: boreal.Notice.orbits:type_name -> boreal.Orbits
+	20, // 30: boreal.Notice.replans:type_name -> boreal.Replans
+	41, // 31: boreal.Notice.fleet_vote:type_name -> boreal.FleetVote
+	38, // 32: boreal.Notice.fleet_ruling:type_name -> boreal.Assents
+	0,  // 33: boreal.Claim.state:type_name -> boreal.State
+	0,  // 34: boreal.Claim.was:type_name -> boreal.State
+	1,  // 35: boreal.Claim.doubt:type_name -> boreal.Doubt
+	28, // 36: boreal.Claims.claims:type_name -> boreal.Claim
+	2,  // 37: boreal.Head.log:type_name -> boreal.Log
+	15, // 38: boreal.Head.endorsements:type_name -> boreal.Endorsement
+	15, // 39: boreal.Pulse.endorsements:type_name -> boreal.Endorsement
+	4,  // 40: boreal.Chunk.head:type_name -> boreal.Signed
+	4,  // 41: boreal.Chunk.checkpoint:type_name -> boreal.Signed
+	34, // 42: boreal.Ask.wants:type_name -> boreal.Want
+	35, // 43: boreal.Want.time:type_name -> boreal.Span
+	35, // 44: boreal.Want.margin:type_name -> boreal.Span
+	9,  // 45: boreal.Want.held:type_name -> boreal.DeedID
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_authority_proto_init() }
@@ -2858,11 +3123,14 @@ func file_internal_world_msg_authority_proto_init() {
 	if File_internal_world_msg_authority_proto != nil {
 		return
 	}
+	file_internal_world_msg_fleet_proto_init()
+	file_internal_world_msg_flight_proto_init()
 	file_internal_world_msg_sequence_proto_init()
 	file_internal_world_msg_authority_proto_msgTypes[8].OneofWrappers = []any{
 		(*Subject_Motion)(nil),
+		(*Subject_Fleet)(nil),
 	}
-	file_internal_world_msg_authority_proto_msgTypes[21].OneofWrappers = []any{
+	file_internal_world_msg_authority_proto_msgTypes[23].OneofWrappers = []any{
 		(*Notice_Deed)(nil),
 		(*Notice_Vote)(nil),
 		(*Notice_Certificate)(nil),
@@ -2874,15 +3142,20 @@ func file_internal_world_msg_authority_proto_init() {
 		(*Notice_Assents)(nil),
 		(*Notice_NearMiss)(nil),
 		(*Notice_Wire)(nil),
+		(*Notice_Closures)(nil),
+		(*Notice_Orbits)(nil),
+		(*Notice_Replans)(nil),
+		(*Notice_FleetVote)(nil),
+		(*Notice_FleetRuling)(nil),
 	}
-	file_internal_world_msg_authority_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_world_msg_authority_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_authority_proto_rawDesc), len(file_internal_world_msg_authority_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,9 +27,11 @@ const (
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its countersigned deeds for the wants' hours that the borrower lacks, each after those that it rests on.
-	Deeds         []*Signed `protobuf:"bytes,1,rep,name=deeds,proto3" json:"deeds,omitempty"`
-	Spare         []*Spare  `protobuf:"bytes,2,rep,name=spare,proto3" json:"spare,omitempty"`              // by want; one that is left out means that nothing is spare
-	Unwitnessed   bool      `protobuf:"varint,3,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // it hears too few witnesses to lend anything
+	Deeds       []*Signed `protobuf:"bytes,1,rep,name=deeds,proto3" json:"deeds,omitempty"`
+	Spare       []*Spare  `protobuf:"bytes,2,rep,name=spare,proto3" json:"spare,omitempty"`              // by want; one that is left out means that nothing is spare
+	Unwitnessed bool      `protobuf:"varint,3,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // it hears too few witnesses to lend anything
+	// For an early ask: its pending deeds for the wants' hours, to whomever, in their order. They have only its own signature.
+	Promised      []*Signed `protobuf:"bytes,500,rep,name=promised,proto3" json:"promised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,26 +87,88 @@ func (x *Answer) GetUnwitnessed() bool {
 	return false
 }
 
+func (x *Answer) GetPromised() []*Signed {
+	if x != nil {
+		return x.Promised
+	}
+	return nil
+}
+
+// A Delivery goes from one of a giver's witnesses to a receiver.
+type Delivery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
+	Deeds         []*Signed              `protobuf:"bytes,2,rep,name=deeds,proto3" json:"deeds,omitempty"` // each has the witness's countersignature as its signature
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_internal_world_msg_lending_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_lending_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_lending_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Delivery) GetGiver() int32 {
+	if x != nil {
+		return x.Giver
+	}
+	return 0
+}
+
+func (x *Delivery) GetDeeds() []*Signed {
+	if x != nil {
+		return x.Deeds
+	}
+	return nil
+}
+
 // Spare is what a lender has left to lend of a want's hour, after the loans that the ask led to.
 type Spare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          []*Span                `protobuf:"bytes,1,rep,name=time,proto3" json:"time,omitempty"`
 	EnergyJ       int64                  `protobuf:"varint,2,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb     int64                  `protobuf:"varint,3,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	Floor         *Floor                 `protobuf:"bytes,4,opt,name=floor,proto3" json:"floor,omitempty"`                        // if it is known to keep some of those seconds
-	LastDeed      uint64                 `protobuf:"varint,5,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // the lender's last in that hour, which may still be pending
-	Credits       uint32                 `protobuf:"varint,6,opt,name=credits,proto3" json:"credits,omitempty"`                   // how many deeds have brought the lender quota of that hour
-	Later         bool                   `protobuf:"varint,7,opt,name=later,proto3" json:"later,omitempty"`                       // it may have more in a moment, so this is not its last word
-	Unwitnessed   bool                   `protobuf:"varint,8,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`           // too few witnesses countersign its deeds on that satellite
-	Spent         bool                   `protobuf:"varint,9,opt,name=spent,proto3" json:"spent,omitempty"`                       // it expects to need the rest itself, and gives none of it ahead of need
-	Refused       bool                   `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`                  // it would lend none of that hour, whatever quota came to it
+	Floor         *Floor                 `protobuf:"bytes,4,opt,name=floor,proto3" json:"floor,omitempty"`                                    // if it is known to keep some of those seconds
+	LastDeed      uint64                 `protobuf:"varint,5,opt,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"`             // the lender's last in that hour, which may still be pending
+	Credits       uint32                 `protobuf:"varint,6,opt,name=credits,proto3" json:"credits,omitempty"`                               // how many deeds have brought the lender quota of that hour
+	Later         bool                   `protobuf:"varint,7,opt,name=later,proto3" json:"later,omitempty"`                                   // it may have more in a moment, so this is not its last word
+	Unwitnessed   bool                   `protobuf:"varint,8,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // too few witnesses countersign its deeds for that hour
+	Holder        *int32                 `protobuf:"varint,500,opt,name=holder,proto3,oneof" json:"holder,omitempty"`                         // if so, the nation whose earmark keeps them from it
+	Spent         bool                   `protobuf:"varint,9,opt,name=spent,proto3" json:"spent,omitempty"`                                   // it expects to need the rest itself, and gives none of it ahead of need
+	Refused       bool                   `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`                              // it would lend none of that hour, whatever quota came to it
+	FloorRoom     []int64                `protobuf:"varint,540,rep,packed,name=floor_room,json=floorRoom,proto3" json:"floor_room,omitempty"` // if its floor is near: see ledger.Headroom.Room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spare) Reset() {
 	*x = Spare{}
-	mi := &file_internal_world_msg_lending_proto_msgTypes[1]
+	mi := &file_internal_world_msg_lending_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +180,7 @@ func (x *Spare) String() string {
 func (*Spare) ProtoMessage() {}
 
 func (x *Spare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_lending_proto_msgTypes[1]
+	mi := &file_internal_world_msg_lending_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +193,7 @@ func (x *Spare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spare.ProtoReflect.Descriptor instead.
 func (*Spare) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_lending_proto_rawDescGZIP(), []int{1}
+	return file_internal_world_msg_lending_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Spare) GetTime() []*Span {
@@ -188,6 +252,13 @@ func (x *Spare) GetUnwitnessed() bool {
 	return false
 }
 
+func (x *Spare) GetHolder() int32 {
+	if x != nil && x.Holder != nil {
+		return *x.Holder
+	}
+	return 0
+}
+
 func (x *Spare) GetSpent() bool {
 	if x != nil {
 		return x.Spent
@@ -202,6 +273,13 @@ func (x *Spare) GetRefused() bool {
 	return false
 }
 
+func (x *Spare) GetFloorRoom() []int64 {
+	if x != nil {
+		return x.FloorRoom
+	}
+	return nil
+}
+
 // Floor limits which seconds may go. See ledger.Headroom.
 type Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +292,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_world_msg_lending_proto_msgTypes[2]
+	mi := &file_internal_world_msg_lending_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +304,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_lending_proto_msgTypes[2]
+	mi := &file_internal_world_msg_lending_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +317,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_lending_proto_rawDescGZIP(), []int{2}
+	return file_internal_world_msg_lending_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Floor) GetKept() []*Span {
@@ -267,11 +345,15 @@ var File_internal_world_msg_lending_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_lending_proto_rawDesc = "" +
 	"\n" +
-	" internal/world/msg/lending.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\"u\n" +
+	" internal/world/msg/lending.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\"\xa2\x01\n" +
 	"\x06Answer\x12$\n" +
 	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\x12#\n" +
 	"\x05spare\x18\x02 \x03(\v2\r.boreal.SpareR\x05spare\x12 \n" +
-	"\vunwitnessed\x18\x03 \x01(\bR\vunwitnessed\"\xa7\x02\n" +
+	"\vunwitnessed\x18\x03 \x01(\bR\vunwitnessed\x12+\n" +
+	"\bpromised\x18\xf4\x03 \x03(\v2\x0e.boreal.SignedR\bpromised\"F\n" +
+	"\bDelivery\x12\x14\n" +
+	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12$\n" +
+	"\x05deeds\x18\x02 \x03(\v2\x0e.boreal.SignedR\x05deeds\"\xf0\x02\n" +
 	"\x05Spare\x12 \n" +
 	"\x04time\x18\x01 \x03(\v2\f.boreal.SpanR\x04time\x12\x19\n" +
 	"\benergy_j\x18\x02 \x01(\x03R\aenergyJ\x12\x1d\n" +
@@ -281,10 +363,14 @@ const file_internal_world_msg_lending_proto_rawDesc = "" +
 	"\tlast_deed\x18\x05 \x01(\x04R\blastDeed\x12\x18\n" +
 	"\acredits\x18\x06 \x01(\rR\acredits\x12\x14\n" +
 	"\x05later\x18\a \x01(\bR\x05later\x12 \n" +
-	"\vunwitnessed\x18\b \x01(\bR\vunwitnessed\x12\x14\n" +
+	"\vunwitnessed\x18\b \x01(\bR\vunwitnessed\x12\x1c\n" +
+	"\x06holder\x18\xf4\x03 \x01(\x05H\x00R\x06holder\x88\x01\x01\x12\x14\n" +
 	"\x05spent\x18\t \x01(\bR\x05spent\x12\x18\n" +
 	"\arefused\x18\n" +
-	" \x01(\bR\arefused\"b\n" +
+	" \x01(\bR\arefused\x12\x1e\n" +
+	"\n" +
+	"floor_room\x18\x9c\x04 \x03(\x03R\tfloorRoomB\t\n" +
+	"\a_holder\"b\n" +
 	"\x05Floor\x12 \n" +
 	"\x04kept\x18\x01 \x03(\v2\f.boreal.SpanR\x04kept\x12\x1d\n" +
 	"\n" +
@@ -303,25 +389,28 @@ func file_internal_world_msg_lending_proto_rawDescGZIP() []byte {
 	return file_internal_world_msg_lending_proto_rawDescData
 }
 
-var file_internal_world_msg_lending_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_world_msg_lending_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_world_msg_lending_proto_goTypes = []any{
-	(*Answer)(nil), // 0: boreal.Answer
-	(*Spare)(nil),  // 1: boreal.Spare
-	(*Floor)(nil),  // 2: boreal.Floor
-	(*Signed)(nil), // 3: boreal.Signed
-	(*Span)(nil),   // 4: boreal.Span
+	(*Answer)(nil),   // 0: boreal.Answer
+	(*Delivery)(nil), // 1: boreal.Delivery
+	(*Spare)(nil),    // 2: boreal.Spare
+	(*Floor)(nil),    // 3: boreal.Floor
+	(*Signed)(nil),   // 4: boreal.Signed
+	(*Span)(nil),     // 5: boreal.Span
 }
 var file_internal_world_msg_lending_proto_depIdxs = []int32{
-	3, // 0: boreal.Answer.deeds:type_name -> boreal.Signed
-	1, // 1: boreal.Answer.spare:type_name -> boreal.Spare
-	4, // 2: boreal.Spare.time:type_name -> boreal.Span
-	2, // 3: boreal.Spare.floor:type_name -> boreal.Floor
-	4, // 4: boreal.Floor.kept:type_name -> boreal.Span
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: boreal.Answer.deeds:type_name -> boreal.Signed
+	2, // 1: boreal.Answer.spare:type_name -> boreal.Spare
+	4, // 2: boreal.Answer.promised:type_name -> boreal.Signed
+	4, // 3: boreal.Delivery.deeds:type_name -> boreal.Signed
+	5, // 4: boreal.Spare.time:type_name -> boreal.Span
+	3, // 5: boreal.Spare.floor:type_name -> boreal.Floor
+	5, // 6: boreal.Floor.kept:type_name -> boreal.Span
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_lending_proto_init() }
@@ -330,13 +419,14 @@ func file_internal_world_msg_lending_proto_init() {
 		return
 	}
 	file_internal_world_msg_authority_proto_init()
+	file_internal_world_msg_lending_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_lending_proto_rawDesc), len(file_internal_world_msg_lending_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

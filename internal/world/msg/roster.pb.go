@@ -375,11 +375,12 @@ func (x *SignedRosterChange) GetByReplicas() [][]byte {
 	return nil
 }
 
-// A RosterChain is consecutive changes of one nation's.
+// A RosterChain is consecutive changes of one nation's, or else of the fleet.
 type RosterChain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"` // -1 for the fleet, so that wire 11 passes over it
 	Changes       []*SignedRosterChange  `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	Fleet         []*Assents             `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,16 +429,24 @@ func (x *RosterChain) GetChanges() []*SignedRosterChange {
 	return nil
 }
 
+func (x *RosterChain) GetFleet() []*Assents {
+	if x != nil {
+		return x.Fleet
+	}
+	return nil
+}
+
 // A RosterHead says how far a process has one nation's roster.
 type RosterHead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`        // of the last change
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`              // the charter key that signed it
-	Mandate       uint32                 `protobuf:"varint,4,opt,name=mandate,proto3" json:"mandate,omitempty"`     // which brought that key
-	Reclaimed     bool                   `protobuf:"varint,5,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"` // the change that brought that key lacks the replicas' signatures
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Version         uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Digest          []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`                                               // of the last change
+	Key             []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`                                                     // the charter key that signed it
+	Mandate         uint32                 `protobuf:"varint,4,opt,name=mandate,proto3" json:"mandate,omitempty"`                                            // which brought that key
+	Reclaimed       bool                   `protobuf:"varint,5,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`                                        // the change that brought that key lacks the replicas' signatures
+	NextFleetChange uint32                 `protobuf:"varint,640,opt,name=next_fleet_change,json=nextFleetChange,proto3" json:"next_fleet_change,omitempty"` // only in the first nation's head. Wire 11 has none
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RosterHead) Reset() {
@@ -505,6 +514,13 @@ func (x *RosterHead) GetReclaimed() bool {
 	return false
 }
 
+func (x *RosterHead) GetNextFleetChange() uint32 {
+	if x != nil {
+		return x.NextFleetChange
+	}
+	return 0
+}
+
 // Rosters prove themselves, so they may come from anyone.
 type Rosters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -570,7 +586,7 @@ var File_internal_world_msg_roster_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/roster.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\"\xb0\x02\n" +
+	"\x1finternal/world/msg/roster.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a!internal/world/msg/sequence.proto\"\xb0\x02\n" +
 	"\fRosterChange\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1a\n" +
@@ -596,17 +612,19 @@ const file_internal_world_msg_roster_proto_rawDesc = "" +
 	"\x12SignedRosterChange\x12&\n" +
 	"\x06change\x18\x01 \x01(\v2\x0e.boreal.SignedR\x06change\x12\x1f\n" +
 	"\vby_replicas\x18\x02 \x03(\fR\n" +
-	"byReplicas\"[\n" +
+	"byReplicas\"\x83\x01\n" +
 	"\vRosterChain\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x124\n" +
-	"\achanges\x18\x02 \x03(\v2\x1a.boreal.SignedRosterChangeR\achanges\"\x88\x01\n" +
+	"\achanges\x18\x02 \x03(\v2\x1a.boreal.SignedRosterChangeR\achanges\x12&\n" +
+	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\"\xb5\x01\n" +
 	"\n" +
 	"RosterHead\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x18\n" +
 	"\amandate\x18\x04 \x01(\rR\amandate\x12\x1c\n" +
-	"\treclaimed\x18\x05 \x01(\bR\treclaimed\"\x8d\x01\n" +
+	"\treclaimed\x18\x05 \x01(\bR\treclaimed\x12+\n" +
+	"\x11next_fleet_change\x18\x80\x05 \x01(\rR\x0fnextFleetChange\"\x8d\x01\n" +
 	"\aRosters\x12+\n" +
 	"\x06chains\x18\x01 \x03(\v2\x13.boreal.RosterChainR\x06chains\x12(\n" +
 	"\x05heads\x18\x02 \x03(\v2\x12.boreal.RosterHeadR\x05heads\x12+\n" +
@@ -635,22 +653,24 @@ var file_internal_world_msg_roster_proto_goTypes = []any{
 	(*Rosters)(nil),            // 6: boreal.Rosters
 	(*Certificate)(nil),        // 7: boreal.Certificate
 	(*Signed)(nil),             // 8: boreal.Signed
+	(*Assents)(nil),            // 9: boreal.Assents
 }
 var file_internal_world_msg_roster_proto_depIdxs = []int32{
-	1, // 0: boreal.RosterChange.replica:type_name -> boreal.Listing
-	1, // 1: boreal.RosterChange.station:type_name -> boreal.Listing
-	7, // 2: boreal.RosterChange.grant:type_name -> boreal.Certificate
-	2, // 3: boreal.Listing.site:type_name -> boreal.StationSite
-	8, // 4: boreal.SignedRosterChange.change:type_name -> boreal.Signed
-	3, // 5: boreal.RosterChain.changes:type_name -> boreal.SignedRosterChange
-	4, // 6: boreal.Rosters.chains:type_name -> boreal.RosterChain
-	5, // 7: boreal.Rosters.heads:type_name -> boreal.RosterHead
-	7, // 8: boreal.Rosters.grants:type_name -> boreal.Certificate
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: boreal.RosterChange.replica:type_name -> boreal.Listing
+	1,  // 1: boreal.RosterChange.station:type_name -> boreal.Listing
+	7,  // 2: boreal.RosterChange.grant:type_name -> boreal.Certificate
+	2,  // 3: boreal.Listing.site:type_name -> boreal.StationSite
+	8,  // 4: boreal.SignedRosterChange.change:type_name -> boreal.Signed
+	3,  // 5: boreal.RosterChain.changes:type_name -> boreal.SignedRosterChange
+	9,  // 6: boreal.RosterChain.fleet:type_name -> boreal.Assents
+	4,  // 7: boreal.Rosters.chains:type_name -> boreal.RosterChain
+	5,  // 8: boreal.Rosters.heads:type_name -> boreal.RosterHead
+	7,  // 9: boreal.Rosters.grants:type_name -> boreal.Certificate
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_roster_proto_init() }
@@ -659,6 +679,7 @@ func file_internal_world_msg_roster_proto_init() {
 		return
 	}
 	file_internal_world_msg_authority_proto_init()
+	file_internal_world_msg_sequence_proto_init()
 	file_internal_world_msg_roster_proto_msgTypes[0].OneofWrappers = []any{
 		(*RosterChange_Replica)(nil),
 		(*RosterChange_Station)(nil),

@@ -384,6 +384,20 @@ func (m *RosterChain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Fleet) > 0 {
+		for iNdEx := len(m.Fleet) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Fleet[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x28
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.Changes) > 0 {
 		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Changes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -433,6 +447,13 @@ func (m *RosterHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextFleetChange != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextFleetChange))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Reclaimed {
 		i--
@@ -707,6 +728,12 @@ func (m *RosterChain) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Fleet) > 0 {
+		for _, e := range m.Fleet {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -733,6 +760,9 @@ func (m *RosterHead) SizeVT() (n int) {
 	}
 	if m.Reclaimed {
 		n += 2
+	}
+	if m.NextFleetChange != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextFleetChange))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1592,6 +1622,40 @@ func (m *RosterChain) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fleet", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fleet = append(m.Fleet, &Assents{})
+			if err := m.Fleet[len(m.Fleet)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1769,6 +1833,25 @@ func (m *RosterHead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reclaimed = bool(v != 0)
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextFleetChange", wireType)
+			}
+			m.NextFleetChange = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextFleetChange |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,7 +83,7 @@ func (a Accord) Open(s *Signed, r Record, signer func() (ed25519.PublicKey, erro
 
 // Verifies reports whether s bears a key's signature. It uses only the type of kind.
 func (a Accord) Verifies(key ed25519.PublicKey, kind Record, s *Signed) bool {
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, a.digest(kind, s.GetBody()), s.GetSignature())
+	return verify(key, a.digest(kind, s.GetBody()), s.GetSignature())
 }
 
 func (a Accord) digest(r Record, body []byte) []byte {

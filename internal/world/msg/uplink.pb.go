@@ -32,12 +32,13 @@ const (
 	Reason_NO_TIME     Reason = 1
 	Reason_NO_ENERGY   Reason = 2
 	Reason_NO_STORAGE  Reason = 3
-	Reason_NO_PASS     Reason = 4  // no reachable station has a contact in time
-	Reason_BEHIND_LANE Reason = 5  // it would run before an order that is already acknowledged
-	Reason_NOT_VISIBLE Reason = 6  // no imager sees the target in that range
-	Reason_NO_KEY      Reason = 19 // the nation lacks the private key of its mandate
-	Reason_LANE_FULL   Reason = 21 // the nation has as many orders open on the satellite as that keeps
-	Reason_UNCLEARED   Reason = 22 // the nation was reinstated, and its witnesses have not cleared those hours
+	Reason_NO_PASS     Reason = 4   // no reachable station has a contact in time
+	Reason_BEHIND_LANE Reason = 5   // it would run before an order that is already acknowledged
+	Reason_NOT_VISIBLE Reason = 6   // no imager sees the target in that range
+	Reason_NO_LIGHT    Reason = 600 // only optical imagers do, and the sun is too low then
+	Reason_NO_KEY      Reason = 19  // the nation lacks the private key of its mandate
+	Reason_LANE_FULL   Reason = 21  // the nation has as many orders open on the satellite as that keeps
+	Reason_UNCLEARED   Reason = 22  // the nation was reinstated, and its witnesses have not cleared those hours
 	// From the ledger, for want of an answer. The order may be granted if it is tried again.
 	Reason_STATION_UNREACHABLE   Reason = 24
 	Reason_PARTNER_UNREACHABLE   Reason = 25
@@ -49,17 +50,28 @@ const (
 	Reason_REVOKED    Reason = 8
 	Reason_SUPERSEDED Reason = 23 // a later mandate was granted, and the order's own is not known to be revoked
 	Reason_MISSED     Reason = 16 // its window passed, and it certainly did not run
+	// From the ledger, for a refusal or a spoiled grant. The satellite too can say BLACKOUT.
+	Reason_BLACKOUT       Reason = 620 // its pilot has closed the satellite
+	Reason_STATION_OUTAGE Reason = 621 // the stations that could send it up are closed
+	Reason_NEW_ORBIT      Reason = 622 // by fresh elements its target is out of view, or no contact is left before its window
+	// From the ledger, for an order that was granted on a promised deed.
+	Reason_LOAN_UNCONFIRMED Reason = 520 // that did not count before the window came
+	Reason_RETIRED          Reason = 640 // from the ledger: the partners have retired the satellite by then
 	// From the satellite.
-	Reason_STALE_EPOCH   Reason = 9
-	Reason_NOT_HOLDER    Reason = 10
-	Reason_OVER_BUDGET   Reason = 11
-	Reason_OUT_OF_ORDER  Reason = 12
-	Reason_OVERLAP       Reason = 13
-	Reason_BATTERY_LOW   Reason = 14
-	Reason_RECORDER_FULL Reason = 15
-	Reason_NO_RECORD     Reason = 17 // its window passed before this boot, and no outcome is on disk
-	Reason_MALFORMED     Reason = 18
-	Reason_CUT_SHORT     Reason = 20 // it started, and the satellite has no record of having run it to its end
+	Reason_STALE_EPOCH     Reason = 9
+	Reason_NOT_HOLDER      Reason = 10
+	Reason_OVER_BUDGET     Reason = 11
+	Reason_OUT_OF_ORDER    Reason = 12
+	Reason_OVERLAP         Reason = 13
+	Reason_BATTERY_LOW     Reason = 14
+	Reason_RECORDER_FULL   Reason = 15
+	Reason_NO_RECORD       Reason = 17 // its window passed before this boot, and no outcome is on disk
+	Reason_MALFORMED       Reason = 18
+	Reason_NO_TIME_TO_SLEW Reason = 601 // it would have had to turn during another order, or before the command came
+	Reason_UNDER_COST      Reason = 602 // it names less energy or storage than the work takes
+	Reason_OUT_OF_VIEW     Reason = 603 // from where the satellite truly was, the target lay beyond the order's angle
+	Reason_TOO_DARK        Reason = 604 // the sun was below the order's least elevation
+	Reason_CUT_SHORT       Reason = 20  // it started, and the satellite has no record of having run it to its end
 	// From the ledger, for an order that was executed.
 	Reason_OFF_TIME    Reason = 350 // it started well before or after its window opened
 	Reason_TIME_UNSURE Reason = 351 // it may have
@@ -75,6 +87,7 @@ var (
 		4:   "NO_PASS",
 		5:   "BEHIND_LANE",
 		6:   "NOT_VISIBLE",
+		600: "NO_LIGHT",
 		19:  "NO_KEY",
 		21:  "LANE_FULL",
 		22:  "UNCLEARED",
@@ -87,6 +100,11 @@ var (
 		8:   "REVOKED",
 		23:  "SUPERSEDED",
 		16:  "MISSED",
+		620: "BLACKOUT",
+		621: "STATION_OUTAGE",
+		622: "NEW_ORBIT",
+		520: "LOAN_UNCONFIRMED",
+		640: "RETIRED",
 		9:   "STALE_EPOCH",
 		10:  "NOT_HOLDER",
 		11:  "OVER_BUDGET",
@@ -96,6 +114,10 @@ var (
 		15:  "RECORDER_FULL",
 		17:  "NO_RECORD",
 		18:  "MALFORMED",
+		601: "NO_TIME_TO_SLEW",
+		602: "UNDER_COST",
+		603: "OUT_OF_VIEW",
+		604: "TOO_DARK",
 		20:  "CUT_SHORT",
 		350: "OFF_TIME",
 		351: "TIME_UNSURE",
@@ -108,6 +130,7 @@ var (
 		"NO_PASS":               4,
 		"BEHIND_LANE":           5,
 		"NOT_VISIBLE":           6,
+		"NO_LIGHT":              600,
 		"NO_KEY":                19,
 		"LANE_FULL":             21,
 		"UNCLEARED":             22,
@@ -120,6 +143,11 @@ var (
 		"REVOKED":               8,
 		"SUPERSEDED":            23,
 		"MISSED":                16,
+		"BLACKOUT":              620,
+		"STATION_OUTAGE":        621,
+		"NEW_ORBIT":             622,
+		"LOAN_UNCONFIRMED":      520,
+		"RETIRED":               640,
 		"STALE_EPOCH":           9,
 		"NOT_HOLDER":            10,
 		"OVER_BUDGET":           11,
@@ -129,6 +157,10 @@ var (
 		"RECORDER_FULL":         15,
 		"NO_RECORD":             17,
 		"MALFORMED":             18,
+		"NO_TIME_TO_SLEW":       601,
+		"UNDER_COST":            602,
+		"OUT_OF_VIEW":           603,
+		"TOO_DARK":              604,
 		"CUT_SHORT":             20,
 		"OFF_TIME":              350,
 		"TIME_UNSURE":           351,
@@ -162,6 +194,62 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{0}
 }
 
+// A later fate says more, and takes the place of an earlier one.
+type Data_Fate int32
+
+const (
+	Data_DOUBTED   Data_Fate = 0 // only in a ledger: it was on board before a restart, and the new boot has not spoken of it
+	Data_ABOARD    Data_Fate = 1
+	Data_NO_RECORD Data_Fate = 2 // a later boot erased it, whose disk may be from before it came down
+	Data_ERASED    Data_Fate = 3
+	Data_DOWN      Data_Fate = 4
+)
+
+// Enum value maps for Data_Fate.
+var (
+	Data_Fate_name = map[int32]string{
+		0: "DOUBTED",
+		1: "ABOARD",
+		2: "NO_RECORD",
+		3: "ERASED",
+		4: "DOWN",
+	}
+	Data_Fate_value = map[string]int32{
+		"DOUBTED":   0,
+		"ABOARD":    1,
+		"NO_RECORD": 2,
+		"ERASED":    3,
+		"DOWN":      4,
+	}
+)
+
+func (x Data_Fate) Enum() *Data_Fate {
+	p := new(Data_Fate)
+	*p = x
+	return p
+}
+
+func (x Data_Fate) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Data_Fate) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_world_msg_uplink_proto_enumTypes[1].Descriptor()
+}
+
+func (Data_Fate) Type() protoreflect.EnumType {
+	return &file_internal_world_msg_uplink_proto_enumTypes[1]
+}
+
+func (x Data_Fate) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Data_Fate.Descriptor instead.
+func (Data_Fate) EnumDescriptor() ([]byte, []int) {
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11, 0}
+}
+
 // A Segment is all that one owner has to tell one satellite. It is signed with
 // the key of its mandate, and is safe to repeat, delay or replay.
 type Segment struct {
@@ -192,6 +280,7 @@ type Segment struct {
 	// Rises whenever the owner loses count of the time, as when all its machines restart.
 	Gap       uint64      `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
 	OpenVotes []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
+	Blackouts *Closures   `protobuf:"bytes,620,opt,name=blackouts,proto3" json:"blackouts,omitempty"`                 // the owner's, without their reasons. They count while it is the pilot
 	// The owner had this boot's report with that watch_s by this time at the latest, if it has had
 	// any. So the satellite can tell how late it may be.
 	ReportedWatchS   int64    `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
@@ -342,6 +431,13 @@ func (x *Segment) GetGap() uint64 {
 func (x *Segment) GetOpenVotes() []*OpenVote {
 	if x != nil {
 		return x.OpenVotes
+	}
+	return nil
+}
+
+func (x *Segment) GetBlackouts() *Closures {
+	if x != nil {
+		return x.Blackouts
 	}
 	return nil
 }
@@ -539,7 +635,7 @@ type Command struct {
 	DurationS  int64                  `protobuf:"varint,5,opt,name=duration_s,json=durationS,proto3" json:"duration_s,omitempty"`
 	EnergyJ    int64                  `protobuf:"varint,6,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	StorageMb  int64                  `protobuf:"varint,7,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
-	Epochs     []*Stretch             `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"` // covers the window; none means epoch 0 throughout
+	Epochs     []*Stretch             `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"` // covers the slew and the window; none means epoch 0 throughout
 	Cancel     bool                   `protobuf:"varint,9,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// How long before its start the order was saved. With the start, it tells apart
 	// two orders to which a ledger and an old copy of it gave the same serial.
@@ -763,11 +859,14 @@ func (x *Targets) GetTargets() []*Target {
 }
 
 type Target struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
-	Point         *Point                 `protobuf:"bytes,2,opt,name=point,proto3" json:"point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Order uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	Point *Point                 `protobuf:"bytes,2,opt,name=point,proto3" json:"point,omitempty"`
+	// The limits of a useful image, for a satellite that has a sensor. Left out: the defaults.
+	MinSunDeg      *float32 `protobuf:"fixed32,3,opt,name=min_sun_deg,json=minSunDeg,proto3,oneof" json:"min_sun_deg,omitempty"`
+	MaxOffNadirDeg float32  `protobuf:"fixed32,4,opt,name=max_off_nadir_deg,json=maxOffNadirDeg,proto3" json:"max_off_nadir_deg,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Target) Reset() {
@@ -812,6 +911,20 @@ func (x *Target) GetPoint() *Point {
 		return x.Point
 	}
 	return nil
+}
+
+func (x *Target) GetMinSunDeg() float32 {
+	if x != nil && x.MinSunDeg != nil {
+		return *x.MinSunDeg
+	}
+	return 0
+}
+
+func (x *Target) GetMaxOffNadirDeg() float32 {
+	if x != nil {
+		return x.MaxOffNadirDeg
+	}
+	return 0
 }
 
 type Point struct {
@@ -1139,7 +1252,11 @@ type Receipt struct {
 	AheadS    int64   `protobuf:"varint,8,opt,name=ahead_s,json=aheadS,proto3" json:"ahead_s,omitempty"`           // likewise
 	Run       *Run    `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`                                // if it was executed, by a release that measured that
 	// NO_RECORD only because of the owner's earlier_boots_to. If that was too late, the order did not run.
-	OnOwnersWord  bool `protobuf:"varint,15,opt,name=on_owners_word,json=onOwnersWord,proto3" json:"on_owners_word,omitempty"`
+	OnOwnersWord bool `protobuf:"varint,15,opt,name=on_owners_word,json=onOwnersWord,proto3" json:"on_owners_word,omitempty"`
+	// Where its target truly lay, in the middle of its window, if the satellite has a sensor and looked.
+	OffNadirDeg *float32 `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"`
+	// If it started, and uses storage. The receipt comes once more when the data has left. Wire 11 sends none.
+	Data          *Data `protobuf:"bytes,10,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,6 +1368,89 @@ func (x *Receipt) GetOnOwnersWord() bool {
 	return false
 }
 
+func (x *Receipt) GetOffNadirDeg() float32 {
+	if x != nil && x.OffNadirDeg != nil {
+		return *x.OffNadirDeg
+	}
+	return 0
+}
+
+func (x *Receipt) GetData() *Data {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// Data says where the data of an order is.
+type Data struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fate          Data_Fate              `protobuf:"varint,1,opt,name=fate,proto3,enum=boreal.Data_Fate" json:"fate,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`                             // when it left. ABOARD: when it was recorded, or in a ledger the soonest that it is expected
+	Station       int32                  `protobuf:"varint,3,opt,name=station,proto3" json:"station,omitempty"`                   // DOWN
+	BehindMb      int64                  `protobuf:"varint,4,opt,name=behind_mb,json=behindMb,proto3" json:"behind_mb,omitempty"` // ABOARD, in a receipt: what the recorder held when the order started
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Data) Reset() {
+	*x = Data{}
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Data) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Data) ProtoMessage() {}
+
+func (x *Data) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Data.ProtoReflect.Descriptor instead.
+func (*Data) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Data) GetFate() Data_Fate {
+	if x != nil {
+		return x.Fate
+	}
+	return Data_DOUBTED
+}
+
+func (x *Data) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Data) GetStation() int32 {
+	if x != nil {
+		return x.Station
+	}
+	return 0
+}
+
+func (x *Data) GetBehindMb() int64 {
+	if x != nil {
+		return x.BehindMb
+	}
+	return 0
+}
+
 // A Run says when an order started, without the satellite's clock.
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1263,7 +1463,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1475,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1488,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Run) GetWatchS() int64 {
@@ -1316,7 +1516,7 @@ var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\"\xf5\x05\n" +
+	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xa6\x06\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1337,7 +1537,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\x10\n" +
 	"\x03gap\x18) \x01(\x04R\x03gap\x12/\n" +
 	"\n" +
-	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12(\n" +
+	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12/\n" +
+	"\tblackouts\x18\xec\x04 \x01(\v2\x10.boreal.ClosuresR\tblackouts\x12(\n" +
 	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x10 \x01(\x03R\n" +
 	"reportedBy\x12(\n" +
@@ -1377,10 +1578,13 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\blength_s\x18\x01 \x01(\x03R\alengthS\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"3\n" +
 	"\aTargets\x12(\n" +
-	"\atargets\x18\x01 \x03(\v2\x0e.boreal.TargetR\atargets\"C\n" +
+	"\atargets\x18\x01 \x03(\v2\x0e.boreal.TargetR\atargets\"\xa3\x01\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
-	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\"9\n" +
+	"\x05point\x18\x02 \x01(\v2\r.boreal.PointR\x05point\x12#\n" +
+	"\vmin_sun_deg\x18\x03 \x01(\x02H\x00R\tminSunDeg\x88\x01\x01\x12)\n" +
+	"\x11max_off_nadir_deg\x18\x04 \x01(\x02R\x0emaxOffNadirDegB\x0e\n" +
+	"\f_min_sun_deg\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
 	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xab\x05\n" +
@@ -1413,7 +1617,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"eraMandate\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xd6\x02\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xb4\x03\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
@@ -1426,13 +1630,30 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadS\x12\x1d\n" +
 	"\x03run\x18\t \x01(\v2\v.boreal.RunR\x03run\x12$\n" +
-	"\x0eon_owners_word\x18\x0f \x01(\bR\fonOwnersWordB\v\n" +
-	"\t_ended_by\"X\n" +
+	"\x0eon_owners_word\x18\x0f \x01(\bR\fonOwnersWord\x12(\n" +
+	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x01R\voffNadirDeg\x88\x01\x01\x12 \n" +
+	"\x04data\x18\n" +
+	" \x01(\v2\f.boreal.DataR\x04dataB\v\n" +
+	"\t_ended_byB\x10\n" +
+	"\x0e_off_nadir_deg\"\xba\x01\n" +
+	"\x04Data\x12%\n" +
+	"\x04fate\x18\x01 \x01(\x0e2\x11.boreal.Data.FateR\x04fate\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x18\n" +
+	"\astation\x18\x03 \x01(\x05R\astation\x12\x1b\n" +
+	"\tbehind_mb\x18\x04 \x01(\x03R\bbehindMb\"D\n" +
+	"\x04Fate\x12\v\n" +
+	"\aDOUBTED\x10\x00\x12\n" +
+	"\n" +
+	"\x06ABOARD\x10\x01\x12\r\n" +
+	"\tNO_RECORD\x10\x02\x12\n" +
+	"\n" +
+	"\x06ERASED\x10\x03\x12\b\n" +
+	"\x04DOWN\x10\x04\"X\n" +
 	"\x03Run\x12\x17\n" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
 	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
-	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\x9a\x04\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xca\x05\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1441,7 +1662,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"NO_STORAGE\x10\x03\x12\v\n" +
 	"\aNO_PASS\x10\x04\x12\x0f\n" +
 	"\vBEHIND_LANE\x10\x05\x12\x0f\n" +
-	"\vNOT_VISIBLE\x10\x06\x12\n" +
+	"\vNOT_VISIBLE\x10\x06\x12\r\n" +
+	"\bNO_LIGHT\x10\xd8\x04\x12\n" +
 	"\n" +
 	"\x06NO_KEY\x10\x13\x12\r\n" +
 	"\tLANE_FULL\x10\x15\x12\r\n" +
@@ -1456,7 +1678,12 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x17\x12\n" +
 	"\n" +
-	"\x06MISSED\x10\x10\x12\x0f\n" +
+	"\x06MISSED\x10\x10\x12\r\n" +
+	"\bBLACKOUT\x10\xec\x04\x12\x13\n" +
+	"\x0eSTATION_OUTAGE\x10\xed\x04\x12\x0e\n" +
+	"\tNEW_ORBIT\x10\xee\x04\x12\x15\n" +
+	"\x10LOAN_UNCONFIRMED\x10\x88\x04\x12\f\n" +
+	"\aRETIRED\x10\x80\x05\x12\x0f\n" +
 	"\vSTALE_EPOCH\x10\t\x12\x0e\n" +
 	"\n" +
 	"NOT_HOLDER\x10\n" +
@@ -1467,7 +1694,12 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\vBATTERY_LOW\x10\x0e\x12\x11\n" +
 	"\rRECORDER_FULL\x10\x0f\x12\r\n" +
 	"\tNO_RECORD\x10\x11\x12\r\n" +
-	"\tMALFORMED\x10\x12\x12\r\n" +
+	"\tMALFORMED\x10\x12\x12\x14\n" +
+	"\x0fNO_TIME_TO_SLEW\x10\xd9\x04\x12\x0f\n" +
+	"\n" +
+	"UNDER_COST\x10\xda\x04\x12\x10\n" +
+	"\vOUT_OF_VIEW\x10\xdb\x04\x12\r\n" +
+	"\bTOO_DARK\x10\xdc\x04\x12\r\n" +
 	"\tCUT_SHORT\x10\x14\x12\r\n" +
 	"\bOFF_TIME\x10\xde\x02\x12\x10\n" +
 	"\vTIME_UNSURE\x10\xdf\x02B*Z(accord.example/boreal/internal/world/msgb\x06proto3"
@@ -1484,48 +1716,54 @@ func file_internal_world_msg_uplink_proto_rawDescGZIP() []byte {
 	return file_internal_world_msg_uplink_proto_rawDescData
 }
 
-var file_internal_world_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_world_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_world_msg_uplink_proto_goTypes = []any{
 	(Reason)(0),         // 0: boreal.Reason
-	(*Segment)(nil),     // 1: boreal.Segment
-	(*Given)(nil),       // 2: boreal.Given
-	(*OpenVote)(nil),    // 3: boreal.OpenVote
-	(*Command)(nil),     // 4: boreal.Command
-	(*Stretch)(nil),     // 5: boreal.Stretch
-	(*Targets)(nil),     // 6: boreal.Targets
-	(*Target)(nil),      // 7: boreal.Target
-	(*Point)(nil),       // 8: boreal.Point
-	(*Report)(nil),      // 9: boreal.Report
-	(*DeedsHeld)(nil),   // 10: boreal.DeedsHeld
-	(*Receipt)(nil),     // 11: boreal.Receipt
-	(*Run)(nil),         // 12: boreal.Run
-	(*Certificate)(nil), // 13: boreal.Certificate
-	(*Signed)(nil),      // 14: boreal.Signed
-	(*DeedID)(nil),      // 15: boreal.DeedID
-	(State)(0),          // 16: boreal.State
+	(Data_Fate)(0),      // 1: boreal.Data.Fate
+	(*Segment)(nil),     // 2: boreal.Segment
+	(*Given)(nil),       // 3: boreal.Given
+	(*OpenVote)(nil),    // 4: boreal.OpenVote
+	(*Command)(nil),     // 5: boreal.Command
+	(*Stretch)(nil),     // 6: boreal.Stretch
+	(*Targets)(nil),     // 7: boreal.Targets
+	(*Target)(nil),      // 8: boreal.Target
+	(*Point)(nil),       // 9: boreal.Point
+	(*Report)(nil),      // 10: boreal.Report
+	(*DeedsHeld)(nil),   // 11: boreal.DeedsHeld
+	(*Receipt)(nil),     // 12: boreal.Receipt
+	(*Data)(nil),        // 13: boreal.Data
+	(*Run)(nil),         // 14: boreal.Run
+	(*Certificate)(nil), // 15: boreal.Certificate
+	(*Signed)(nil),      // 16: boreal.Signed
+	(*Closures)(nil),    // 17: boreal.Closures
+	(*DeedID)(nil),      // 18: boreal.DeedID
+	(State)(0),          // 19: boreal.State
 }
 var file_internal_world_msg_uplink_proto_depIdxs = []int32{
-	13, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
-	14, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
-	4,  // 2: boreal.Segment.commands:type_name -> boreal.Command
-	3,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
-	2,  // 4: boreal.Segment.given:type_name -> boreal.Given
-	5,  // 5: boreal.Command.epochs:type_name -> boreal.Stretch
-	7,  // 6: boreal.Targets.targets:type_name -> boreal.Target
-	8,  // 7: boreal.Target.point:type_name -> boreal.Point
-	11, // 8: boreal.Report.receipts:type_name -> boreal.Receipt
-	13, // 9: boreal.Report.certificates:type_name -> boreal.Certificate
-	10, // 10: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
-	15, // 11: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
-	16, // 12: boreal.Receipt.state:type_name -> boreal.State
-	0,  // 13: boreal.Receipt.reason:type_name -> boreal.Reason
-	12, // 14: boreal.Receipt.run:type_name -> boreal.Run
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
+	16, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
+	5,  // 2: boreal.Segment.commands:type_name -> boreal.Command
+	4,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
+	17, // 4: boreal.Segment.blackouts:type_name -> boreal.Closures
+	3,  // 5: boreal.Segment.given:type_name -> boreal.Given
+	6,  // 6: boreal.Command.epochs:type_name -> boreal.Stretch
+	8,  // 7: boreal.Targets.targets:type_name -> boreal.Target
+	9,  // 8: boreal.Target.point:type_name -> boreal.Point
+	12, // 9: boreal.Report.receipts:type_name -> boreal.Receipt
+	15, // 10: boreal.Report.certificates:type_name -> boreal.Certificate
+	11, // 11: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
+	18, // 12: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	19, // 13: boreal.Receipt.state:type_name -> boreal.State
+	0,  // 14: boreal.Receipt.reason:type_name -> boreal.Reason
+	14, // 15: boreal.Receipt.run:type_name -> boreal.Run
+	13, // 16: boreal.Receipt.data:type_name -> boreal.Data
+	1,  // 17: boreal.Data.fate:type_name -> boreal.Data.Fate
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_uplink_proto_init() }
@@ -1534,14 +1772,16 @@ func file_internal_world_msg_uplink_proto_init() {
 		return
 	}
 	file_internal_world_msg_authority_proto_init()
+	file_internal_world_msg_flight_proto_init()
+	file_internal_world_msg_uplink_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_world_msg_uplink_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_uplink_proto_rawDesc), len(file_internal_world_msg_uplink_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ const (
 	poleKm        = equatorKm * (1 - flattening)
 	eccentricity2 = flattening * (2 - flattening)
 	spinRadS      = 7.292115e-5
+	noon2000      = 946_728_000
 )
 
 type vector struct{ x, y, z float64 }
@@ -20,10 +21,14 @@ func (v vector) dot(w vector) float64   { return v.x*w.x + v.y*w.y + v.z*w.z }
 func (v vector) length() float64        { return math.Sqrt(v.dot(v)) }
 func (v vector) unit() vector           { return v.times(1 / v.length()) }
 
+// turned is v in a frame that has turned east about the Earth's axis, by an angle of this sine and cosine.
+func (v vector) turned(sin, cos float64) vector {
+	return vector{cos*v.x + sin*v.y, cos*v.y - sin*v.x, v.z}
+}
+
 // SiderealDeg is the right ascension of the Greenwich meridian, by the IAU's
 // formula of 1982. It takes UTC for UT1, which moves the ground by at most 420 m.
 func SiderealDeg(t int64) float64 {
-	const noon2000 = 946_728_000
 	days := float64(t-noon2000) / 86400
 	angle := 280.46061837 + 360.98564736629*days + 0.000387933*square(days/36525)
 	return angle - 360*math.Floor(angle/360)
@@ -33,7 +38,7 @@ func SiderealDeg(t int64) float64 {
 func (p *Propagator) fixed(t int64) (position, velocity vector, err error) {
 	r, v, err := p.inertial((float64(t) - p.epochS) / 60)
 	sin, cos := math.Sincos(SiderealDeg(t) * degree)
-	position = vector{cos*r.x + sin*r.y, cos*r.y - sin*r.x, r.z}
+	position = r.turned(sin, cos)
 	velocity = vector{cos*v.x + sin*v.y + spinRadS*position.y, cos*v.y - sin*v.x - spinRadS*position.x, v.z}
 	return position, velocity, err
 }

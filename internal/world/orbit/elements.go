@@ -26,6 +26,12 @@ type Elements struct {
 	Drag           float64 // B*, in inverse Earth radii
 }
 
+// Equal reports whether two sets are the same, whatever zones their epochs are written in.
+func (e Elements) Equal(other Elements) bool {
+	e.Epoch, other.Epoch = e.Epoch.UTC(), other.Epoch.UTC()
+	return e == other
+}
+
 // ErrDeepSpace refuses an orbit on which the Sun and Moon matter.
 var ErrDeepSpace = errors.New("the period is 225 minutes or more, and only near-Earth orbits are supported")
 
@@ -35,7 +41,8 @@ func (e Elements) Validate() error {
 	return err
 }
 
-func (e Elements) checkRanges() error {
+// CheckRanges is the part of Validate that only compares, and so says the same on every processor.
+func (e Elements) CheckRanges() error {
 	if year := e.Epoch.UTC().Year(); year < 1957 || year > 2200 {
 		return fmt.Errorf("the epoch is in the year %d; it must be from 1957 to 2200", year)
 	}

@@ -215,3 +215,18 @@ func keywordMessages(text []byte) (messages []message, _ error) {
 	}
 	return append(messages, m), nil
 }
+
+// OMM writes entries as a JSON list of messages, with CelesTrak's keywords.
+func OMM(entries []Entry) []byte {
+	var objects []map[string]any
+	for _, entry := range entries {
+		e := entry.Elements
+		objects = append(objects, map[string]any{
+			"OBJECT_NAME": entry.Name, "EPOCH": e.Epoch.UTC().Format("2006-01-02T15:04:05.000000"),
+			"INCLINATION": e.InclinationDeg, "RA_OF_ASC_NODE": e.NodeDeg, "ECCENTRICITY": e.Eccentricity, "ARG_OF_PERICENTER": e.PerigeeDeg,
+			"MEAN_ANOMALY": e.AnomalyDeg, "MEAN_MOTION": e.MotionRevDay, "BSTAR": e.Drag,
+		})
+	}
+	text, _ := json.Marshal(objects, json.Deterministic(true)) // only a NaN fails, and leaves a text that Read refuses
+	return text
+}

@@ -19,18 +19,27 @@ const MaxFileBytes = 16 << 20
 type Entry struct {
 	Name     string
 	Elements Elements
+	// Aliases has every name that it would get, in this file or in another, the most exact first.
+	Aliases []string
 }
 
-// Parse reads two-line element sets, with or without name lines, or CCSDS orbit
-// mean-elements messages (OMM) as JSON, XML, CSV or keyword = value text. It
-// tells which from the text, and refuses the file if it can't fly every orbit.
+// Parse is Read for a file that is refused if any of its orbits can't be flown.
 func Parse(text []byte) ([]Entry, error) {
-	if len(text) > MaxFileBytes {
-		return nil, fmt.Errorf("the file is too large: the limit is %d bytes", MaxFileBytes)
+	entries, err := Read(text)
+	for _, entry := range entries {
+		if err := entry.Elements.Validate(); err != nil {
+			return nil, fmt.Errorf("%s: %w", entry.Name, err)
+		}
 	}
-	text, _, err := transform.Bytes(textunicode.BOMOverride(encoding.UTF8Validator), text)
+	return entries, err
+}
+
+// Read reads two-line element sets, with or without name lines, or CCSDS orbit
+// mean-elements messages (OMM) as JSON, XML, CSV or keyword = value text. It tells which from the text.
+func Read(text []byte) ([]Entry, error) {
+	text, err := Decode(text)
 	if err != nil {
-		return nil, errors.New("the file is not Unicode text; save it as UTF-8")
+		return nil, err
 	}
 	sets, err := parseSets(bytes.Map(plainSpace, bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))))
 	if err != nil {
@@ -39,13 +48,19 @@ func Parse(text []byte) ([]Entry, error) {
 	if len(sets) == 0 {
 		return nil, errors.New("the file holds no TLE or OMM")
 	}
-	entries := nameSets(sets)
-	for _, entry := range entries {
-		if err := entry.Elements.Validate(); err != nil {
-			return nil, fmt.Errorf("%s: %w", entry.Name, err)
-		}
+	return nameSets(sets), nil
+}
+
+// Decode returns a file of elements as UTF-8.
+func Decode(file []byte) ([]byte, error) {
+	if len(file) > MaxFileBytes {
+		return nil, fmt.Errorf("the file is too large: the limit is %d bytes", MaxFileBytes)
 	}
-	return entries, nil
+	text, _, err := transform.Bytes(textunicode.BOMOverride(encoding.UTF8Validator), file)
+	if err != nil {
+		return nil, errors.New("the file is not Unicode text; save it as UTF-8")
+	}
+	return text, nil
 }
 
 // An elementSet is one TLE or OMM. It has a name, a catalogue number, or both.
@@ -92,12 +107,13 @@ func nameSets(sets []elementSet) (entries []Entry) {
 		numbers[name] = set.number
 	}
 	for _, set := range sets {
+		aliases := []string{set.name + "-" + set.number, "norad-" + set.number}
 		if set.name == "" {
 			set.name = "norad-" + set.number
 		} else if shared[strings.ToLower(set.name)] && set.number != "" {
 			set.name += "-" + set.number
 		}
-		entries = append(entries, Entry{set.name, set.elements})
+		entries = append(entries, Entry{set.name, set.elements, append(aliases, set.name)})
 	}
 	return entries
 }

@@ -71,7 +71,7 @@ func TestEveryFormGivesTheSameElements(t *testing.T) {
 			t.Fatalf("%d entries and error %v from\n%s", len(entries), err, form.text)
 		}
 		for _, entry := range entries {
-			if entry != (Entry{form.name, tern}) {
+			if entry.Name != form.name || entry.Elements != tern {
 				t.Errorf("got %v from\n%s", entry, form.text)
 			}
 		}

@@ -53,6 +53,13 @@ func (p *Propagator) InView(site Site, times ...int64) bool {
 	return !slices.ContainsFunc(times, func(t int64) bool { return !(tr.margin(&v, t) >= 0) })
 }
 
+// Above is InView for one time.
+func (p *Propagator) Above(site Site, t int64) bool {
+	position, _, err := p.fixed(t)
+	v := site.view()
+	return err == nil && position.minus(v.place).unit().dot(v.up) >= v.sinMask
+}
+
 func (s Site) view() (v view) {
 	v.place, v.up = ground(s.LonDeg, s.LatDeg)
 	v.sinMask = math.Sin(s.MaskDeg * degree)

@@ -49,7 +49,7 @@ func (d drift) at(t float64) float64 { return d.atEpoch + d.rate*t }
 // NewPropagator prepares elements for flight. If they aren't valid, the
 // satellite is never seen, and asking for its position says why.
 func NewPropagator(e Elements) *Propagator {
-	if err := e.checkRanges(); err != nil {
+	if err := e.CheckRanges(); err != nil {
 		return &Propagator{err: err}
 	}
 	p := &Propagator{

@@ -2,7 +2,10 @@ package orbit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"hash/fnv"
+	"iter"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -14,15 +17,22 @@ const OffNadirDeg = 45
 // skySteps is how many steps a Sky remembers: 80 hours, for orders that reach 72.
 const skySteps = 80 * 3600 / stepS
 
+// sharedKnots is how many of each imager's knots a Sky remembers: over four hours' worth. The
+// orders of a crisis need the same ones again and again.
+const sharedKnots = 128
+
 // A Sky answers questions about a whole fleet. It is safe for concurrent use,
-// takes no locks, and keeps at most 29 kB an imager.
+// takes no locks, and keeps at most 38 kB an imager.
 type Sky struct {
+	fleet      []Elements
+	digest     uint64
 	satellites []*Propagator
 	imagers    []int
 	near       []float32 // by imager; see nearCos
 
 	// A ring, by step. Two callers may both fill a slot, with the same values.
 	snapshots [skySteps]atomic.Pointer[snapshot]
+	knots     []atomic.Pointer[knot] // such a ring for each imager
 }
 
 // A snapshot is the direction of every imager from the Earth's centre, in the
@@ -30,6 +40,7 @@ type Sky struct {
 type snapshot struct {
 	step       int64
 	directions [][3]float32
+	flown      []*Propagator // the satellites of the Sky that made it
 }
 
 // An Opportunity is when a satellite can image a point: all the time from Start
@@ -41,7 +52,7 @@ type Opportunity struct {
 
 // NewSky flies a fleet, of which the listed satellites can image.
 func NewSky(fleet []Elements, imagers []int) *Sky {
-	s := &Sky{imagers: slices.Clone(imagers)}
+	s := &Sky{fleet: slices.Clone(fleet), imagers: slices.Clone(imagers), knots: make([]atomic.Pointer[knot], len(imagers)*sharedKnots)}
 	for _, elements := range fleet {
 		s.satellites = append(s.satellites, NewPropagator(elements))
 	}
@@ -49,8 +60,59 @@ func NewSky(fleet []Elements, imagers []int) *Sky {
 	for _, satellite := range imagers {
 		s.near = append(s.near, float32(s.satellites[satellite].nearCos(&camera)))
 	}
+	s.digest = digestOf(s.fleet)
 	return s
 }
+
+// With returns a Sky in which some satellites fly other elements. It inherits all that this one
+// has worked out for the rest, so that no order waits for that again.
+func (s *Sky) With(fresh map[int]Elements) *Sky {
+	next := &Sky{
+		fleet: slices.Clone(s.fleet), satellites: slices.Clone(s.satellites), imagers: s.imagers, near: slices.Clone(s.near),
+		knots: make([]atomic.Pointer[knot], len(s.knots)),
+	}
+	for satellite, elements := range fresh {
+		next.fleet[satellite], next.satellites[satellite] = elements, NewPropagator(elements)
+	}
+	camera := cameraView(0, 0)
+	for i, satellite := range s.imagers {
+		if next.satellites[satellite] != s.satellites[satellite] {
+			next.near[i] = float32(next.satellites[satellite].nearCos(&camera))
+			continue
+		}
+		for k := i * sharedKnots; k < (i+1)*sharedKnots; k++ {
+			next.knots[k].Store(s.knots[k].Load())
+		}
+	}
+	for i := range s.snapshots {
+		next.snapshots[i].Store(s.snapshots[i].Load())
+	}
+	next.digest = digestOf(next.fleet)
+	return next
+}
+
+// Digest tells skies with different orbits apart. It is the same on every processor.
+func (s *Sky) Digest() uint64 { return s.digest }
+
+func digestOf(fleet []Elements) uint64 {
+	sum := fnv.New64a()
+	for _, e := range fleet {
+		values := []float64{float64(e.Epoch.UnixMicro()), e.InclinationDeg, e.NodeDeg, e.Eccentricity, e.PerigeeDeg, e.AnomalyDeg, e.MotionRevDay, e.Drag}
+		for i, v := range values {
+			if v == 0 {
+				values[i] = 0 // a file doesn't keep the sign of zero
+			}
+		}
+		_ = binary.Write(sum, binary.LittleEndian, values) // a hash can't fail
+	}
+	return sum.Sum64()
+}
+
+// Elements returns those that a satellite flies.
+func (s *Sky) Elements(satellite int) Elements { return s.fleet[satellite] }
+
+// Propagator returns the propagator of one satellite.
+func (s *Sky) Propagator(satellite int) *Propagator { return s.satellites[satellite] }
 
 func cameraView(lonDeg, latDeg float64) view {
 	place, up := ground(lonDeg, latDeg)
@@ -65,56 +127,112 @@ func (s *Sky) Position(satellite int, t int64) (Point, error) {
 	return s.satellites[satellite].Position(t)
 }
 
-// Opportunities lists the first chances to image a point between from and to,
-// clipped to that range: at most limit of them, earliest first. Its cost grows
-// with the time that it searches, so the caller bounds the range.
+// Opportunities lists the first of the Sightings, at most limit of them.
 func (s *Sky) Opportunities(lonDeg, latDeg float64, from, to int64, limit int) []Opportunity {
-	return s.OpportunitiesOf(-1, lonDeg, latDeg, from, to, limit)
+	return First(limit, s.Sightings(lonDeg, latDeg, from, to))
 }
 
-// OpportunitiesOf is Opportunities for one imager alone, or for all if that is -1.
-func (s *Sky) OpportunitiesOf(imager int, lonDeg, latDeg float64, from, to int64, limit int) []Opportunity {
-	if !(math.Abs(lonDeg) <= 360 && math.Abs(latDeg) <= 90) || limit <= 0 {
+// First collects at most limit sightings.
+func First(limit int, sightings iter.Seq[Opportunity]) (found []Opportunity) {
+	if limit <= 0 {
 		return nil
 	}
-	camera := cameraView(lonDeg, latDeg)
-	x, y, z := float32(camera.up.x), float32(camera.up.y), float32(camera.up.z)
-	var found []Opportunity
-	for after := from; after < to && len(found) < limit; {
-		step := stepOf(after)
-		by := min((step+1)*stepS, to)
-		for i, d := range s.snapshot(step).directions {
-			if d[0]*x+d[1]*y+d[2]*z < s.near[i] || imager >= 0 && s.imagers[i] != imager {
-				continue
-			}
-			tr := track{propagator: s.satellites[s.imagers[i]]}
-			start, ok := from, after == from && tr.margin(&camera, from) >= 0
-			if !ok {
-				start, ok = tr.opening(&camera, after, by)
-			}
-			if !ok {
-				continue
-			}
-			if end := min(tr.closing(&camera, start), to); end > start {
-				found = append(found, Opportunity{s.imagers[i], start, end})
+	for o := range sightings {
+		if found = append(found, o); len(found) == limit {
+			break
+		}
+	}
+	return found
+}
+
+// Sightings yields the chances to image a point between from and to, clipped to that range,
+// earliest first. Its cost grows with the time that it searches, so the caller bounds the range.
+func (s *Sky) Sightings(lonDeg, latDeg float64, from, to int64) iter.Seq[Opportunity] {
+	return s.SightingsBy(func(int, int64) bool { return true }, lonDeg, latDeg, from, to)
+}
+
+// SightingsBy is Sightings by only some imagers. It asks whether one is wanted at a time up to two
+// minutes before a sighting opens, and so saves working that out.
+func (s *Sky) SightingsBy(wanted func(satellite int, t int64) bool, lonDeg, latDeg float64, from, to int64) iter.Seq[Opportunity] {
+	widest := NewCone(OffNadirDeg)
+	return s.SightingsWithin(func(satellite int, t int64) (Cone, bool) { return widest, wanted(satellite, t) }, lonDeg, latDeg, from, to)
+}
+
+// SightingsWithin is SightingsBy with a cone for each imager that is wanted.
+func (s *Sky) SightingsWithin(wanted func(satellite int, t int64) (Cone, bool), lonDeg, latDeg float64, from, to int64) iter.Seq[Opportunity] {
+	return func(yield func(Opportunity) bool) {
+		if !(math.Abs(lonDeg) <= 360 && math.Abs(latDeg) <= 90) {
+			return
+		}
+		camera := cameraView(lonDeg, latDeg)
+		var found []Opportunity
+		for after := from; after < to; after = (stepOf(after) + 1) * stepS {
+			found = s.appendStep(found[:0], wanted, &camera, from, after, to)
+			slices.SortFunc(found, func(a, b Opportunity) int {
+				return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Satellite, b.Satellite))
+			})
+			for _, o := range found {
+				if !yield(o) {
+					return
+				}
 			}
 		}
-		after = by
 	}
-	slices.SortFunc(found, func(a, b Opportunity) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Satellite, b.Satellite))
-	})
-	return found[:min(limit, len(found))]
+}
+
+// appendStep adds the chances of the range [from, to) that open in what is left of one step.
+func (s *Sky) appendStep(found []Opportunity, wanted func(int, int64) (Cone, bool), camera *view, from, after, to int64) []Opportunity {
+	step := stepOf(after)
+	directions := s.snapshot(step).directions
+	for i := s.nextNear(directions, camera, 0); i < len(directions); i = s.nextNear(directions, camera, i+1) {
+		cone, ok := wanted(s.imagers[i], after)
+		if !ok {
+			continue
+		}
+		tr := track{propagator: s.satellites[s.imagers[i]], shared: s.knots[i*sharedKnots:][:sharedKnots]}
+		if camera.cosCone = cone.cos; !tr.mayReach(camera.place, cone, step) {
+			continue
+		}
+		start, ok := from, after == from && tr.margin(camera, from) >= 0
+		if !ok {
+			start, ok = tr.opening(camera, after, min((step+1)*stepS, to))
+		}
+		if !ok {
+			continue
+		}
+		if end := min(tr.closing(camera, start), to); end > start {
+			found = append(found, Opportunity{s.imagers[i], start, end})
+		}
+	}
+	return found
+}
+
+// nextNear finds the first imager from i on that may see a place in a step. Most of a search is
+// spent in this loop, which is kept free of calls.
+func (s *Sky) nextNear(directions [][3]float32, camera *view, i int) int {
+	x, y, z := float32(camera.up.x), float32(camera.up.y), float32(camera.up.z)
+	for near := s.near[:len(directions)]; i < len(directions); i++ {
+		if d := &directions[i]; d[0]*x+d[1]*y+d[2]*z >= near[i] {
+			break
+		}
+	}
+	return i
 }
 
 func (s *Sky) snapshot(step int64) *snapshot {
 	slot := &s.snapshots[uint64(step)%skySteps]
-	if kept := slot.Load(); kept != nil && kept.step == step {
+	kept := slot.Load()
+	if kept != nil && kept.step != step {
+		kept = nil
+	}
+	if kept != nil && (len(s.satellites) == 0 || &kept.flown[0] == &s.satellites[0]) {
 		return kept
 	}
-	fresh := &snapshot{step, make([][3]float32, len(s.imagers))}
+	fresh := &snapshot{step, make([][3]float32, len(s.imagers)), s.satellites}
 	for i, satellite := range s.imagers {
-		if position, _, err := s.satellites[satellite].fixed(step*stepS + stepS/2); err == nil {
+		if kept != nil && kept.flown[satellite] == s.satellites[satellite] {
+			fresh.directions[i] = kept.directions[i]
+		} else if position, _, err := s.satellites[satellite].fixed(step*stepS + stepS/2); err == nil {
 			d := position.unit()
 			fresh.directions[i] = [3]float32{float32(d.x), float32(d.y), float32(d.z)}
 		}

@@ -1,6 +1,9 @@
 package orbit
 
-import "math"
+import (
+	"math"
+	"sync/atomic"
+)
 
 // Searches step through time on one fixed grid, so that an answer doesn't
 // depend on where a search began. A step is far shorter than half an orbit, so
@@ -14,7 +17,8 @@ func stepOf(t int64) int64 { return int64(math.Floor(float64(t) / stepS)) }
 // curves. That is off by metres, and makes finding a pass's edges nearly free.
 type track struct {
 	propagator *Propagator
-	knots      [16]knot // the last used, by step
+	knots      [16]knot               // the last used, by step
+	shared     []atomic.Pointer[knot] // likewise, by all tracks of this satellite; may be nil
 }
 
 type knot struct {
@@ -26,10 +30,26 @@ type knot struct {
 func (tr *track) knot(step int64) *knot {
 	k := &tr.knots[uint64(step)%uint64(len(tr.knots))]
 	if !k.known || k.step != step {
-		position, velocity, err := tr.propagator.fixed(step * stepS)
-		*k = knot{step, true, err == nil, position, velocity}
+		*k = tr.fetch(step)
 	}
 	return k
+}
+
+func (tr *track) fetch(step int64) knot {
+	fly := func() knot {
+		position, velocity, err := tr.propagator.fixed(step * stepS)
+		return knot{step, true, err == nil, position, velocity}
+	}
+	if tr.shared == nil {
+		return fly()
+	}
+	slot := &tr.shared[uint64(step)%uint64(len(tr.shared))]
+	k := slot.Load()
+	if k == nil || k.step != step {
+		k = new(fly())
+		slot.Store(k)
+	}
+	return *k
 }
 
 func (tr *track) at(t int64) (position vector, flying bool) {

@@ -12,13 +12,13 @@ import (
 const (
 	// Ledger is the version of a ledger's records, and of the rules that write them. It rises with any
 	// change to what a command does.
-	Ledger = 41
+	Ledger = 42
 	// OldestLedger is the first version that was released. This program migrates it, and all after it.
 	OldestLedger = 40
 
 	// Wire is the version of all that processes send each other: the services and the signed records.
 	// It rises with any new kind of call or record.
-	Wire = 11
+	Wire = 12
 	// OldestWire is the oldest version that this program works with. Version 10 is left out, because
 	// it skips the records that it doesn't know.
 	OldestWire = 11
@@ -30,7 +30,7 @@ const (
 	// Backup is the version of the stream that a backup or a snapshot is. The ledger in it has its own.
 	Backup = 2
 
-	SatelliteDisk = "satellite 8"
+	SatelliteDisk = "satellite 9"
 	StationDisk   = "station 3"
 	// Mirror is the layout of a replica's copy of partners' claims. One with another is fetched again.
 	Mirror = 6

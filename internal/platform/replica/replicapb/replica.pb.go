@@ -127,6 +127,7 @@ type Envelope struct {
 	Refusal     *Refusal `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The sender's history. Terms and indexes mean nothing in another.
 	History       uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
+	Stamp         int64  `protobuf:"varint,560,opt,name=stamp,proto3" json:"stamp,omitempty"` // from the sender's Stamper
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +207,13 @@ func (x *Envelope) GetRefusal() *Refusal {
 func (x *Envelope) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Envelope) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
 	}
 	return 0
 }
@@ -777,7 +785,7 @@ var File_internal_platform_replica_replicapb_replica_proto protoreflect.FileDesc
 const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"1internal/platform/replica/replicapb/replica.proto\x12\x11boreal.replica.v1\"\x06\n" +
-	"\x04Done\"\xff\x01\n" +
+	"\x04Done\"\x96\x02\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -785,7 +793,8 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\fraft_message\x18\x04 \x01(\fR\vraftMessage\x124\n" +
 	"\aforward\x18\x05 \x01(\v2\x1a.boreal.replica.v1.ForwardR\aforward\x124\n" +
 	"\arefusal\x18\x06 \x01(\v2\x1a.boreal.replica.v1.RefusalR\arefusal\x12\x18\n" +
-	"\ahistory\x18\a \x01(\x06R\ahistory\"3\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x15\n" +
+	"\x05stamp\x18\xb0\x04 \x01(\x03R\x05stamp\"3\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\"8\n" +

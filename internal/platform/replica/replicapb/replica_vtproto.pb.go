@@ -82,6 +82,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.History != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
@@ -665,6 +672,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.History != 0 {
 		n += 9
 	}
+	if m.Stamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1079,6 +1089,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			}
 			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -199,8 +199,9 @@ func (ln *lane) backlogged(now time.Duration) bool {
 func (b *Booker) startRound(now time.Duration, view View) {
 	l := view.Ledger
 	if b.lanes == nil {
-		b.lanes, b.streams = make([]lane, len(l.Charter().Satellites)), make([]uint64, len(view.Streams))
+		b.streams = make([]uint64, len(view.Streams))
 	}
+	b.lanes = append(b.lanes, make([]lane, len(l.Charter().Satellites)-len(b.lanes))...) // the fleet can grow
 	sweep := b.contactsRevision != l.ContactsRevision() && now >= b.nextSweep
 	for station, stream := range view.Streams {
 		sweep = sweep || stream != 0 && stream != b.streams[station]

@@ -42,9 +42,15 @@ type Nation struct {
 }
 
 // New returns an Accord in which every nation has its contacts, and is in touch with all.
-func New(t testing.TB, nations int) *Accord {
+func New(t testing.TB, nations int) *Accord { return NewSlewing(t, nations, 0) }
+
+// NewSlewing is New with satellites that take some seconds to slew.
+func NewSlewing(t testing.TB, nations int, slewS int64) *Accord {
 	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 6, Start: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)})
 	if err == nil {
+		for i := range c.Satellites {
+			c.Satellites[i].SlewS = slewS
+		}
 		err = keys.SignAll(c)
 	}
 	if err != nil {

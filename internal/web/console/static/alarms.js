@@ -76,7 +76,7 @@ export function alarms() {
 
 const few = names => together(names.length > 5 ? [...names.slice(0, 4), `${names.length - 4} more`] : names);
 
-function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, stations_down, silent_satellites }, granting) {
+function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, stations_down, silent_satellites, stale_orbits }, granting) {
   const raised = [];
   if (raft.down) {
     const isLast = raft.down.length === Math.floor(raft.replicas / 2);
@@ -101,6 +101,12 @@ function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, sta
     raised.push({
       level: 'warning', title: 'Wrong clock', what: `This machine’s clock is ${length(clock_lead_s)} ${clock_lead_s > 0 ? 'ahead of' : 'behind'} the nation’s time.`,
       works: granting && 'ordering, by the nation’s time.',
+    });
+  }
+  if (stale_orbits) {
+    raised.push({
+      level: 'warning', title: 'Stale orbits', what: `The elements of ${plural(stale_orbits, 'satellite')} are over three days old, so images and contacts may miss. Load fresh ones on the Flight page.`,
+      works: granting && 'ordering, by the old elements.',
     });
   }
   if (silent_satellites) {

@@ -5,7 +5,7 @@ import { field, form, h, panel, select, show, table } from './dom.js';
 import { mayTask, now, remember, seconds, stamp, tick } from './live.js';
 import { followOrder } from './order.js';
 import * as outbox from './outbox.js';
-import { badge, place, satelliteLink, spaced, time } from './words.js';
+import { badge, degrees, place, satelliteLink, spaced, time } from './words.js';
 
 const firstReach = { rows: 40, spanS: 12 * 3600, words: 'in the next 12 hours' };
 const wholeReach = { spanS: 366 * 86400, words: 'as far as orders reach' }; // the node stops at its horizon
@@ -20,10 +20,14 @@ const lacks = {
 export function openDesk(root, parameters, scene, signal) {
   const number = (name, label, value, min, max, step) => field(label, h('input', { name, type: 'number', required: true, value, min, max, step }));
   const optional = (name, label, placeholder) => field(label, h('input', { name, type: 'number', min: 0, max: 2e9, placeholder }));
+  const angle = (name, label, placeholder, min, max) => field(label, h('input', { name, type: 'number', min, max, step: 'any', placeholder }));
   const request = form('request', values => pick([+values.lon, +values.lat]),
     number('lat', 'Latitude', parameters.lat, -90, 90, 'any'), number('lon', 'Longitude', parameters.lon, -180, 180, 'any'),
     field('Acknowledge', select({ name: 'acknowledge' }, [['now', 'now'], ['in_turn', 'in turn']])),
     number('duration_s', 'Seconds', 4, 1, 3600), optional('energy_j', 'Energy, J', '200 a second'), optional('storage_mb', 'Storage, MB', '100 a second'),
+    field('Sensor', select({ name: 'sensor' }, [['', 'any'], ['optical', 'optical'], ['radar', 'radar']])),
+    angle('min_sun_deg', 'Least sun, °', 10, 0, 90), angle('max_off_nadir_deg', 'Widest angle, °', 45, 1, 45),
+    field('Prefer', select({ name: 'prefer' }, [['', 'earliest'], ['best_angle', 'best angle']])),
     field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' })),
     field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), h('button', 'Search'));
   const found = h('div.scroll', { id: 'opportunities' }), where = h('span.readout'), detail = h('section.panel.order', { hidden: true });
@@ -33,7 +37,8 @@ export function openDesk(root, parameters, scene, signal) {
 
   let from, id = parameters.order, reach = firstReach;
   const inputs = request.elements;
-  const amounts = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb'].filter(name => inputs[name].value).map(name => [name, +inputs[name].value]));
+  const needs = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb', 'sensor', 'min_sun_deg', 'max_off_nadir_deg', 'prefer']
+    .map(name => inputs[name]).filter(({ value }) => value).map(({ name, type, value }) => [name, type === 'number' ? +value : value]));
   const keep = () => remember('map', { lon: scene.target?.[0], lat: scene.target?.[1], order: id });
   const watch = followOrder(detail, signal, order => {
     [id, scene.followed] = [order?.id, order?.satellite];
@@ -45,14 +50,15 @@ export function openDesk(root, parameters, scene, signal) {
     if (!target || !request.checkValidity()) return;
     // Rows must not slide from under a hand that is about to order.
     if (!from || !found.matches(':hover, :focus-within')) from = now() + soonestS;
-    const wanted = { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + reach.spanS), ...amounts() }, asked = reach;
+    const wanted = { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + reach.spanS), ...needs() }, asked = reach;
     const opportunities = await first('opportunities', { ...wanted, limit: asked.rows + 1 });
     const briefer = opportunities.length || wanted.duration_s === 1 ? [] : await list('opportunities', { ...wanted, duration_s: 1, limit: 1000 });
     if (target !== scene.target) return;
     const isFirst = !found.querySelector('table'), hasMore = opportunities.length > asked.rows;
     const longestS = briefer.reduce((most, o) => Math.max(most, seconds(o.end) - seconds(o.start)), 0);
-    const none = longestS ? `Imagers see this place for at most ${longestS} s at a time ${asked.words}. Ask for fewer seconds.` : `No imager sees this place ${asked.words}.`;
-    show(found, table(['Starts', 'Satellite', 'Availability', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
+    const none = longestS ? `Imagers see this place for at most ${longestS} s at a time ${asked.words}. Ask for fewer seconds.`
+      : `No imager sees this place ${asked.words}.${wanted.sensor === 'optical' ? ' An optical one needs the sun, and radar doesn’t.' : ''}`;
+    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
       h('p.empty.more', hasMore ? `These are the first ${asked.rows}. ` : opportunities.length > 0 && `There are no more ${asked.words}. `,
         (hasMore || asked === firstReach) && h('button', { onclick: lookFurther }, 'Look further')));
     // The soonest are often out of reach. Start just above the first that isn't.
@@ -68,7 +74,8 @@ export function openDesk(root, parameters, scene, signal) {
     if (o.silent) o = { ...o, availability: 'none', reason: 'silent' };
     const lack = lacks[o.reason] ?? spaced(o.reason ?? '');
     return h('tr', { 'data-key': `${o.satellite} ${o.end}`, class: o.availability },
-      h('td.time', time(o.start)), h('td', satelliteLink(o.satellite)),
+      h('td.time', time(o.start)), h('td', satelliteLink(o.satellite), o.sensor && h('small', o.sensor)),
+      h('td.number', { title: `Off nadir at ${time(o.best)}` }, degrees(o.view.off_nadir_deg), h('small', `sun ${Math.round(o.view.sun_elevation_deg)}°`)),
       h('td', badge(o.availability, o.availability === 'none' && lack ? lack : availabilities[o.availability])),
       h('td.number', mayTask() && h('button', {
         onclick: () => order(o, target), 'aria-label': `Order at ${time(o.start)}, ${availabilities[o.availability]}`,
@@ -79,7 +86,7 @@ export function openDesk(root, parameters, scene, signal) {
     if (!request.reportValidity()) return;
     watch(null);
     const answer = await outbox.send({
-      satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...amounts(),
+      satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(),
       acknowledge: inputs.acknowledge.value, if_short: inputs.if_short.value, note: inputs.note.value,
     });
     if (answer) watch(answer.id);
@@ -87,7 +94,7 @@ export function openDesk(root, parameters, scene, signal) {
   }
 
   function pick(point) {
-    scene.target = point.map(degrees => +degrees.toFixed(2));
+    scene.target = point.map(deg => +deg.toFixed(2));
     [inputs.lon.value, inputs.lat.value] = scene.target;
     [from, reach] = [null, firstReach];
     show(where, place(scene.target));

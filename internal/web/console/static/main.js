@@ -4,17 +4,19 @@ import * as accord from './accord.js';
 import { alarms } from './alarms.js';
 import { pause, token } from './api.js';
 import { field, form, h, show } from './dom.js';
+import * as flight from './flight.js';
 import { openLab } from './lab.js';
 import { connect, follow, linkTo, live, nations, now, stamp, tick } from './live.js';
 import * as map from './map.js';
 import * as orders from './orders.js';
 import * as passes from './passes.js';
+import * as fleet from './fleet.js';
 import * as roster from './roster.js';
 import * as satellite from './satellite.js';
 import { nationName, sentence, tint } from './words.js';
 
 // Each has a title, and an open(root, parameters, signal) that lasts until signal aborts.
-const pages = { map, satellite, orders, passes, accord, roster };
+const pages = { map, satellite, orders, passes, accord, roster, flight, fleet };
 const part = id => document.getElementById(id);
 
 let session = new AbortController();

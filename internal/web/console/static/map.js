@@ -30,7 +30,11 @@ export function open(root, parameters, signal) {
 
   poll(signal, 1000, async () => {
     const reachS = scene.tracks ? seconds(scene.tracks.from) + scene.tracks.step_s * (scene.tracks.satellites[0].length - 1) : 0;
-    if (reachS < now() + 3000) scene.tracks = await get('tracks');
+    if (reachS < now() + 3000) {
+      const tracks = await get('tracks');
+      if (tracks.satellites.length > live.satellites.length) live.satellites = await list('satellites'); // one has been added
+      scene.tracks = tracks;
+    }
   });
   poll(signal, 3000, async () => {
     passes = await list('passes', { from: stamp(now()), to: stamp(now() + Math.min(60 + 6 * live.status.speed, 3600)), limit: 5000 });

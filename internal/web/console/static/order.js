@@ -3,7 +3,7 @@
 import { get, poll, post } from './api.js';
 import { h, show } from './dom.js';
 import { address, mayTask } from './live.js';
-import { badge, energy, failure, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
+import { badge, degrees, energy, failure, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -25,8 +25,9 @@ export const mayHaveRun = order => ['no_record', 'cut_short'].includes(order.rea
 
 export const stateOf = order => [
   badge(order.state), mayHaveRun(order) && badge('doubt', order.ran === 'partly' ? 'ran partly' : 'may have run'), order.state === 'executed' && order.reason && badge('doubt', spaced(order.reason)),
-  order.retryable && badge('doubt', 'for now'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.overdue && badge('overdue'),
+  order.retryable && badge('doubt', 'for now'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.spoiled && badge('doubt', `spoiled: ${order.spoiled.replaceAll('_', ' ')}`), order.overdue && badge('overdue'),
   order.satellite_silent && badge('lost', 'satellite silent'),
+  order.data?.state === 'down' && badge('own', 'data down'), order.data?.state === 'lost' && badge('lost', 'data lost'),
 ];
 
 // followOrder keeps root showing an order. It returns the function that says
@@ -57,9 +58,10 @@ export function followOrder(root, signal, onChange) {
 
   async function tryAgain() {
     const { target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt = 0 } = order;
+    const { sensor, min_sun_deg, max_off_nadir_deg, prefer } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    complaint = await post('orders', request).then(() => null, failure);
+    complaint = await post('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer }).then(() => null, failure);
     hurry();
   }
 
@@ -82,6 +84,18 @@ export function followOrder(root, signal, onChange) {
   return watch;
 }
 
+const limits = order => [
+  order.sensor, 'min_sun_deg' in order && `sun at least ${order.min_sun_deg}°`, order.max_off_nadir_deg && `at most ${order.max_off_nadir_deg}° off nadir`,
+  order.prefer && spaced(order.prefer),
+].filter(Boolean).join(', ');
+
+function whereabouts({ state, expected, came, partial, why }) {
+  const through = ({ at, station }) => `${time(at)}, through ${stationName(station)}`;
+  const due = expected ? `expected by ${through(expected)}` : 'no contact is planned for it yet';
+  const words = came ? `came down at ${through(came)}` : { expected: due, on_board: `on board, ${due}` }[state] ?? `${state}. ${why}`;
+  return [words, partial && ' (perhaps only in part)'];
+}
+
 function describe(order) {
   const history = order.history ?? [];
   const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
@@ -89,15 +103,19 @@ function describe(order) {
   return [
     h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), order.advice ?? meanings[order.state],
       order.satellite_silent && ' Its satellite has stopped answering, so it runs only if that comes back in time.'),
-    order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name))),
+    order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name)),
+      order.storage_mb > 0 && h('li', { class: order.data?.state === 'down' && 'reached' }, 'Data down')),
     h('dl.facts',
       order.window ? fact('Window', `${time(order.window.start)} for ${order.duration_s} s, ${until(order.window.start)}`)
         : fact('Asked for', `${order.duration_s} s, from ${order.not_before ? time(order.not_before) : 'now'}`, order.not_after && ` to ${time(order.not_after)}`),
       order.ran && order.window && fact('Ran', runs[order.ran], order.started && `, starting between ${time(order.started.earliest)} and ${time(order.started.latest)}`),
+      order.data && fact('Data', whereabouts(order.data)),
       order.attempt && fact('Tried again', plural(order.attempt, 'time')),
       fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
       order.target && fact('Target', place(order.target)),
-      fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`),
+      order.view && fact('View', `${degrees(order.view.off_nadir_deg)} off nadir, with the sun at ${degrees(order.view.sun_elevation_deg)}`),
+      limits(order) && fact('Limits', limits(order)),
+      fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`, order.slew_s && `, ${order.slew_s} s to slew`),
       order.window && fact('Fencing', `mandate ${order.mandate}, epoch ${order.epochs?.map(stretch => stretch.epoch).join(', ') ?? 0}`),
       order.note && fact('Note', h('bdi.note', order.note))),
     h('ol.history', history.map(event => h('li', h('time', time(event.at)), h('b', spaced(event.state)),

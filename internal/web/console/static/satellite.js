@@ -57,9 +57,9 @@ export function open(root, parameters, signal) {
       ownOrders(within).catch(meanwhile([])), theirs(`${waiting},executed`), theirs('expired'),
     ]);
     view = { fromS, toS, hours: quota.hours, passes, lacking, claims: [...claims, ...expired.filter(mayHaveRun), ...orders.map(order => ({ ...order, start: order.window.start }))] };
-    const { kind, energy_j, storage_mb, altitude_km, last_heard, missed_passes, silent } = live.satellites[number];
+    const { kind, sensor, slew_s, energy_j, storage_mb, altitude_km, last_heard, missed_passes, silent } = live.satellites[number];
     show(about, silent && [badge('lost', `silent for ${missed_passes} passes`), ' '], last_heard ? `Last heard ${time(last_heard)}; ` : 'Not heard yet; ',
-      `${kind}, ${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations`);
+      `${sensor ?? kind}, ${slew_s ? `${slew_s} s to slew, ` : ''}${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations`);
     const missing = halted ? 'A halted nation can’t say who holds what.' : refilling && 'Holdings and partners’ orders show again once this replica has caught up.';
     show(budgets, missing ? h('p.empty', missing) : budgetTable(quota.hours.slice(0, budgetHours)));
     draw();

@@ -51,3 +51,5 @@ export function meter(part, whole, attributes = {}) {
 // failure is for a write that failed. Only a 4xx shows that it changed nothing.
 export const failure = ({ message, status }) =>
   sentence(message) + (status >= 400 && status < 500 ? '' : ' It may have taken effect all the same, so look before trying again.');
+
+export const degrees = angle => `${angle.toFixed(1)}°`;

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+var jsonContent = []string{"application/json"}
+
+func (c *Client) roundTrip(ctx context.Context, to *replica, method, path string, payload []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, to.base+path, bytes.NewReader(payload))
+	if err != nil {
+		return nil, err
+	}
+	request.Header["Authorization"] = c.authorization
+	request.Header["User-Agent"] = nil
+	request.Header[TimeHeader] = []string{strconv.FormatInt(time.Now().Unix(), 10)}
+	if payload != nil {
+		request.Header["Content-Type"] = jsonContent
+	}
+	if len(payload) >= longBodyBytes {
+		request.Header.Set(ProgressHeader, "1")
+	}
+	return c.transport.RoundTrip(request)
+}
+
+func readAnswer(response *http.Response) ([]byte, error) {
+	defer response.Body.Close()
+	if size := response.ContentLength; size >= 0 && size <= maxAnswerBytes {
+		body := make([]byte, size)
+		_, err := io.ReadFull(response.Body, body)
+		return body, err
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+}
+
+// problemIn returns the error that a response carries. A 409 that is no
+// problem document is a refused order, which is an answer like any other.
+func problemIn(response *http.Response, body []byte) error {
+	isProblem := strings.HasPrefix(response.Header.Get("Content-Type"), "application/problem+json")
+	if response.StatusCode < 300 || response.StatusCode == http.StatusConflict && !isProblem {
+		return nil
+	}
+	problem := new(Problem)
+	if !isProblem || json.Unmarshal(body, problem) != nil {
+		return &Problem{Status: response.StatusCode, Detail: fmt.Sprintf("%s: %.200s", response.Status, bytes.TrimSpace(body))}
+	}
+	return problem
+}

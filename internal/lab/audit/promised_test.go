@@ -1,0 +1,57 @@
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/lab/record"
+)
+
+// Nation 0 grants on a deed of nation 1's that is still pending at the end.
+func TestOnlyAnOrderThatAwaitsItsLoanToTheEndMayRestOnAPendingDeed(t *testing.T) {
+	for name, c := range map[string]struct {
+		awaits      []int
+		cut, sealed bool
+		check, says string
+	}{
+		"it names the lender":     {awaits: []int{1}, cut: true},
+		"it names nobody":         {nil, true, false, "within_quota", "claims second"},
+		"it names another":        {[]int{2}, true, false, "within_quota", "claims second"},
+		"nothing was wrong":       {[]int{1}, false, false, "endings_are_true", "nothing kept its loans"},
+		"it was sealed meanwhile": {[]int{1}, true, true, "endings_are_true", "sealed"},
+	} {
+		sc := newScene(t)
+		a := sc.borrow(sec).with(func(a *actor) { a.AwaitsLoansFrom = c.awaits })
+		if c.sealed {
+			a.becomes(record.Sealed, "").exchange(record.Read, 2*sec)
+		}
+		a.becomes(record.Expired, "loan_unconfirmed")
+		sc.Deeds = sc.Deeds[:1]
+		sc.Deeds[0].Pending = true
+		sc.pulses(1, func(_ time.Duration, p *record.Pulse) { p.LastDeed = 1 })
+		if c.cut {
+			sc.cut(2, sec, 95*sec)
+		}
+		if c.check == "" && (sc.blames(t, "within_quota", "") || sc.blames(t, "endings_are_true", "")) || c.check != "" && !sc.blames(t, c.check, c.says) {
+			t.Errorf("the auditor misjudges the order when %s", name)
+		}
+	}
+}
+
+// Nation 1's deed to nation 2 is for an hour of satellite 0. Nation 0 orders at 5 s, and is cut off.
+func TestOnlyANationThatIsCutOffAsItOrdersThatHourMayHoldUpADeed(t *testing.T) {
+	for name, c := range map[string]struct {
+		satellite int
+		cutAt     time.Duration
+		bars      bool
+	}{"it is": {0, 5 * sec, true}, "the cut comes later": {0, 9 * sec, false}, "it orders another satellite": {1, 5 * sec, false}} {
+		sc := newScene(t)
+		sc.lend(1, 2, sc.dealt(0, 1, 9000), 1, 100)
+		sc.order(0, c.satellite, sc.dealt(c.satellite, 0, 9000), 5*sec)
+		sc.cut(0, c.cutAt, 95*sec)
+		e := gather(sc.Record)
+		if barred := e.earmarked(e.sortedDeeds()[0]); barred.touch(50*sec, 50*sec) != c.bars {
+			t.Errorf("when %s, the deed may be barred during %v", name, barred)
+		}
+	}
+}

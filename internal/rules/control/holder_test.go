@@ -1,0 +1,293 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/rules/control"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// oneTrip is the ask's way, the answer's, and a few commits.
+const oneTrip = roundTrip + 5*commitTime
+
+func (a *accord) withoutEarmarks() *accord {
+	for _, n := range a.leaders {
+		n.deaf = true
+	}
+	return a
+}
+
+func (a *accord) signed(i int, r msg.Record) *msg.Signed {
+	return msg.Accord(a.Charter.Fingerprint()).Sign(a.Keys.Nations[i], r)
+}
+
+func (n *leader) asWitness(command *ledger.Command) {
+	n.ledger.Apply(n.Nations[n.index].Store, &ledger.Batch{Now: n.Now + n.aheadS, Commands: []*ledger.Command{command}})
+}
+
+func (n *leader) tell(a control.Tell, then func(time.Duration, control.Event)) {
+	witness := n.leaders[a.Word.Witness]
+	n.after(roundTrip/2, func() {
+		if !witness.silent && !witness.deaf && !n.silent {
+			witness.asWitness(&ledger.Command{Does: &ledger.Command_Word{Word: a.Word}})
+			then(roundTrip/2, a.Open(n.ledger.Mandates(), n.signed(witness.index, witness.ledger.Yeses(n.Nations[witness.index].Store, n.index))))
+		}
+	})
+}
+
+// countersign has a witness record a plea, and sign all of it that no earmark bars.
+func (n *leader) countersign(a control.Plead) (signatures [][]byte, holders []int32) {
+	witness := n.leaders[a.Witness]
+	if command, _, err := ledger.OpenPlea(n.Charter, n.ledger.Mandates(), n.signed(n.index, a.Plea)); err == nil {
+		witness.asWitness(&ledger.Command{Does: &ledger.Command_Witness{Witness: command}})
+		recorded, _ := witness.ledger.Witnessed(n.Nations[a.Witness].Store, command)
+		holders = witness.ledger.Holders(command, recorded)
+	}
+	signatures = make([][]byte, len(a.Plea.Deeds))
+	for i, body := range a.Plea.Deeds {
+		if holders == nil || holders[i] == escrow.Nobody {
+			signatures[i] = a.Panel.Countersign(n.Keys.Nations[a.Witness], body)
+		}
+	}
+	return signatures, holders
+}
+
+// newEarmarking returns an accord whose leaders have committed their epochs.
+func newEarmarking(t *testing.T, nations int) *accord {
+	a := newAccordOf(t, nations)
+	a.run(2 * roundTrip)
+	return a
+}
+
+// fromLender is an order for the start of one of nation 1's free blocks.
+func (a *accord) fromLender(block int) *ledger.Request {
+	return a.requestFor(a.freeTime(1)[block].Start, 5)
+}
+
+func (a *accord) earmarks() (standing int) {
+	for _, n := range a.leaders {
+		for range n.ledger.Earmarks() {
+			standing++
+		}
+	}
+	return standing
+}
+
+func (a *accord) expectAtRest() {
+	a.T.Helper()
+	a.run(time.Second)
+	for _, n := range a.leaders {
+		if n.ledger.OrdersOnPromises()+len(n.ledger.Pending())+a.earmarks() > 0 {
+			a.T.Fatalf("nation %d has %d orders on promises and %d pending deeds, with %d earmarks in all", n.index, n.ledger.OrdersOnPromises(), len(n.ledger.Pending()), a.earmarks())
+		}
+	}
+}
+
+func TestALoanTakesOneRoundTripWhileAWitnessIsSpare(t *testing.T) {
+	for name, c := range map[string]struct {
+		nations int
+		upset   func(*accord)
+		fast    bool
+	}{
+		"four nations":             {4, func(*accord) {}, true},
+		"seven":                    {7, func(*accord) {}, true},
+		"many":                     {many, func(*accord) {}, true},
+		"one is cut off":           {7, func(a *accord) { a.Away(6) }, true},
+		"one is frozen":            {7, func(a *accord) { a.leaders[5].silent = true }, true},
+		"three nations":            {3, func(*accord) {}, false},
+		"one of each":              {7, func(a *accord) { a.Away(6); a.leaders[5].silent = true }, false},
+		"two witnesses are far":    {7, func(a *accord) { a.Partners[5].RoundTrip, a.Partners[6].RoundTrip = time.Second, time.Second }, false},
+		"the lender seems far off": {7, func(a *accord) { a.Partners[1].RoundTrip = time.Second }, false},
+	} {
+		a := newEarmarking(t, c.nations)
+		c.upset(a)
+		if d := a.order(0, a.fromLender(1)); !d.granted() || d.waited > delivered || (d.waited <= oneTrip) != c.fast {
+			t.Errorf("%s: after %v, the order is %v", name, d.waited, d.Order)
+		}
+		a.expectAtRest()
+	}
+}
+
+func TestNoEarmarkCrossesASlowLink(t *testing.T) {
+	a := newEarmarking(t, 7)
+	a.Partners[6].RoundTrip = time.Second
+	if d := a.order(0, a.fromLender(1)); d.waited > oneTrip || a.earmarks() != 5 {
+		t.Errorf("after %v, %d earmarks stand", d.waited, a.earmarks())
+	}
+}
+
+func TestAHungryNationsOrdersInOneSlotEachTakeOneRoundTrip(t *testing.T) {
+	a := newEarmarking(t, 7)
+	var desks []*desk
+	for _, block := range a.freeTime(1)[1:8] {
+		desks = append(desks, a.send(0, false, a.requestFor(block.Start, 5))...)
+		a.run(30 * time.Millisecond)
+	}
+	a.expectAtRest()
+	for _, d := range desks {
+		if !d.granted() || d.waited > oneTrip {
+			t.Errorf("after %v, an order is %v", d.waited, d.Order)
+		}
+	}
+}
+
+func TestALoanBehindAPendingDeedToAnotherTakesOneRoundTrip(t *testing.T) {
+	a := newEarmarking(t, 7)
+	d := a.send(0, false, a.fromLender(1))[0]
+	a.run(roundTrip / 4)
+	a.leaders[1].commit(&ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Id: "gift", Receiver: 2, Hour: a.Slot.Hour, EnergyJ: 1}}})
+	if a.expectAtRest(); !d.granted() || d.waited > oneTrip || len(d.Order.Awaits) != 2 {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
+func TestTheFirstOfTwoBorrowersInASlotWinsThoughEveryWitnessIsNeeded(t *testing.T) {
+	for lag := 10 * time.Millisecond; lag < 2*roundTrip; lag += 20 * time.Millisecond {
+		a := newEarmarking(t, 7)
+		a.Away(6)
+		early, late := a.fromLender(1), a.fromLender(5)
+		first := a.send(0, false, early)[0]
+		a.run(lag)
+		if second := a.order(2, late); first.waited > oneTrip || !second.granted() || second.waited > delivered+roundTrip {
+			t.Errorf("%v apart, one waits %v, and the other %v for %v", lag, first.waited, second.waited, second.Order)
+		}
+		a.expectAtRest()
+	}
+}
+
+func TestANewLeaderKeepsTheEarmarksOfGrantedOrdersAndReleasesTheRest(t *testing.T) {
+	a := newEarmarking(t, 7)
+	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, 100))
+	if d := a.order(0, a.energyFromLender()); len(d.Order.Awaits) != 1 {
+		t.Fatalf("the order is %v", d.Order)
+	}
+	a.leaders[1].answers = func(*msg.Ask) *msg.Answer { return nil }
+	elsewhere := a.Request(5, a.Charter.Share(0, 0).EnergyJ+1)
+	elsewhere.NotBefore, elsewhere.NotAfter = elsewhere.NotBefore-escrow.HourS, elsewhere.NotAfter-escrow.HourS
+	a.send(0, false, elsewhere)
+	if a.run(roundTrip * 3 / 4); a.earmarks() != 12 {
+		t.Fatalf("%d earmarks stand", a.earmarks())
+	}
+	a.leaders[0].restart()
+	if a.run(time.Minute); a.earmarks() != 6 {
+		t.Errorf("%d earmarks stand", a.earmarks())
+	}
+}
+
+// energyFromLender is an order that lacks 1 J, which only nation 1 will lend.
+func (a *accord) energyFromLender() *ledger.Request {
+	for i := 2; i < len(a.leaders); i++ {
+		a.bar(i)
+	}
+	return a.beyondShare(1)
+}
+
+func (a *accord) loanOfEnergy(number uint64, receiver int32, energyJ int64) *msg.Deed {
+	d := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: number}, Receiver: receiver, Hour: a.Slot.Hour, EnergyJ: energyJ, Loan: true}
+	if number > 1 {
+		d.After = &msg.DeedID{Giver: 1, Mandate: 1, Number: number - 1}
+	}
+	return d
+}
+
+// promising answers for a nation 1 that never pleads for its promises.
+func (a *accord) promising(deeds ...*msg.Deed) func(*msg.Ask) *msg.Answer {
+	answer := &msg.Answer{Spare: []*msg.Spare{{LastDeed: deeds[len(deeds)-1].Id.Number}}}
+	for _, d := range deeds {
+		answer.Promised = append(answer.Promised, a.signed(1, d))
+	}
+	return func(*msg.Ask) *msg.Answer { return answer }
+}
+
+// signers has nation 1 plead for a deed at once, and counts the witnesses that sign.
+func (a *accord) signers(d *msg.Deed) (count int) {
+	for _, witness := range a.Charter.Witnesses(1) {
+		plead := control.Plead{Witness: witness, Plea: &msg.Plea{Giver: 1, Mandate: 1, Deeds: [][]byte{msg.Encode(d)}}, Panel: a.leaders[1].ledger.Mandates().Panel(1)}
+		if signatures, _ := a.leaders[1].countersign(plead); signatures[0] != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNoOrderIsGrantedOnAPromiseWhoseRivalHasBeenCountersigned(t *testing.T) {
+	for _, hiddenBy := range []uint64{0, ledger.MaxPromised} {
+		a := newEarmarking(t, 7)
+		a.signers(a.loanOfEnergy(1, 2, a.FreeJ(1)))
+		var chain []*msg.Deed
+		for number := range hiddenBy + 1 {
+			chain = append(chain, a.loanOfEnergy(number+1, 0, 100))
+			a.signers(chain[number])
+		}
+		a.leaders[1].answers = a.promising(chain...)
+		if d := a.order(0, a.energyFromLender()); d.granted() {
+			t.Errorf("behind %d later deeds, the order is %v", hiddenBy, d.Order)
+		}
+	}
+}
+
+func TestALiarCannotHaveItsBorrowerPassADeedThatTakesThePromiseBack(t *testing.T) {
+	a := newEarmarking(t, 7)
+	promised, back := a.loanOfEnergy(1, 0, 1), a.loanOfEnergy(2, 2, a.FreeJ(1))
+	a.leaders[1].answers = a.promising(promised)
+	first := a.order(0, a.energyFromLender())
+	a.leaders[1].answers = a.promising(promised, back)
+	a.send(0, false, a.fromLender(5))
+	if a.run(4 * roundTrip); !first.granted() || a.signers(back) > 0 {
+		t.Errorf("the order is %v, and %d witnesses sign its loan away", first.Order, a.signers(back))
+	}
+}
+
+func TestALenderThatHasBrokenAPromiseIsNotTakenAtItsWordAgain(t *testing.T) {
+	a := newEarmarking(t, 7)
+	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, 100))
+	first := a.order(0, a.energyFromLender())
+	a.run(time.Second)
+	sameHour := a.order(0, a.Request(5, 1))
+	a.Slot.Hour--
+	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, 100))
+	if otherHour := a.order(0, a.energyFromLender()); !first.granted() || sameHour.granted() || otherHour.granted() {
+		t.Errorf("the orders are %v, %v and %v", first.Order, sameHour.Order, otherHour.Order)
+	}
+}
+
+func TestABorrowerThatKnowsOfAnothersEarmarkTurnsToAnotherLender(t *testing.T) {
+	a := newEarmarking(t, 7)
+	for i := 2; i < 7; i++ {
+		a.Submit(i, a.Request(5, 1)) // so nation 1 has most
+	}
+	a.send(2, false, a.fromLender(1))
+	a.run(roundTrip * 3 / 4)
+	if d := a.order(0, a.beyondShare(1)); !d.granted() || d.waited > oneTrip {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
+
+func TestAnOrderBesideOneThatAwaitsALargeLoanInVainBorrowsInOneAsk(t *testing.T) {
+	a := newEarmarking(t, 7)
+	for i := 2; i < 7; i++ {
+		a.Submit(i, a.Request(5, 1)) // so the liar has most
+	}
+	loanJ := a.FreeJ(1) / 2
+	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, loanJ))
+	if d := a.order(0, a.beyondShare(loanJ)); len(d.Order.Awaits) != 1 {
+		t.Fatalf("the large order is %v", d.Order)
+	}
+	a.run(2 * time.Second)
+	if d := a.order(0, a.Request(5, 1)); !d.granted() || d.waited > oneTrip {
+		t.Errorf("after %v, the small order is %v", d.waited, d.Order)
+	}
+}
+
+func TestAnOrderIsNotPlannedOnPromisedSecondsThatAnotherHasBeenGranted(t *testing.T) {
+	a := newEarmarking(t, 7)
+	first, second := a.fromLender(1), a.fromLender(1)
+	second.NotAfter += second.DurationS
+	a.order(0, first)
+	if d := a.order(0, second); !d.granted() || d.waited > oneTrip {
+		t.Errorf("after %v, the second order is %v", d.waited, d.Order)
+	}
+}

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
+)
+
+// Find searches the sky, in the order that the request prefers: the earliest first, or the steepest.
+// It is work for a driver's other threads, as in workers.go.
+func (s Sight) Find(c *charter.Charter, sky *orbit.Sky) Sighted {
+	r, sighted := s.Request, Sighted{ID: s.ID}
+	search := r.Search(c, sky)
+	all := search.Sightings(s.Within.Start, s.Within.End)
+	if r.Image.GetBestAngle() {
+		all = search.Steepest(s.Within.Start, s.Within.End, r.DurationS)
+	}
+	for _, o := range orbit.First(s.Limit, all) {
+		sighted.Sightings = append(sighted.Sightings, SightingOf(o))
+	}
+	longEnough := func(one *ledger.Sighting) bool { return one.End-one.Start >= r.DurationS }
+	if s.Horizon != 0 && len(sighted.Sightings) < s.Limit && !slices.ContainsFunc(sighted.Sightings, longEnough) &&
+		search.Dark(s.Within.Start, s.Within.End, r.DurationS) {
+		sighted.Darkness = &ledger.Darkness{NextLight: search.NextLight(s.Within.End-r.DurationS, s.Horizon, r.DurationS)}
+	}
+	return sighted
+}
+
+// Admit returns the command that admits an order for a place, with its first sightings.
+func Admit(c *charter.Charter, sky *orbit.Sky, r *ledger.Request, now int64) *ledger.Admit {
+	const behindS, aheadS = 5, 60 // that the ledger's time is likely to be, at most
+	within := r.Range(now-behindS, behindS+c.HorizonS+aheadS)
+	sighted := Sight{Request: r, Within: within, Limit: ledger.FewSightings, Horizon: now + c.HorizonS}.Find(c, sky)
+	admit := &ledger.Admit{Request: r, Sightings: sighted.Sightings, Darkness: sighted.Darkness}
+	if len(admit.Sightings) < ledger.FewSightings {
+		admit.Searched, admit.Sky = &ledger.Bounds{Earliest: within.Start, Latest: within.End}, sky.Digest()
+	}
+	return admit
+}
+
+// SightingOf returns an opportunity in the ledger's form.
+func SightingOf(o orbit.Opportunity) *ledger.Sighting {
+	return &ledger.Sighting{Satellite: int32(o.Satellite), Start: o.Start, End: o.End}
+}
+
+// ideal is the prospect beyond which an order has no preference. One that wants the best angle would rather borrow than slant.
+func (w *waiter) ideal() prospect {
+	if w.request.Image.GetBestAngle() {
+		return lendable
+	}
+	return free
+}
+
+// steepen leaves an order that wants the best angle with only the first of its ranked sightings that can still be
+// booked. The rest of the planning then needs to know no angles. If none can, it has them all.
+func (p *pass) steepen(w *waiter) {
+	r := w.request
+	if !r.Image.GetBestAngle() {
+		return
+	}
+	if w.ranked == nil {
+		w.ranked = w.sightings
+	}
+	w.sightings = w.ranked
+	for i, sighting := range w.ranked {
+		satellite, one := int(sighting.Satellite), w.ranked[i:i+1:i+1]
+		if p.review(satellite); !r.OnSatellite && p.Ledger.Silent(satellite) {
+			continue
+		}
+		chances := chancesOf(p.Ledger, r, one, p.Ledger.Place(r, one))
+		if _, ok := p.find(p.left, w, p.behindBookings(chances), askable); ok {
+			w.sightings, w.prospect = one, lendable
+			return
+		}
+	}
+}

@@ -1,0 +1,280 @@
+package ledger
+
+// A pilot closes a satellite for a blackout, and a nation one of its stations for an outage. Either publishes the whole
+// list for that satellite or station in its authority log. Every nation's lists are kept, but a satellite's blackouts are only
+// those of its present pilot. So it doesn't matter whether a list or the ruling that changes the pilot comes first.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/pilot"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// ErrNotOurs means that only another nation can close or open a satellite or a station.
+var ErrNotOurs = errors.New("this nation can't close or open it")
+
+// closures has every nation's lists. Each is replaced and never changed.
+type closures struct {
+	lists   map[closureKey]*msg.Closures
+	outages [][]*msg.Closure // by station
+	// newOutages says that the batch has changed some, so orders may have lost their contacts.
+	newOutages bool
+}
+
+type closureKey struct {
+	kind            msg.Closures_Kind
+	subject, nation int
+}
+
+func (k closureKey) bytes() []byte {
+	return key(closuresPrefix, uint64(k.kind), uint64(k.subject), uint64(k.nation))
+}
+
+func (k closureKey) name(c *charter.Charter) string {
+	if k.kind == msg.Closures_OUTAGES {
+		return c.Station(k.subject).Name
+	}
+	return c.Satellites[k.subject].Name
+}
+
+var closureWords = [...]string{msg.Closures_BLACKOUTS: "blackout", msg.Closures_OUTAGES: "outage"}
+
+func loadClosures(r store.Reader, stations int) *closures {
+	all := &closures{lists: map[closureKey]*msg.Closures{}, outages: make([][]*msg.Closure, stations)}
+	for k, value := range scan(r, closuresPrefix) {
+		all.index(int(keyNumber(k, 2)), decode(value, new(msg.Closures)))
+	}
+	all.newOutages = false
+	return all
+}
+
+func (all *closures) index(nation int, list *msg.Closures) closureKey {
+	k := closureKey{list.Kind, int(list.Subject), nation}
+	if all.lists[k] = list; k.kind == msg.Closures_OUTAGES {
+		all.outages[k.subject], all.newOutages = list.Closures, true
+	}
+	return k
+}
+
+// inUse returns the keys of the lists that are not empty, in order.
+func (all *closures) inUse() []closureKey {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(all.lists)), func(k closureKey) bool { return len(all.lists[k].Closures) == 0 })
+	slices.SortFunc(keys, func(a, b closureKey) int { return cmp.Or(int(a.kind-b.kind), a.subject-b.subject, a.nation-b.nation) })
+	return keys
+}
+
+// after returns a copy of one list, without what is over by some time.
+func (all *closures) after(k closureKey, t int64) []*msg.Closure {
+	return slices.DeleteFunc(slices.Clone(all.lists[k].GetClosures()), func(c *msg.Closure) bool { return c.End <= t })
+}
+
+func (all *closures) callOff(c Contact) bool {
+	return all.outages[c.Station] != nil && pilot.CallsOff(all.outages[c.Station], c.Start, c.End)
+}
+
+// A Closure is a blackout or an outage that is in force, and who announced it.
+type Closure struct {
+	*msg.Closure
+	Subject, Nation int
+}
+
+// Closures returns those of one kind that count and are not over, by satellite or station and then by start.
+func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
+	for _, k := range l.closures.inUse() {
+		if k == l.speaker(kind, k.subject) {
+			for _, c := range l.closures.after(k, l.Now()) {
+				found = append(found, Closure{c, k.subject, k.nation})
+			}
+		}
+	}
+	return found
+}
+
+// Pilot returns the nation that speaks for a satellite now.
+func (l *Ledger) Pilot(satellite int) int { return pilot.Of(l.charter, l.mandates, satellite) }
+
+// Closed returns the seconds of a satellite's blackouts. The caller must not change them.
+func (l *Ledger) Closed(satellite int) escrow.Runs { return l.lanes[satellite].closed }
+
+// speaker returns the key of the list that counts for a satellite or a station.
+func (l *Ledger) speaker(kind msg.Closures_Kind, subject int) closureKey {
+	if kind == msg.Closures_OUTAGES {
+		return closureKey{kind, subject, l.charter.Station(subject).Nation}
+	}
+	if subject < 0 || subject >= len(l.lanes) {
+		return closureKey{kind, subject, escrow.Nobody}
+	}
+	return closureKey{kind, subject, l.Pilot(subject)}
+}
+
+// ownList returns the key of a list that an administrator wants to change, if the nation may.
+func (l *Ledger) ownList(kind msg.Closures_Kind, subject int32) (closureKey, error) {
+	k := l.speaker(kind, int(subject))
+	switch {
+	case kind == msg.Closures_OUTAGES && l.charter.Station(k.subject).OutOfService:
+		return k, invalid("station", "there is no station %d in service", subject)
+	case k.nation == escrow.Nobody:
+		return k, invalid("satellite", "there is no satellite %d; give 0 to %d", subject, len(l.lanes)-1)
+	case k.nation != l.self:
+		return k, fmt.Errorf("%s speaks for %s, so %w", l.charter.Nations[k.nation].Name, k.name(l.charter), ErrNotOurs)
+	}
+	return k, l.mayPublishFlight()
+}
+
+// Matches reports whether a closure is the one that a command asks for, so that a retry adds nothing.
+func (c *Close) Matches(was *msg.Closure, now int64) bool {
+	return (was.Start == c.Start || c.Start == 0 && was.Start <= now) && was.End == cmp.Or(c.End, pilot.Forever) && was.Reason == c.Reason
+}
+
+func (l *Ledger) close(c *Close, by string) error {
+	k, err := l.ownList(c.Kind, c.Subject)
+	if err != nil {
+		return err
+	}
+	added := &msg.Closure{Start: cmp.Or(c.Start, l.Now()), End: cmp.Or(c.End, pilot.Forever), Reason: c.Reason}
+	if k.kind == msg.Closures_OUTAGES {
+		added.SparesBefore = l.soonest()
+	}
+	standing := l.closures.after(k, l.Now())
+	switch err := pilot.Check(added); {
+	case errors.Is(err, pilot.ErrReason):
+		return invalid("reason", "%v", err)
+	case added.End <= l.Now():
+		return invalid("end", "it has passed; the mission time is %s", stamp(l.Now()))
+	case slices.ContainsFunc(standing, func(was *msg.Closure) bool { return c.Matches(was, l.Now()) }):
+		return nil
+	case err != nil:
+		return invalid("end", "%v", err)
+	case len(standing) == pilot.MaxClosures:
+		return invalid("start", "%s has %d %ss already; lift one first", k.name(l.charter), pilot.MaxClosures, closureWords[k.kind])
+	}
+	standing = append(standing, added)
+	slices.SortStableFunc(standing, func(a, b *msg.Closure) int { return cmp.Compare(a.Start, b.Start) })
+	l.announceClosures(&msg.Closures{Kind: c.Kind, Subject: c.Subject, Version: l.Version(), Closures: standing})
+	until := "it is opened"
+	if c.End != 0 {
+		until = stamp(c.End)
+	}
+	l.note(by, closureWords[k.kind], "closed %s from %s until %s: %q", k.name(l.charter), stamp(added.Start), until, c.Reason)
+	return nil
+}
+
+func (l *Ledger) reopen(r *Reopen, by string) error {
+	k, err := l.ownList(r.Kind, r.Subject)
+	if err != nil {
+		return err
+	}
+	had := l.closures.after(k, l.Now())
+	left := slices.DeleteFunc(slices.Clone(had), func(c *msg.Closure) bool { return r.At == 0 || c.Start <= r.At && r.At < c.End })
+	if len(left) < len(had) {
+		l.announceClosures(&msg.Closures{Kind: r.Kind, Subject: r.Subject, Version: l.Version(), Closures: left})
+		l.note(by, closureWords[k.kind], "lifted %d of the %d on %s", len(had)-len(left), len(had), k.name(l.charter))
+	}
+	return nil
+}
+
+// announceClosures puts one of the nation's own lists in force, tells the partners, and adds it to the copy.
+func (l *Ledger) announceClosures(list *msg.Closures) {
+	l.setClosures(l.self, list)
+	l.publish(&msg.Notice{About: &msg.Notice_Closures{Closures: list}})
+	l.copier.changes().Closures = append(l.copier.changes().Closures, list)
+	l.copier.flush(l.store, l.totals, nil)
+}
+
+func (l *Ledger) checkClosures(nation int, list *msg.Closures) error {
+	switch speaker := l.speaker(list.Kind, int(list.Subject)).nation; {
+	case uint(list.Kind) >= uint(len(closureWords)) || speaker == escrow.Nobody:
+		return errors.New("closures of no satellite or station")
+	case list.Kind == msg.Closures_OUTAGES && speaker != nation:
+		return errors.New("an outage of a station that is not its nation's")
+	}
+	if err := pilot.Check(list.Closures...); err != nil {
+		return fmt.Errorf("a malformed %s: %w", closureWords[list.Kind], err)
+	}
+	return nil
+}
+
+// takeClosures takes in a partner's list, without any padding.
+func (l *Ledger) takeClosures(nation int, list *msg.Closures) error {
+	if err := l.checkClosures(nation, list); err != nil {
+		return err
+	}
+	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject}
+	for _, c := range list.Closures {
+		bare.Closures = append(bare.Closures, &msg.Closure{Start: c.Start, End: c.End, Reason: c.Reason, SparesBefore: c.SparesBefore})
+	}
+	l.setClosures(nation, bare)
+	return nil
+}
+
+func (l *Ledger) setClosures(nation int, list *msg.Closures) {
+	k := l.closures.index(nation, list)
+	l.store.Set(k.bytes(), msg.Encode(list))
+	switch {
+	case k.kind == msg.Closures_BLACKOUTS:
+		if l.heedBlackouts(&l.lanes[k.subject]); nation == l.self {
+			l.touch(&l.lanes[k.subject])
+		}
+	case nation == l.self:
+		l.totals.OwnReplans++
+	}
+}
+
+// pilotsBlackouts works out what a lane keeps as closed.
+func (l *Ledger) pilotsBlackouts(satellite int) escrow.Runs {
+	if len(l.closures.lists) == 0 {
+		return nil
+	}
+	return pilot.Seconds(l.closures.lists[l.speaker(msg.Closures_BLACKOUTS, satellite)].GetClosures())
+}
+
+// heedBlackouts follows a change of a satellite's blackouts, or of its pilot.
+func (l *Ledger) heedBlackouts(ln *lane) {
+	closed := l.pilotsBlackouts(ln.satellite)
+	if slices.Equal(closed, ln.closed) {
+		return
+	}
+	ln.closed = closed
+	for hour := range ln.uses {
+		ln.forgetFree(hour)
+	}
+	l.spoilage.suspect(l.store, ln, maxTime)
+	l.stir(ln.satellite)
+}
+
+// ownBlackouts returns what the nation's segments tell a satellite, or nil if it has never closed that.
+func (l *Ledger) ownBlackouts(satellite int) *msg.Closures {
+	own := l.closures.lists[closureKey{msg.Closures_BLACKOUTS, satellite, l.self}]
+	if own == nil {
+		return nil
+	}
+	brief := &msg.Closures{Version: own.Version}
+	for _, c := range own.Closures {
+		brief.Closures = append(brief.Closures, &msg.Closure{Start: c.Start, End: c.End})
+	}
+	return brief
+}
+
+// openPart trims a range so that it begins and ends with stretches that have room for an order between blackouts.
+// It is empty if there is no such stretch.
+func (ln *lane) openPart(within escrow.Run, durationS int64) escrow.Run {
+	if len(ln.closed) == 0 {
+		return within
+	}
+	open := escrow.Runs{within}
+	for _, run := range ln.closed {
+		open.Remove(escrow.Run{Start: run.Start, End: run.End + ln.slewS})
+	}
+	if open = slices.DeleteFunc(open, func(run escrow.Run) bool { return run.Len() < durationS }); len(open) == 0 {
+		return escrow.Run{Start: within.Start, End: within.Start}
+	}
+	return escrow.Run{Start: open[0].Start, End: open[len(open)-1].End}
+}

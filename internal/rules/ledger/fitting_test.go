@@ -1,0 +1,83 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func (w *world) firstAdded() int32 { return int32(len(w.charter.Satellites)) }
+
+// fitAdded has a nation publish a contact with the added satellite in the next hour.
+func (w *world) fitAdded(n int) {
+	start := w.now + hourS
+	r := &msg.Replan{Hour: start / hourS, Satellite: w.firstAdded(), Contacts: []*msg.Contact{{Station: int32(n), Satellite: w.firstAdded(), Start: start, End: start + 200}}}
+	w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Replans{Replans: &msg.Replans{Replans: []*msg.Replan{r}}}}).Err)
+	w.meet(0, n)
+}
+
+func (w *world) expectOnAdded(when string, withinS int64, reason msg.Reason, pending ...int32) {
+	no := w.nations[0].Explain(&ledger.Request{Id: "a", Satellite: w.firstAdded(), NotAfter: w.now + withinS, DurationS: 5}, nil, nil)
+	if no.Reason != reason || !slices.Equal(no.Missing.GetTimetables(), pending) {
+		w.t.Fatalf("%s: %+v", when, no)
+	}
+}
+
+func justAdded(t *testing.T) *world {
+	w := fourUpgraded(t)
+	for n := range w.nations {
+		w.tick(n)
+	}
+	w.changeFleet(w.addition("new"), 0, 1, 2, 3)
+	return w
+}
+
+func TestNoRefusalIsFinalWhileAnAddedSatellitesContactsAreFitted(t *testing.T) {
+	w := justAdded(t)
+	w.expectOnAdded("at first", 1800, msg.Reason_TIMETABLE_PENDING, 0, 1, 2, 3)
+	w.fitAdded(1)
+	w.expectOnAdded("once a partner has published", 1800, msg.Reason_TIMETABLE_PENDING, 0, 2, 3)
+	w.wait(w.now + hourS)
+	w.expectOnAdded("after an hour", 1800, msg.Reason_NO_PASS)
+}
+
+func TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite(t *testing.T) {
+	w := justAdded(t)
+	w.fitAdded(1)
+	founders := w.nations[0].Earliest(0)
+	w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, OldStations: []int32{0, 1}}}})
+	w.expectOnAdded("before its upgrade", 2*hourS, msg.Reason_TIMETABLE_PENDING, 0, 1, 2, 3)
+	if w.nations[0].Earliest(0) != founders {
+		t.Error("a founding satellite has lost a contact")
+	}
+	w.tick(0)
+	w.expectOnAdded("after it", 2*hourS, msg.Reason_NO_REASON)
+}
+
+// Nation 1 has the pilot's fresh elements, but not yet the replan that brings the next contact forward.
+func TestNoRefusalIsFinalWhileAFreshOrbitsContactsAreReplanned(t *testing.T) {
+	if knownbug.Open(t, 330, `refused for good with NO_PASS`) {
+		return
+	}
+	w := acquainted(t)
+	w.wait(w.start + 55*60)
+	order := func() *ledger.Order {
+		return w.order(1, &ledger.Request{NotAfter: w.start + hourS + 590, DurationS: 5})
+	}
+	w.loadOrbit(0, 60, false)
+	w.must(w.hear(1, 0, false))
+	w.wantOrbit("before the order", 1, 60)
+	before := order()
+
+	w.replan(0, 1, 0)
+	w.must(w.hear(1, 0, false))
+	if after := order(); after.Start == 0 {
+		t.Fatalf("the replan brought no window: %v", after)
+	}
+	if before.State == msg.State_REFUSED && !before.Retryable() {
+		t.Errorf("in the same second, the order was refused for good with %v", before.Reason)
+	}
+}

@@ -1,0 +1,157 @@
+package ledger
+
+// This file ties closures.go, orbits.go, replans.go and spoilage.go to the ledger's life: its start, the end of each
+// batch, the turn of a day, a partner's log that is read anew, and the copy that a new life reads.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/pilot"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// flightWire is the first wire version that reads closures, orbits and replans.
+const flightWire = 12
+
+// ErrOldPartner means that a partner's program may not know a kind of notice, and would stop reading the nation's log at it.
+var ErrOldPartner = errors.New("blackouts, outages and fresh orbits wait until every nation has upgraded")
+
+func (l *Ledger) loadFlight(r store.Reader) {
+	l.closures, l.orbits, l.spoilage = loadClosures(r, l.charter.StationNumbers()), loadOrbits(r), loadSpoilage(r)
+	for i := range l.lanes {
+		l.lanes[i].closed = l.pilotsBlackouts(i)
+	}
+	for k, value := range scan(r, unseenPrefix) {
+		l.lanes[keyNumber(k, 0)].unseen = contactsOf(decode(value, new(Recheck)).Unseen)
+	}
+	l.orbits.fly(l.charter, l.totals.AllReadFlight)
+}
+
+// noteReaders remembers for good that every nation reads these notices, since a nation never goes back to an earlier release.
+func (l *Ledger) noteReaders() {
+	l.totals.AllReadFlight = l.totals.AllReadFlight || AllRead(l.store, l.charter, flightWire)
+}
+
+func (l *Ledger) mayPublishFlight() error {
+	switch l.noteReaders(); {
+	case l.halted():
+		return l.Ready()
+	case !l.timed:
+		return errUntimed
+	case l.totals.AllReadFlight:
+		return nil
+	}
+	var behind []string
+	for nation, listed := range l.charter.Nations {
+		if WireOf(l.store, nation) < flightWire {
+			behind = append(behind, listed.Name)
+		}
+	}
+	return fmt.Errorf("%w, and this nation has yet to hear that from %s", ErrOldPartner, strings.Join(behind, ", "))
+}
+
+// settleFlight ends a batch. What concerns the whole fleet is done only here, however many notices a partner sends.
+func (l *Ledger) settleFlight() {
+	l.orbits.fly(l.charter, l.totals.AllReadFlight)
+	if !l.closures.newOutages {
+		return
+	}
+	l.closures.newOutages, l.contactsRevision = false, l.totals.Revision
+	for i := range l.lanes {
+		if ln := &l.lanes[i]; ln.unconfirmed > 0 {
+			l.spoilage.suspect(l.store, ln, maxTime)
+		}
+	}
+}
+
+// republishFlight keeps the nation's closures and orbits within the part of its log that is retained.
+func (l *Ledger) republishFlight() {
+	if l.halted() {
+		return // they may have changed in entries that are lost
+	}
+	for _, k := range l.closures.inUse() {
+		if k.nation == l.self && len(l.closures.after(k, l.Settled())) > 0 {
+			l.announceClosures(l.closures.lists[k])
+		}
+	}
+	var orbits []*msg.Orbit
+	for satellite := range l.lanes {
+		if o := l.orbits.inUse[satellite]; o != nil && !o.Own && l.totals.AllReadFlight && l.Pilot(satellite) == l.self {
+			orbits = append(orbits, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements})
+		}
+	}
+	l.publishOrbits(orbits)
+}
+
+// forgetFlight drops a partner's closures and replans, before its log is read anew. Its orbits stay, since the charter's would be worse.
+func (l *Ledger) forgetFlight(nation int) {
+	for _, k := range l.closures.inUse() {
+		if k.nation == nation {
+			l.setClosures(nation, &msg.Closures{Kind: k.kind, Subject: int32(k.subject)})
+		}
+	}
+	l.forgetReplans(nation)
+}
+
+// restoreFlight takes what a halted ledger lacks of a piece of its copy. Replans need no copy, since the leader works them out again.
+func (l *Ledger) restoreFlight(piece *Records) {
+	if !l.halted() || len(piece.Closures)+len(piece.Orbits) == 0 {
+		return
+	}
+	l.totals.AllReadFlight = true
+	for _, list := range slices.Backward(piece.Closures) { // the last of a batch comes first
+		had := l.closures.lists[closureKey{list.Kind, int(list.Subject), l.self}]
+		if list.Version > had.GetVersion() && l.checkClosures(l.self, list) == nil {
+			l.announceClosures(list)
+		}
+	}
+	var published []*msg.Orbit
+	for _, o := range slices.Backward(piece.Orbits) {
+		if l.checkOrbit(o.Satellite, o.Elements) != nil {
+			continue
+		}
+		if had := l.Orbit(int(o.Satellite)); o.Version > had.Version || o.Own && o.NewestEpochUs > had.NewestEpochUs {
+			published = l.useOwnOrbit(o, published, false)
+		}
+	}
+	l.publishOrbits(published)
+}
+
+// A FlightSummary is what an operator should know of blackouts, outages and orbits just now.
+type FlightSummary struct {
+	ClosedSatellites, ClosedStations []int
+	StaleOrbits, UnseenContacts      int
+	OldestOrbitS                     int64
+}
+
+// FlightSummary goes through the whole fleet.
+func (l *Ledger) FlightSummary() (s FlightSummary) {
+	closedNow := func(kind msg.Closures_Kind) (subjects []int) {
+		for _, c := range l.Closures(kind) {
+			if c.Start <= l.Now() {
+				subjects = append(subjects, c.Subject)
+			}
+		}
+		return slices.Compact(subjects)
+	}
+	s.ClosedSatellites, s.ClosedStations = closedNow(msg.Closures_BLACKOUTS), closedNow(msg.Closures_OUTAGES)
+	for i := range l.lanes {
+		if l.Now() >= l.charter.Satellites[i].ServesUntil() {
+			continue
+		}
+		ln, ageS := &l.lanes[i], l.Now()-l.Sky().Elements(i).Epoch.Unix()
+		if s.OldestOrbitS = max(s.OldestOrbitS, ageS); ageS > pilot.StaleS {
+			s.StaleOrbits++
+		}
+		for _, c := range ln.unseen {
+			if _, planned := slices.BinarySearchFunc(ln.contacts, c, Contact.compare); planned && c.Start > l.Now() {
+				s.UnseenContacts++
+			}
+		}
+	}
+	return s
+}

@@ -1,0 +1,229 @@
+package ledger
+
+// A nation plans by the charter's elements until an administrator loads fresher ones, or the satellite's pilot publishes
+// some. The ledger only keeps them, and compares their epochs. What follows from them takes floating point, on which
+// replicas might differ, so the leader works that out (package tracking), and commits it as replans and rechecks.
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/pilot"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/imaging"
+	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
+)
+
+const (
+	// orbitsPerEntry keeps an entry of a log small enough for a thin link.
+	orbitsPerEntry = 64
+	// An order that comes within so many notices of fresh elements may have been sighted by the old ones.
+	lateSightingNotices = 10
+)
+
+// orbits has the elements that are not the charter's, and the sky that flies them.
+type orbits struct {
+	inUse   map[int]*OrbitInUse // by satellite; each is replaced and never changed
+	sky     *orbit.Sky
+	fleet   []charter.Satellite // that the sky was made for
+	unflown []int               // satellites whose elements the sky lacks
+
+	// These tell the leader what to recheck. They are not saved, since a new leader rechecks everything.
+	refitted bool   // some nation has planned by other elements than the charter's
+	doubts   uint64 // the ledger's version when any lane's doubts last changed
+}
+
+func loadOrbits(r store.Reader) *orbits {
+	all := &orbits{inUse: map[int]*OrbitInUse{}}
+	for o := range records[OrbitInUse](scan(r, orbitPrefix)) {
+		all.inUse[int(o.Satellite)], all.refitted = o, true
+	}
+	return all
+}
+
+// fly brings the sky up to date. Fresh elements wait until they are allowed, since contacts planned by them would look false to an older partner.
+func (all *orbits) fly(c *charter.Charter, allowed bool) {
+	if len(all.fleet) != len(c.Satellites) || &all.fleet[0] != &c.Satellites[0] {
+		all.fleet, all.sky, all.unflown = c.Satellites, c.NewSky(), nil
+		for satellite := range all.inUse {
+			all.unflown = append(all.unflown, satellite)
+		}
+	}
+	if len(all.unflown) == 0 || !allowed {
+		return
+	}
+	fresh := map[int]orbit.Elements{}
+	for _, satellite := range all.unflown {
+		fresh[satellite] = pilot.Unpack(all.inUse[satellite].Elements)
+	}
+	all.sky, all.unflown = all.sky.With(fresh), nil
+}
+
+// Sky says where the satellites are, by the elements in use. It never changes, so the caller may keep it.
+func (l *Ledger) Sky() *orbit.Sky { return l.orbits.sky }
+
+// FliesFresh reports whether the Sky has any elements that are not the charter's.
+func (l *Ledger) FliesFresh() bool { return l.totals.AllReadFlight && len(l.orbits.inUse) > 0 }
+
+// Orbit returns a satellite's elements. Their version is 0 if they are the charter's. The caller may keep them, but not change them.
+func (l *Ledger) Orbit(satellite int) *OrbitInUse {
+	if o := l.orbits.inUse[satellite]; o != nil {
+		return o
+	}
+	first := pilot.Pack(l.charter.Satellites[satellite].Orbit)
+	return &OrbitInUse{Satellite: int32(satellite), Elements: first, NewestEpochUs: first.EpochUs}
+}
+
+// OrbitVersion is that of Orbit, and cheaper.
+func (l *Ledger) OrbitVersion(satellite int) uint64 { return l.orbits.inUse[satellite].GetVersion() }
+
+func (o *OrbitInUse) has(e *msg.Elements) bool {
+	return bytes.Equal(msg.Encode(o.Elements), msg.Encode(e))
+}
+
+func (l *Ledger) checkOrbit(satellite int32, e *msg.Elements) error {
+	if satellite < 0 || int(satellite) >= len(l.lanes) || e == nil {
+		return errors.New("elements of no satellite")
+	}
+	return pilot.Unpack(e).CheckRanges()
+}
+
+func (l *Ledger) useOrbit(o *OrbitInUse) {
+	satellite := int(o.Satellite)
+	l.orbits.inUse[satellite] = o
+	if l.totals.AllReadFlight || !slices.Contains(l.orbits.unflown, satellite) {
+		l.orbits.unflown = append(l.orbits.unflown, satellite)
+	}
+	l.store.Set(key(orbitPrefix, uint64(satellite)), msg.Encode(o))
+	l.doubt(satellite)
+}
+
+// useOwnOrbit is useOrbit for elements that were loaded here. It adds them to those to publish, if the nation is their pilot.
+func (l *Ledger) useOwnOrbit(o *OrbitInUse, published []*msg.Orbit, corrects bool) []*msg.Orbit {
+	l.useOrbit(o)
+	changes := l.copier.changes()
+	if changes.Orbits = append(changes.Orbits, o); len(changes.Orbits) == orbitsPerEntry {
+		l.copier.flush(l.store, l.totals, nil)
+	}
+	if o.Own {
+		return published
+	}
+	return append(published, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: corrects})
+}
+
+func (l *Ledger) publishOrbits(all []*msg.Orbit) {
+	for some := range slices.Chunk(all, orbitsPerEntry) {
+		l.publish(&msg.Notice{About: &msg.Notice_Orbits{Orbits: &msg.Orbits{Orbits: some}}})
+	}
+}
+
+// loadElements takes an administrator's, except any that are in use or have been overtaken since the proposer looked.
+func (l *Ledger) loadElements(load *LoadOrbits, by string) error {
+	err := l.mayPublishFlight()
+	for _, o := range load.Orbits {
+		err = cmp.Or(err, l.checkOrbit(o.Satellite, o.Elements))
+	}
+	if err != nil {
+		return err
+	}
+	var published []*msg.Orbit
+	loaded := 0
+	for _, o := range load.Orbits {
+		had, epoch, own := l.Orbit(int(o.Satellite)), o.Elements.EpochUs, l.Pilot(int(o.Satellite)) != l.self
+		if !load.Force && (epoch < had.Elements.EpochUs || had.has(o.Elements) && (own || !had.Own)) {
+			continue
+		}
+		fresh := &OrbitInUse{Satellite: o.Satellite, Elements: o.Elements, Own: own, NewestEpochUs: epoch, Since: l.Now(), Version: l.Version()}
+		if own { // or the pilot's daily repeat would bring back what has just been overruled
+			fresh.NewestEpochUs = max(epoch, had.NewestEpochUs)
+		}
+		published = l.useOwnOrbit(fresh, published, load.Force || epoch <= had.NewestEpochUs)
+		loaded++
+	}
+	if l.publishOrbits(published); loaded > 0 {
+		l.note(by, "orbits", "loaded the elements of %d satellites, and published %d of them as their pilot", loaded, len(published))
+	}
+	return nil
+}
+
+// takeOrbits takes in a partner's. To speak of another pilot's satellite, or too far ahead, is no fault: the partner may
+// not have heard a ruling, or either clock may be wrong. Its daily repeat then brings what should have counted.
+func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
+	for _, o := range said.Orbits {
+		if err := l.checkOrbit(o.Satellite, o.Elements); err != nil {
+			return err
+		}
+		had, fresh := l.Orbit(int(o.Satellite)), pilot.Pack(pilot.Unpack(o.Elements))
+		newer := fresh.EpochUs > had.NewestEpochUs || o.Corrects && !had.Own || had.Own && had.has(fresh)
+		if newer && l.Pilot(int(o.Satellite)) == nation && fresh.EpochUs/1e6 <= l.Now()+pilot.MaxAheadS {
+			l.useOrbit(&OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Version()})
+		}
+	}
+	return nil
+}
+
+// doubt has the leader recheck a satellite's contacts and orders.
+func (l *Ledger) doubt(satellite int) {
+	l.lanes[satellite].doubts, l.orbits.doubts, l.orbits.refitted = l.Version(), l.Version(), true
+}
+
+// doubtIfSightedEarly follows the grant of an order for a place, whose sightings may be older than the orbit.
+func (l *Ledger) doubtIfSightedEarly(o *Order) {
+	if inUse := l.orbits.inUse[int(o.Satellite)]; inUse != nil && o.History[0].At <= inUse.Since+lateSightingNotices*l.totals.NoticeS {
+		l.doubt(int(o.Satellite))
+	}
+}
+
+// Doubts changes whenever any satellite needs a recheck. None ever does unless refitted is true.
+func (l *Ledger) Doubts() (doubts uint64, refitted bool) {
+	return l.orbits.doubts, l.orbits.refitted
+}
+
+// DoubtsOn changes whenever one satellite needs a recheck.
+func (l *Ledger) DoubtsOn(satellite int) uint64 { return l.lanes[satellite].doubts }
+
+// Unseen returns the contacts with a satellite that its last recheck ruled out, by start. The caller must not change them.
+func (l *Ledger) Unseen(satellite int) []Contact { return l.lanes[satellite].unseen }
+
+func (ln *lane) sees(c Contact) bool {
+	_, ruledOut := slices.BinarySearchFunc(ln.unseen, c, Contact.compare)
+	return !ruledOut
+}
+
+// An Aim is a granted order for a place.
+type Aim struct {
+	imaging.Aim
+	Serial uint64
+	Window escrow.Run
+}
+
+// Aims returns a lane's orders for places that are still meant to run.
+func (l *Ledger) Aims(satellite int) (aims []Aim) {
+	for b := range l.lanes[satellite].from(l.Now() + 1) {
+		if b.aimed && !b.state.Ended() && !b.cancelling {
+			aims = append(aims, Aim{b.aim(), b.serial, b.Run})
+		}
+	}
+	return aims
+}
+
+func (l *Ledger) takeRechecks(all *Rechecks) {
+	for _, r := range all.Rechecks {
+		ln := &l.lanes[r.Satellite]
+		if r.Version != l.Orbit(ln.satellite).Version || l.halted() {
+			continue
+		}
+		ln.unseen, l.contactsRevision = contactsOf(r.Unseen), l.totals.Revision
+		l.store.Set(key(unseenPrefix, uint64(ln.satellite)), msg.Encode(&Recheck{Unseen: r.Unseen}))
+		for _, serial := range r.Spoiled {
+			if o := l.archive().Order(serial); o != nil && o.Start > l.Now() {
+				l.spoil(o, msg.Reason_NEW_ORBIT)
+			}
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package ledger
+
+// A promised deed is one that its lender has signed, and that doesn't count yet. The leader may grant an order on it once the lender's
+// witnesses keep an earmark (earmarks.go). The deed stays out of the book, so nothing is lent on it or proved by it. The order awaits it,
+// and all the promised deeds before it, and is not sealed until they count. Meanwhile its hour's use may exceed the nation's balance.
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// promises has the epoch of the nation's words, and an index of the open orders that await deeds.
+type promises struct {
+	epoch    *msg.WordID
+	awaiting btree.Map[uint64, awaiting] // by serial
+}
+
+type awaiting struct {
+	satellite int
+	deeds     []*Awaited
+}
+
+func (a awaiting) slot(d *Awaited) escrow.Slot {
+	return escrow.Slot{Satellite: a.satellite, Hour: d.Hour}
+}
+
+func loadPromises(r store.Reader) *promises {
+	value, _ := r.Get(key(epochPrefix))
+	return &promises{epoch: decode(value, new(msg.WordID))}
+}
+
+func (p *promises) index(o *Order) {
+	if len(o.Awaits) > 0 && !o.State.Ended() {
+		p.awaiting.Set(o.Filed(), awaiting{int(o.Satellite), o.Awaits})
+	} else {
+		p.awaiting.Delete(o.Filed())
+	}
+}
+
+func (p *promises) awaits(serial uint64) bool {
+	_, does := p.awaiting.Get(serial)
+	return does
+}
+
+// newEpoch fences every proposal that rests on earlier yeses. It goes by the ledger's version, which doesn't go back with the disks.
+func (l *Ledger) newEpoch() *msg.WordID {
+	if l.halted() || !l.timed {
+		return nil
+	}
+	voice, _ := l.mandates.Voice(l.self)
+	l.promises.epoch = &msg.WordID{Voice: voice, Epoch: max(l.promises.epoch.Epoch+1, l.Version())}
+	l.store.Set(key(epochPrefix), msg.Encode(l.promises.epoch))
+	return l.promises.epoch
+}
+
+// InEpoch reports whether words may be sent under an epoch, and orders granted on their yeses. A halted ledger has none,
+// since it may lack orders whose earmarks must stand. A new voice ends one, since a thief of the old may have released any.
+func (l *Ledger) InEpoch(id *msg.WordID) bool {
+	voice, _ := l.mandates.Voice(l.self)
+	return id != nil && id.Epoch == l.promises.epoch.Epoch && id.Voice == voice && !l.halted()
+}
+
+// Awaited yields the deeds that open orders await and that don't count yet, once for each order. The caller must not change them.
+func (l *Ledger) Awaited() iter.Seq2[escrow.Slot, *Awaited] {
+	return func(yield func(escrow.Slot, *Awaited) bool) {
+		l.promises.awaiting.Scan(func(_ uint64, a awaiting) bool {
+			return !slices.ContainsFunc(a.deeds, func(d *Awaited) bool { return !l.honours(a.slot(d), d.ID(), d.Digest) && !yield(a.slot(d), d) })
+		})
+	}
+}
+
+// OrdersOnPromises counts the open orders that await deeds.
+func (l *Ledger) OrdersOnPromises() int { return l.promises.awaiting.Len() }
+
+// Overdrawn is how much more the nation's orders take of a slot than it holds. They await the rest.
+func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
+	return escrow.Excess(l.lanes[slot.Satellite].used(slot.Hour), l.book.Balance(slot.Satellite, slot.Hour, l.self))
+}
+
+// grantOnPromise grants a window that the nation lacks the quota for, if it would have that once some promised deeds count.
+func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Order) {
+	offer := l.outcome.offer
+	if d.Promised == nil || offer == nil || !l.InEpoch(offer.under) {
+		return nil
+	}
+	ln, needed := &l.lanes[d.Within.GetSatellite()], l.neededOf(offer, r, d)
+	trial := offer.try(l.book, needed)
+	if trial == nil {
+		return nil
+	}
+	var awaits []*Awaited
+	for _, deed := range needed {
+		awaits = append(awaits, &Awaited{
+			Lender: int32(deed.ID.Giver), Hour: deed.Hour, Mandate: deed.ID.Mandate, Number: deed.ID.Number, Digest: deed.digest, Receiver: int32(deed.Receiver),
+		})
+	}
+	forgetFree := func() {
+		for _, a := range awaits {
+			ln.forgetFree(a.Hour)
+		}
+	}
+	trial.During(func() {
+		forgetFree()
+		if p := l.placeAt(r, d.Within, d.Start); p.Reason == msg.Reason_NO_REASON {
+			if r.Target != nil {
+				l.noteDemand(r, p)
+			}
+			granted = l.newOrder(r)
+			granted.Awaits = awaits
+			l.grant(granted, p, by)
+		}
+	})
+	forgetFree()
+	return granted
+}
+
+// neededOf picks the promised deeds that bring a window's seconds or a budget that it lacks, and those that come before them.
+// So an order hangs on no lender that it doesn't need.
+func (l *Ledger) neededOf(offer *offer, r *Request, d *Decide) (needed []offered) {
+	ln := &l.lanes[d.Within.GetSatellite()]
+	claim := ln.claim(escrow.Run{Start: d.Start, End: d.Start + r.DurationS})
+	lacking, lenders := escrow.Excess(r.Budget(), l.freeBudget(ln, d.Start/escrow.HourS)), map[source]bool{}
+	for _, deed := range slices.Backward(offer.deeds) {
+		if deed.Satellite != ln.satellite || l.honours(deed.Slot(), deed.ID, deed.digest) {
+			continue
+		}
+		helps := slices.ContainsFunc(deed.Time, func(t escrow.Tenure) bool { return t.Clip(claim).Len() > 0 }) ||
+			deed.Hour == d.Start/escrow.HourS && escrow.Least(deed.Budget, lacking) != charter.Budget{}
+		if from := (source{deed.ID.Giver, deed.Slot()}); lenders[from] || helps && deed.Receiver == l.self {
+			lenders[from], needed = true, append(needed, deed)
+		}
+	}
+	slices.Reverse(needed)
+	return needed
+}
+
+// honours reports whether the book honours the deed with some digest.
+func (l *Ledger) honours(slot escrow.Slot, id escrow.DeedID, digest []byte) bool {
+	d := l.book.Find(slot, id)
+	return d != nil && d.Standing == escrow.Honoured && bytes.Equal(digestOf(d), digest)
+}
+
+// ID names the deed.
+func (a *Awaited) ID() escrow.DeedID {
+	return escrow.DeedID{Giver: int(a.Lender), Mandate: a.Mandate, Number: a.Number}
+}
+
+// AwaitedLenders returns those whose promised deeds an order awaits, or did when it ended.
+func (o *Order) AwaitedLenders() (lenders []int) {
+	for _, d := range o.Awaits {
+		lenders = append(lenders, int(d.Lender))
+	}
+	slices.Sort(lenders)
+	return slices.Compact(lenders)
+}
+
+// redeemPromises ends a batch. It frees the orders whose deeds all count now.
+func (l *Ledger) redeemPromises() {
+	var freed []uint64
+	l.promises.awaiting.Scan(func(serial uint64, a awaiting) bool {
+		if !slices.ContainsFunc(a.deeds, func(d *Awaited) bool { return !l.honours(a.slot(d), d.ID(), d.Digest) }) {
+			freed = append(freed, serial)
+		}
+		return true
+	})
+	for _, serial := range freed {
+		o := l.order(serial)
+		ln, slot := &l.lanes[o.Satellite], escrow.Slot{Satellite: int(o.Satellite), Hour: o.Start / escrow.HourS}
+		// Its backing named places on the trial's page. The new one leaves out what other orders still await.
+		o.Awaits = nil
+		o.back(l.book.Backing(l.self, slot, escrow.Minus(ln.used(slot.Hour), l.Overdrawn(slot))))
+		l.store.Set(key(livePrefix, serial), msg.Encode(o))
+		if l.index(o); l.timed {
+			l.seal(ln, l.pressing(ln), pressingOrders)
+		}
+	}
+}

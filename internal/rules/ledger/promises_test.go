@@ -1,0 +1,158 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func (w *world) newEpoch(n int) *msg.WordID {
+	return w.do(n, &ledger.Command{Does: &ledger.Command_NewEpoch{NewEpoch: true}}).Epoch
+}
+
+// promise has a nation debit a gift, and returns the body of the pending deed.
+func (w *world) promise(lender int, give *ledger.Give) []byte {
+	result := w.do(lender, &ledger.Command{Does: &ledger.Command_Give{Give: give}})
+	w.must(result.Err)
+	return result.Deed.Signed.Body
+}
+
+// grantOn has an order of a nation's wait, and proposes to grant it on some promised deeds. It returns nil if the ledger won't.
+func (w *world) grantOn(n int, id string, window escrow.Run, energyJ int64, under *msg.WordID, deeds ...[]byte) *ledger.Order {
+	r := &ledger.Request{Id: id, NotBefore: window.Start, NotAfter: window.End, DurationS: window.Len(), EnergyJ: energyJ}
+	turn := w.do(n, &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r}}}).Waits
+	if turn == 0 {
+		w.t.Fatalf("order %q does not wait", id)
+	}
+	w.do(n, &ledger.Command{Does: &ledger.Command_Decide{Decide: &ledger.Decide{
+		Turn: turn, Start: window.Start, Within: &ledger.Sighting{Start: window.Start, End: window.End}, Promised: &ledger.Promised{Under: under, Deeds: deeds},
+	}}})
+	return w.findOrder(n, id)
+}
+
+func spanOf(run escrow.Run) []*msg.Span { return []*msg.Span{{Start: run.Start, End: run.End}} }
+
+func TestAnOrderOnAPromiseIsSealedOnlyOnceItsWholeChainCounts(t *testing.T) {
+	w, hour := newEarmarkWorld(t)
+	window := w.dealtBlock(0, hour)
+	before := w.promise(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: 1})
+	own := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)})
+	behind := w.promise(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: 1})
+	needless := w.promise(2, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1})
+	o := w.grantOn(1, "promised", window, 1, w.newEpoch(1), before, own, behind, needless)
+	if o.GetLaneNumber() == 0 || len(o.Awaits) != 2 || !o.Borrowed {
+		t.Fatalf("the order is %v", o)
+	}
+	if w.pass(1); w.findOrder(1, "promised").State != msg.State_ACCEPTED || len(w.nations[1].Book().Deeds(0, hour)) > 0 {
+		t.Fatal("a promise was taken for a deed")
+	}
+	w.must(w.hear(1, 0, false))
+	for range w.nations[1].Awaited() {
+		t.Error("the order still awaits")
+	}
+	w.pass(1)
+	w.wait(window.End + 1)
+	w.pass(1)
+	if o := w.findOrder(1, "promised"); o.State != msg.State_EXECUTED {
+		t.Errorf("the order is %v %v", o.State, o.Reason)
+	}
+	w.compareTwins()
+}
+
+// The page gains other deeds before the promised one, and a second order's promise is never kept.
+func TestAnOrderOnAPromisedBudgetRunsWhateverElseBecomesOfItsHour(t *testing.T) {
+	w, hour := newEarmarkWorld(t)
+	first, shareJ, epoch := w.dealtBlock(1, hour), w.charter.Share(0, 1).EnergyJ, w.newEpoch(1)
+	second := escrow.Run{Start: first.Start + 5, End: first.End}
+	first.End = second.Start
+	kept := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 100})
+	broken := w.promise(2, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 50})
+	w.grantOn(1, "kept", first, shareJ+100, epoch, kept)
+	if w.grantOn(1, "broken", second, 50, epoch, kept) != nil || w.grantOn(1, "broken", second, 50, epoch, broken) != nil {
+		t.Fatal("one promise paid for two orders")
+	}
+	w.grantOn(1, "broken", second, 50, epoch, kept, broken)
+	if err := w.give(1, &ledger.Give{Id: "energy", Receiver: 0, Hour: hour, EnergyJ: 1}).Err; err == nil {
+		t.Error("the nation gave away what it was only promised")
+	}
+	w.must(w.give(1, &ledger.Give{Id: "seconds", Receiver: 0, Hour: hour, Seconds: 1}).Err)
+	w.must(w.hear(1, 0, false))
+	w.pass(1)
+	w.wait((hour + 1) * hourS)
+	w.pass(1)
+	if o := w.findOrder(1, "kept"); o.State != msg.State_EXECUTED {
+		t.Errorf("the order whose deed came is %v %v", o.State, o.Reason)
+	}
+	if o := w.findOrder(1, "broken"); o.State != msg.State_EXPIRED || o.Reason != msg.Reason_LOAN_UNCONFIRMED {
+		t.Errorf("the order whose deed never came is %v %v", o.State, o.Reason)
+	}
+	for range w.nations[1].Awaited() {
+		t.Error("an order that has ended still awaits")
+	}
+	w.compareTwins()
+}
+
+func TestTheLedgerGrantsOnNoPromiseThatCouldNotBeKept(t *testing.T) {
+	type proposal struct {
+		under *msg.WordID
+		deed  *msg.Deed
+	}
+	for name, spoil := range map[string]func(*world, *proposal){
+		"no epoch":              func(_ *world, p *proposal) { p.under = nil },
+		"a former epoch":        func(w *world, _ *proposal) { w.newEpoch(0) },
+		"a former key":          func(w *world, _ *proposal) { w.changeKey() },
+		"a missing predecessor": func(_ *world, p *proposal) { p.deed.After = &msg.DeedID{Giver: 1, Mandate: 1, Number: 1} },
+		"too much energy":       func(w *world, p *proposal) { p.deed.EnergyJ = w.charter.Share(0, 1).EnergyJ + 1 },
+		"another receiver":      func(_ *world, p *proposal) { p.deed.Receiver = 2 },
+		"a pending deed of the borrower's under it": func(w *world, p *proposal) {
+			w.promise(0, &ledger.Give{Receiver: 1, Hour: p.deed.Hour, EnergyJ: 1})
+			p.deed.FundedBy = []*msg.DeedID{{Mandate: 1, Number: 1}}
+		},
+		"": func(*world, *proposal) {},
+	} {
+		w, hour := newEarmarkWorld(t)
+		window := w.dealtBlock(1, hour)
+		p := &proposal{w.newEpoch(0), &msg.Deed{
+			Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 2}, Hour: hour, Time: []*msg.Seconds{{OffsetS: uint32(window.Start % hourS), LengthS: 10, Epoch: 1}},
+		}}
+		if spoil(w, p); (w.grantOn(0, "order", window, 0, p.under, msg.Encode(p.deed)) != nil) != (name == "") {
+			t.Errorf("the ledger decides wrongly on a promise with %q", name)
+		}
+		if len(w.nations[0].Free(0, hour).Time.Within(window)) > 0 {
+			t.Errorf("a promise with %q has left its seconds free", name)
+		}
+		w.compareTwins()
+	}
+}
+
+func TestARivalOfThePromisedDeedFreesNoOrder(t *testing.T) {
+	w, hour := newEarmarkWorld(t)
+	window := w.dealtBlock(0, hour)
+	w.grantOn(1, "promised", window, 0, w.newEpoch(1), w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)}))
+	rival := &ledger.Fetched{Deeds: []*msg.Signed{w.bestOf(loanOf(1, 1, hour))}}
+	if w.do(1, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: rival}}).Applied != 1 {
+		t.Fatal("the rival does not count")
+	}
+	if w.tick(1); w.findOrder(1, "promised").State != msg.State_ACCEPTED {
+		t.Error("the order was sealed")
+	}
+}
+
+func TestANewLifeStillAwaitsWhatItsFormerOrdersDid(t *testing.T) {
+	w, hour := newEarmarkWorld(t)
+	window, backup := w.dealtBlock(1, hour), w.nations[0].store.Clone()
+	promised := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: hour, Time: []*msg.Seconds{{OffsetS: uint32(window.Start % hourS), LengthS: 10, Epoch: 1}}}
+	w.grantOn(0, "promised", window, 0, w.newEpoch(0), msg.Encode(promised))
+	kept := w.copyOf(0)
+	if w.restoreMarked(0, backup); w.newEpoch(0) != nil {
+		t.Error("a halted ledger may send words, and so release earmarks")
+	}
+	w.readBack(0, kept)
+	w.newLife(0)
+	for range w.nations[0].Awaited() {
+		return
+	}
+	t.Error("the new life would release the order's earmark")
+}

@@ -1,0 +1,59 @@
+package onboard
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/pilot"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// blackouts are the seconds for which one nation has closed the satellite. They count while that nation is its pilot.
+type blackouts struct {
+	Nation  int
+	Mandate uint32
+	Version uint64
+	Closed  escrow.Runs
+}
+
+// takeBlackouts takes those of a segment under a live mandate, unless it is a replay. A later mandate's replace all
+// earlier ones, whatever version a thief of the old key gave them.
+func (c *Computer) takeBlackouts(s *msg.Segment) {
+	had := &c.owners[s.Nation].blackouts
+	newer := cmp.Or(cmp.Compare(s.Mandate, had.Mandate), cmp.Compare(s.Blackouts.GetVersion(), had.Version)) > 0
+	if !newer || s.Blackouts == nil && had.Mandate == 0 || pilot.Check(s.Blackouts.GetClosures()...) != nil {
+		return
+	}
+	fresh := blackouts{int(s.Nation), s.Mandate, s.Blackouts.GetVersion(), pilot.Seconds(s.Blackouts.GetClosures())}
+	if !slices.Equal(fresh.Closed, had.Closed) {
+		entry := Entry{Event: BlackoutsSet, Nation: fresh.Nation, Mandate: fresh.Mandate}
+		for _, run := range fresh.Closed {
+			entry.Closed = append(entry.Closed, [2]int64{run.Start, run.End})
+		}
+		c.log(entry)
+	}
+	*had = fresh
+	c.saveJSON(fmt.Sprint(blackoutsPrefix, fresh.Nation), fresh)
+}
+
+func (c *Computer) restoreBlackouts(value []byte) error {
+	var saved blackouts
+	if err := json.Unmarshal(value, &saved); err != nil {
+		return err
+	}
+	if saved.Nation < 0 || saved.Nation >= len(c.owners) {
+		return fmt.Errorf("the charter has no nation %d", saved.Nation)
+	}
+	c.owners[saved.Nation].blackouts = saved
+	return nil
+}
+
+// blackedOut reports whether an order's window, or the slew before it, lies in a blackout. It is asked only as the window
+// opens, since the pilot may lift that before then.
+func (c *Computer) blackedOut(o *order) bool {
+	closed := c.owners[pilot.Of(c.config.Charter, c.mandates, c.config.Satellite)].blackouts.Closed
+	return len(closed.Within(escrow.Run{Start: o.Start - c.model().SlewS, End: o.Start + o.DurationS})) > 0
+}

@@ -1,0 +1,75 @@
+// Package pilot says which nation speaks for a satellite, what form a blackout or an outage must have, and whether
+// fresh elements can be believed. The ground and the satellites use the same rules.
+//
+// Nothing that a pilot says moves quota. A false word can cost orders, but never makes two overlap or one run twice.
+package pilot
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+const (
+	// MaxClosures bounds those of one satellite or station, since a pilot carries its blackouts up in every segment.
+	MaxClosures = 8
+	// MaxReasonBytes bounds the text that goes with each.
+	MaxReasonBytes = 200
+	// MinClosureS spans many of every nation's blocks, so a pilot can't close only its rivals' seconds.
+	MinClosureS = 600
+	// Forever is the end of a closure that lasts until it is lifted.
+	Forever = 1 << 37
+)
+
+// What can be wrong with one closure.
+var (
+	ErrSpan   = fmt.Errorf("it must end at least %d minutes after it starts", MinClosureS/60)
+	ErrReason = fmt.Errorf("a reason is at most %d bytes of printable text", MaxReasonBytes)
+)
+
+// Of returns a satellite's pilot. That is the one in the charter, or while its mandate there is revoked, the next nation that has one.
+func Of(c *charter.Charter, mandates *escrow.Mandates, satellite int) int {
+	for i := range c.Nations {
+		nation := (c.Pilot(satellite) + i) % len(c.Nations)
+		if _, live := mandates.Current(nation, satellite); live {
+			return nation
+		}
+	}
+	return c.Pilot(satellite)
+}
+
+// Check says what is wrong with the form of some closures, if anything.
+func Check(closures ...*msg.Closure) error {
+	if len(closures) > MaxClosures {
+		return errors.New("there are too many")
+	}
+	for _, c := range closures {
+		switch {
+		case c.Start <= 0 || c.End > Forever || c.End < c.Start || c.End-c.Start < MinClosureS:
+			return ErrSpan
+		case len(c.Reason) > MaxReasonBytes || !utf8.ValidString(c.Reason) || strings.ContainsFunc(c.Reason, unicode.IsControl):
+			return ErrReason
+		}
+	}
+	return nil
+}
+
+// Seconds returns all that some blackouts close.
+func Seconds(blackouts []*msg.Closure) (closed escrow.Runs) {
+	for _, b := range blackouts {
+		closed.Add(escrow.Run{Start: b.Start, End: b.End})
+	}
+	return closed
+}
+
+// CallsOff reports whether any of a station's outages calls off its contact from start to end.
+func CallsOff(outages []*msg.Closure, start, end int64) bool {
+	return slices.ContainsFunc(outages, func(o *msg.Closure) bool { return o.Start < end && start < o.End && start >= o.SparesBefore })
+}

@@ -1,0 +1,30 @@
+package orbit
+
+import "math"
+
+// A Cone is how far an imager may look from straight down.
+type Cone struct{ sin, cos float64 }
+
+// NewCone returns that of an angle, which is at most OffNadirDeg.
+func NewCone(offNadirDeg float64) Cone {
+	return Cone{math.Sin(offNadirDeg * degree), math.Cos(offNadirDeg * degree)}
+}
+
+// mayReach is false if a place is surely outside a cone throughout a step. It lifts the place to the satellite's
+// height, and measures from there to the straight line between the step's ends. That costs about as much as one look,
+// where finding the peak of a near miss takes eighteen.
+func (tr *track) mayReach(place vector, cone Cone, step int64) bool {
+	const bulgeKm = 25 // more than gravity and the Earth's spin can take a satellite off that line
+	a, b := tr.knot(step).position, tr.knot(step+1).position
+	fromKm, toKm, groundKm := a.length(), b.length(), place.length()
+	highestKm := max(fromKm, toKm) + bulgeKm
+	sinSlant := highestKm / groundKm * cone.sin // of the angle at the place, from its vertical to the cone's edge
+	if !(sinSlant < 1) {
+		return true
+	}
+	cosReach := math.Sqrt(1-square(sinSlant))*cone.cos + sinSlant*cone.sin
+	reachKm := highestKm*math.Sqrt(2-2*cosReach) + math.Abs(fromKm-toKm) + 3*bulgeKm
+	line, offset := b.minus(a), place.times(highestKm/groundKm).minus(a)
+	miss := offset.minus(line.times(max(0, min(1, offset.dot(line)/line.dot(line)))))
+	return !(miss.dot(miss) > square(reachKm))
+}
