@@ -6,6 +6,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
 - [the-deal](the-deal.md): each satellite's seconds are dealt in short blocks, spread evenly by share.
+- [small-shares](small-shares.md): a share too small for one order an hour is dealt in pieces, in rotation.
 - [deeds-by-the-hour](deeds-by-the-hour.md): a deed covers one hour of one satellite.
 - [modelling-deeds](modelling-deeds.md): what a model of deeds and revocations found, and what backdating is left.
 - [rosters](rosters.md): most replicas sign each change of a nation's keys, and handshakes carry it. [The tests that this changed](replaced-tests-rosters.md).

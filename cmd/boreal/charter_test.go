@@ -42,19 +42,37 @@ func TestTwoNationsFoundAnAccordWithoutSharingKeys(t *testing.T) {
 		{"keys new south --charter a.yaml --satellites all", "Private keys in south: 1"},
 		{"charter check a.yaml --json", "error: a.yaml: the charter is not signed by North, South,"},
 	} {
-		// Fresh commands, because a command keeps its flags' values.
-		boreal := commandGroup("boreal", "",
-			commandGroup("keys", "", keysNewCommand(), keysShowCommand()),
-			commandGroup("charter", "", charterNewCommand(), charterAddSatellitesCommand(), charterSignCommand(), charterCheckCommand()))
-		var output strings.Builder
-		boreal.SetOut(&output)
-		boreal.SetArgs(strings.Fields(step.line))
-		boreal.SilenceErrors, boreal.SilenceUsage = true, true
-		if err := boreal.Execute(); err != nil {
-			output.WriteString("error: " + err.Error())
-		}
-		if !strings.Contains(output.String(), step.want) {
-			t.Fatalf("boreal %s\nwant %q, got:\n%s", step.line, step.want, &output)
-		}
+		expectOfFounding(t, step.line, step.want)
+	}
+}
+
+func TestADraftWhoseSharesAreEditedToBeSmallGetsPieces(t *testing.T) {
+	t.Chdir(t.TempDir())
+	expectOfFounding(t, "charter new small.yaml --shares 399,1 --stations 2 --satellites 1", "small_shares: pieces")
+	expectOfFounding(t, "charter new a.yaml --shares 2,1 --stations 2 --satellites 1", "Drafted")
+	text, _ := os.ReadFile("a.yaml")
+	if err := os.WriteFile("a.yaml", []byte(strings.Replace(string(text), "share: 2", "share: 399", 1)), 0o600); err != nil || strings.Contains(string(text), "small_shares") {
+		t.Fatalf("%v, with the draft:\n%s", err, text)
+	}
+	expectOfFounding(t, "keys new fleet --charter a.yaml --satellites all", "small_shares: pieces")
+	if text, _ = os.ReadFile("a.yaml"); !strings.Contains(string(text), "small_shares: pieces") {
+		t.Errorf("the draft has become:\n%s", text)
+	}
+}
+
+func expectOfFounding(t *testing.T, line, want string) {
+	// Fresh commands, because a command keeps its flags' values.
+	boreal := commandGroup("boreal", "",
+		commandGroup("keys", "", keysNewCommand(), keysShowCommand()),
+		commandGroup("charter", "", charterNewCommand(), charterAddSatellitesCommand(), charterSignCommand(), charterCheckCommand()))
+	var output strings.Builder
+	boreal.SetOut(&output)
+	boreal.SetArgs(strings.Fields(line))
+	boreal.SilenceErrors, boreal.SilenceUsage = true, true
+	if err := boreal.Execute(); err != nil {
+		output.WriteString("error: " + err.Error())
+	}
+	if !strings.Contains(output.String(), want) {
+		t.Fatalf("boreal %s\nwant %q, got:\n%s", line, want, &output)
 	}
 }

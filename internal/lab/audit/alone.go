@@ -190,7 +190,7 @@ func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.E
 				}
 			}
 		}
-		if !lent && !e.closed(g, answer.Answered) && !exceeds(need, e.Charter.Share(lane.satellite, lane.nation)) && e.uplinkHasRoom(lane, g.Start, sent, answer.Answered) {
+		if !lent && !e.closed(g, answer.Answered) && !exceeds(need, e.Charter.DealtBudget(lane.satellite, lane.nation, g.Start/3600)) && e.uplinkHasRoom(lane, g.Start, sent, answer.Answered) {
 			return g.Start, true
 		}
 	}

@@ -167,7 +167,7 @@ func (e *evidence) borrowed() map[*story]bool {
 		}
 		for key, charged := range byHour(grants) {
 			for nation, own := range e.byNation(charged) {
-				share := e.Charter.Share(key.satellite, nation)
+				share := e.Charter.DealtBudget(key.satellite, nation, key.hour)
 				for s, used := range claiming(own) {
 					if exceeds(usedBy(s, used), share) {
 						borrowed[s] = true

@@ -42,6 +42,8 @@ type Header struct {
 	Regions     []int        `json:"regions,omitempty"`
 	RegionRTTMs [][]float64  `json:"region_rtt_ms,omitempty"`
 	SlowNations []SlowNation `json:"slow_nations,omitempty"`
+	// SmallShares is the charter's. Left out, it is as in a new charter.
+	SmallShares charter.SmallShares `json:"small_shares,omitempty"`
 	// Score is nil, or the first and last moment at which scored orders are sent.
 	Score []float64 `json:"score,omitempty"`
 	// Ends is when to stop. Zero means once every fault is undone and every
@@ -69,6 +71,7 @@ func (h Header) Size() charter.Size {
 	for _, share := range h.Shares {
 		size.Shares = append(size.Shares, int64(share))
 	}
+	size.SmallShares = h.SmallShares
 	return size
 }
 

@@ -179,7 +179,7 @@ func (b *Book) Deeds(satellite int, hour int64) []*Deed {
 
 // Balance is a nation's energy and storage for an hour, claimed or not.
 func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
-	share := b.charter.Share(satellite, nation)
+	share := b.charter.DealtBudget(satellite, nation, hour)
 	if p := b.pages[Slot{satellite, hour}]; p != nil {
 		account := &p.accounts[nation]
 		return Minus(Plus(share, account.credits), account.debits)

@@ -145,7 +145,7 @@ func (p *page) judge(d *Deed) error {
 		}
 		named[id], credited = true, Plus(credited, credit.unspent)
 	}
-	funds := Plus(credited, Minus(p.book.charter.Share(d.Satellite, d.ID.Giver), giver.fromShare))
+	funds := Plus(credited, Minus(p.book.charter.DealtBudget(d.Satellite, d.ID.Giver, d.Hour), giver.fromShare))
 	if !Covers(funds, d.Budget) || !Covers(credited, d.PassedOn) {
 		return ErrUnfunded
 	}

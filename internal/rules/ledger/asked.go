@@ -30,7 +30,7 @@ func (l *Ledger) orOnLoans(r *Request, first, own Placement, spent *effort) Plac
 
 // hungry reports whether the nation has asked several lenders for an hour, or has used half of its share of it.
 func (l *Ledger) hungry(ln *lane, hour int64) bool {
-	half := escrow.Scale(l.charter.Share(ln.satellite, l.self), 1, 2)
+	half := escrow.Scale(l.charter.DealtBudget(ln.satellite, l.self, hour), 1, 2)
 	return len(l.asked[escrow.Slot{Satellite: ln.satellite, Hour: hour}]) > 1 || !escrow.Covers(half, ln.used(hour))
 }
 

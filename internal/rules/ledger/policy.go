@@ -27,9 +27,9 @@ func (l *Ledger) Policy() *Policy { return l.totals.Policy }
 // Terms returns on what terms a nation lends, as it last published them.
 func (l *Ledger) Terms(nation int) *msg.Terms { return l.terms[nation] }
 
-// Reserve is the energy and storage of each hour that a nation never lends.
-func (l *Ledger) Reserve(satellite, nation int) charter.Budget {
-	return escrow.Scale(l.charter.Share(satellite, nation), l.terms[nation].ReservePercent, 100)
+// Reserve is the energy and storage of a slot that a nation never lends.
+func (l *Ledger) Reserve(slot escrow.Slot, nation int) charter.Budget {
+	return escrow.Scale(l.charter.DealtBudget(slot.Satellite, nation, slot.Hour), l.terms[nation].ReservePercent, 100)
 }
 
 // LeavingReserve cuts a loan, or the return of one, to what leaves the nation holding its reserve.
@@ -43,7 +43,7 @@ func (l *Ledger) LeavingReserve(slot escrow.Slot, gift escrow.Bundle) escrow.Bun
 	for block := range l.charter.Dealt(slot.Satellite, l.self, hour.Start, hour.End) {
 		dealtS += block.End - block.Start
 	}
-	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), l.Reserve(slot.Satellite, l.self))
+	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), l.Reserve(slot, l.self))
 	aboveS := l.book.Held(slot.Satellite, slot.Hour, l.self).Len() - dealtS*percent/100
 	return escrow.Bundle{Time: gift.Time.First(aboveS), Budget: escrow.Least(gift.Budget, above)}
 }

@@ -59,14 +59,19 @@ func (v View) lends(lender, borrower, satellite int) bool {
 		!slices.Contains(terms.RefusedPartners, int32(borrower)) && !slices.Contains(terms.RefusedSatellites, int32(satellite))
 }
 
+// dealt is a nation's share of a slot's budget.
+func (v View) dealt(nation int, slot escrow.Slot) charter.Budget {
+	return v.Ledger.Charter().DealtBudget(slot.Satellite, nation, slot.Hour)
+}
+
 // hasLent reports whether a nation holds less of a slot's budget than its share.
 func (v View) hasLent(nation int, slot escrow.Slot) bool {
-	return !escrow.Covers(v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation), v.Ledger.Charter().Share(slot.Satellite, nation))
+	return !escrow.Covers(v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation), v.dealt(nation, slot))
 }
 
 // hasBorrowed reports whether a nation holds more of a slot's budget than its share.
 func (v View) hasBorrowed(nation int, slot escrow.Slot) bool {
-	return !escrow.Covers(v.Ledger.Charter().Share(slot.Satellite, nation), v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation))
+	return !escrow.Covers(v.dealt(nation, slot), v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation))
 }
 
 // freeBudget is the energy and storage that a nation holds and has not claimed:
@@ -106,20 +111,20 @@ func (v View) capacity(satellite int) charter.Budget {
 // cushion is what a nation keeps of each hour for its own next few orders, which would
 // otherwise wait to have their quota back. Unlike its reserve, it is given up once
 // a borrower has used everything else. Every nation works it out alike.
-func (v View) cushion(nation, satellite int) charter.Budget {
-	few := escrow.Scale(v.capacity(satellite), cushionPerMille, 1000)
-	third := escrow.Scale(v.Ledger.Charter().Share(satellite, nation), 1, 3)
-	return escrow.Most(v.Ledger.Reserve(satellite, nation), escrow.Least(few, third))
+func (v View) cushion(nation int, slot escrow.Slot) charter.Budget {
+	few := escrow.Scale(v.capacity(slot.Satellite), cushionPerMille, 1000)
+	third := escrow.Scale(v.dealt(nation, slot), 1, 3)
+	return escrow.Most(v.Ledger.Reserve(slot, nation), escrow.Least(few, third))
 }
 
 // spareBudget is what a nation has free above its cushion.
 func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
-	return escrow.Excess(v.freeBudget(nation, slot), v.cushion(nation, slot.Satellite))
+	return escrow.Excess(v.freeBudget(nation, slot), v.cushion(nation, slot))
 }
 
 // lendableBudget is what a nation has free above its reserve, and so includes its cushion.
 func (v View) lendableBudget(nation int, slot escrow.Slot) charter.Budget {
-	return escrow.Excess(v.freeBudget(nation, slot), v.Ledger.Reserve(slot.Satellite, nation))
+	return escrow.Excess(v.freeBudget(nation, slot), v.Ledger.Reserve(slot, nation))
 }
 
 // spareTime is a nation's free seconds, less its reserve. The reserve is the latest seconds of the

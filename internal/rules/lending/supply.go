@@ -72,7 +72,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		// turns to, unless to have back what we lent.
 		free, said := v.freeBudget(partner, slot), v.Memory.said(l.Now(), Source{partner, slot})
 		if said == noLack || !s.ahead && v.hasLent(self, slot) {
-			st.budgets[partner] = escrow.Excess(free, v.cushion(partner, slot.Satellite))
+			st.budgets[partner] = escrow.Excess(free, v.cushion(partner, slot))
 		}
 		if room != nil {
 			if st.headrooms == nil {
@@ -81,7 +81,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 			st.headrooms[partner], st.budgets[partner] = room, escrow.Least(st.budgets[partner], room.Budget)
 		}
 		if !s.ahead || said != noCushion {
-			st.cushions[partner] = escrow.Excess(escrow.Excess(free, l.Reserve(slot.Satellite, partner)), st.budgets[partner])
+			st.cushions[partner] = escrow.Excess(escrow.Excess(free, l.Reserve(slot, partner)), st.budgets[partner])
 		}
 	}
 	return st

@@ -2,7 +2,7 @@
 // and whose each second, joule and megabyte is before anything is lent.
 //
 // It promises that the deal gives every second of a satellite to exactly one
-// nation, that shares never sum to more than a budget, and that both are
+// nation, that an hour's shares never sum to more than its budget, and that both are
 // functions of the charter alone, so that nations agree on them without
 // talking. Times are Unix seconds of mission time. Nations, stations and
 // satellites are indexes from 0. Only loading and saving touch a disk.
@@ -21,7 +21,7 @@ import (
 )
 
 // Version is the format of charter that this program reads and writes.
-// It also names the deal that follows from a charter.
+// With SmallShares, it also names the deal that follows from a charter.
 const Version = release.Charter
 
 // A Charter is safe for concurrent use while nobody changes it. The deal and
@@ -39,6 +39,7 @@ type Charter struct {
 	DownlinkBitS int64
 	CutoffS      int64 // how long before a contact its plan is sealed
 	HorizonS     int64 // how far ahead an order may reach
+	SmallShares  SmallShares
 
 	Signatures [][]byte // of the fingerprint, by nation; nil where one is missing
 	// Rosters is an encoded msg.Rosters, with which a process can start under a key that the founders didn't list.

@@ -26,6 +26,7 @@ type document struct {
 	DownlinkBitS int64                 `yaml:"downlink_bit_s"`
 	CutoffS      int64                 `yaml:"cutoff_s"`
 	HorizonS     int64                 `yaml:"horizon_s"`
+	SmallShares  SmallShares           `yaml:"small_shares,omitempty"`
 	Nations      []nationEntry         `yaml:"nations"`
 	Stations     []stationEntry        `yaml:"stations,omitempty"`
 	Models       map[string]modelEntry `yaml:"models,omitempty"`
@@ -140,7 +141,7 @@ func decode(text []byte) (*Charter, error) {
 
 func (d *document) charter() (*Charter, error) {
 	c := &Charter{
-		Rosters: d.Rosters,
+		Rosters: d.Rosters, SmallShares: d.SmallShares,
 		Version: d.Version, Name: d.Name, Start: d.Start.UTC(),
 		UplinkBitS: d.UplinkBitS, DownlinkBitS: d.DownlinkBitS, CutoffS: d.CutoffS, HorizonS: d.HorizonS,
 	}
@@ -195,7 +196,7 @@ func (d *document) charter() (*Charter, error) {
 
 func (c *Charter) document() (*document, error) {
 	d := &document{
-		Rosters: c.Rosters,
+		Rosters: c.Rosters, SmallShares: c.SmallShares,
 		Version: c.Version, Name: c.Name, Start: c.Start.UTC(), Models: map[string]modelEntry{},
 		UplinkBitS: c.UplinkBitS, DownlinkBitS: c.DownlinkBitS, CutoffS: c.CutoffS, HorizonS: c.HorizonS,
 	}

@@ -23,6 +23,8 @@ type Size struct {
 	// Physical asks for the physical fleet: the same orbits and budgets, but with
 	// sensors, slew and least costs, and with stations on land.
 	Physical bool
+	// SmallShares defaults to Pieces, if any share is small.
+	SmallShares SmallShares
 }
 
 // Reference is Draft with fresh keys. The caller fills in the addresses that it
@@ -58,7 +60,7 @@ func Draft(size Size) (*Charter, error) {
 	}
 
 	c := &Charter{
-		Version: Version, Name: "Boreal Accord", Start: size.Start.UTC(),
+		Version: Version, Name: "Boreal Accord", Start: size.Start.UTC(), SmallShares: size.SmallShares,
 		UplinkBitS: 32_000, DownlinkBitS: 800_000_000, CutoffS: 90, HorizonS: 72 * 3600,
 	}
 	if size.Start.IsZero() {
@@ -87,6 +89,7 @@ func Draft(size Size) (*Charter, error) {
 	if size.Physical {
 		c.makePhysical()
 	}
+	c.DefaultToPieces()
 	return c, nil
 }
 
