@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"strings"
 	"testing"
 
@@ -189,5 +190,22 @@ func TestANewLifeWaitsForTheReportOfASatelliteThatIsAddedLater(t *testing.T) {
 	w.changeFleet(w.addition("new"), 0, 1, 2)
 	if w.expectFleet(0, "new"); !w.nations[0].Uncleared(len(w.charter.Satellites), w.now/hourS+8) {
 		t.Error("it would grant where its old site may have")
+	}
+}
+
+// A replica searches by the fleet that it knows, and a restore may then take a satellite from the ledger's.
+func TestAnOrderThatWasSightedFromAnUnknownSatelliteIsToBeSentAgain(t *testing.T) {
+	w := newWorld(t)
+	r := &ledger.Request{Id: "image", Target: new(msg.Point), DurationS: 1}
+	known := &ledger.Sighting{Start: w.start + 2*hourS, End: w.start + 3*hourS}
+	unknown := &ledger.Sighting{Satellite: int32(len(w.charter.Satellites)), Start: known.Start, End: known.End}
+	admit := func(sightings ...*ledger.Sighting) ledger.Result {
+		return w.do(0, &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r, Sightings: sightings}}})
+	}
+	if got := admit(unknown, known); !errors.Is(got.Err, ledger.ErrNotReady) || len(w.orders(0)) > 0 {
+		t.Fatalf("got %+v, and the ledger has %v", got, w.orders(0))
+	}
+	if got := admit(known); got.Order.GetStart() == 0 {
+		t.Errorf("sent again, it got %+v", got)
 	}
 }
