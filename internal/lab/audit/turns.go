@@ -105,6 +105,9 @@ func (e *evidence) budgetInTurn(key satelliteHour, nation int, grants []*story, 
 			continue
 		}
 		had := share
+		if s.grant != nil {
+			had = plus(had, e.lostBudget(s.grant, key), 1)
+		}
 		for _, d := range credits {
 			if s.grant != nil && s.grant.mayCountOn(d) || s.deed != nil && d.arrivedAfter <= s.deed.madeBy {
 				had.EnergyJ, had.StorageMB = had.EnergyJ+d.EnergyJ, had.StorageMB+d.StorageMB

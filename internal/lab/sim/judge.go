@@ -6,6 +6,7 @@ import (
 
 	"accord.example/boreal/internal/lab/audit"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
@@ -95,18 +96,9 @@ func (n *nation) readDeeds() {
 	for place, signed := range n.archive().Deeds(ledger.DeedPlace{}) {
 		d, err := n.ledger.Book().Parse(signed)
 		must(err)
-		listed := record.Deed{
-			ListedBy: n.index, Pending: d.Pending(), Giver: d.ID.Giver, Mandate: d.ID.Mandate, Number: d.ID.Number, Receiver: d.Receiver,
-			Satellite: d.Satellite, Hour: d.Hour, EnergyJ: d.Budget.EnergyJ, StorageMB: d.Budget.StorageMB,
-		}
+		listed := n.listing(d)
 		listed.Date(&n.record.Run, place.Taken)
 		listed.Late = d.Receiver == n.index && n.lackedAtReading(d) && (n.freedLate(d) || n.lost(d))
-		for _, t := range d.Time {
-			listed.Time = append(listed.Time, record.Seconds{Start: t.Start, LengthS: t.Len(), Epoch: t.Epoch})
-		}
-		for _, id := range d.FundedBy {
-			listed.FundedBy = append(listed.FundedBy, record.DeedID(id))
-		}
 		n.record.Deeds = append(n.record.Deeds, listed)
 		if d.ID.Giver == n.index {
 			n.Tally["deeds"]++
@@ -118,6 +110,20 @@ func (n *nation) readDeeds() {
 			n.fail("comes_to_rest", "nation %d still has deed %s in transit", n.index, d.ID)
 		}
 	}
+}
+
+func (n *nation) listing(d *escrow.Deed) record.Deed {
+	listed := record.Deed{
+		ListedBy: n.index, Pending: d.Pending(), Giver: d.ID.Giver, Mandate: d.ID.Mandate, Number: d.ID.Number, Receiver: d.Receiver,
+		Satellite: d.Satellite, Hour: d.Hour, EnergyJ: d.Budget.EnergyJ, StorageMB: d.Budget.StorageMB,
+	}
+	for _, t := range d.Time {
+		listed.Time = append(listed.Time, record.Seconds{Start: t.Start, LengthS: t.Len(), Epoch: t.Epoch})
+	}
+	for _, id := range d.FundedBy {
+		listed.FundedBy = append(listed.FundedBy, record.DeedID(id))
+	}
+	return listed
 }
 
 func (n *nation) readMirrors() {
