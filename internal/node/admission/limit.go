@@ -24,6 +24,7 @@ const (
 // counts: an election or a pause makes one interval late, and a standing queue makes them all late.
 type adaptiveLimit struct {
 	value float64
+	disk  diskPace
 
 	// Of the current interval.
 	began         time.Time
@@ -50,7 +51,7 @@ func (l *adaptiveLimit) observe(now time.Time, took time.Duration, working int) 
 	if now.Sub(l.began) < interval {
 		return
 	}
-	allowed := targetDelay + 2*min(l.quickest, l.quickestBefore)
+	allowed := targetDelay + max(2*min(l.quickest, l.quickestBefore), syncsPerCommit*l.disk.mean)
 	// By Little's law the delay is proportional to the limit. The square root damps each correction,
 	// since its effect shows only later.
 	gradient := min(max(math.Sqrt(float64(allowed)*float64(l.samples)/float64(l.delay)), 0.5), 2)

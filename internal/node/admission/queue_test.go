@@ -13,6 +13,7 @@ import (
 type machine struct {
 	*Queue
 	each, commit time.Duration
+	syncs        []time.Duration // if set, commits take two of each in turn, for a tenth of a second
 
 	mu        sync.Mutex
 	busyUntil time.Time
@@ -26,11 +27,16 @@ func (m *machine) work(orders int) {
 		m.busyUntil = began
 	}
 	m.busyUntil = m.busyUntil.Add(m.each * time.Duration(orders))
-	took := m.busyUntil.Sub(began) + m.commit
+	commit := m.commit
+	if m.syncs != nil {
+		commit = 2 * m.syncs[int(began.UnixMilli()/100)%len(m.syncs)]
+	}
+	took := m.busyUntil.Sub(began) + commit
 	m.slowest = max(m.slowest, took)
 	m.mu.Unlock()
 	<-time.After(took)
-	m.Committed(time.Now(), m.commit)
+	m.Synced(commit / 2)
+	m.Committed(time.Now(), commit)
 }
 
 // An outcome is what a desk saw.
@@ -135,6 +141,10 @@ func TestNothingIsTurnedAwayThatCouldBeServed(t *testing.T) {
 		"an election": func(m *machine) outcome {
 			time.AfterFunc(2*time.Second, func() { m.work(3000) })
 			return m.send("", 200, 10*time.Second)
+		},
+		"a disk that is slow but for moments": func(m *machine) outcome {
+			m.syncs = []time.Duration{time.Millisecond, time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond, 200 * time.Millisecond}
+			return m.send("", 700, 30*time.Second)
 		},
 		"a slow disk": func(m *machine) outcome {
 			m.commit = 500 * time.Millisecond

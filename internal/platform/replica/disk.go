@@ -21,6 +21,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,6 +97,12 @@ func openDisk(config Config) (*disk, error) {
 func loadDisk(config Config) (*disk, error) {
 	d := &disk{stores: newStores(config.FS, config.FS.PathJoin(config.Dir, diskFolder), config.Log), config: config}
 	d.fuse.OnBlow = d.markCorrupt
+	if config.OnSync != nil {
+		d.logFS = storedisk.AroundSyncs(d.logFS, func(sync func() error) error {
+			defer func(began time.Time) { config.OnSync(time.Since(began)) }(time.Now())
+			return sync()
+		})
+	}
 	if _, err := d.fs.Stat(d.dir); errors.Is(err, fs.ErrNotExist) {
 		d.config.Suspect = false
 		if err := createEmptyDisk(config); err != nil {

@@ -76,6 +76,8 @@ type Config struct {
 	// OnCorrupt, if set, is called when a running replica has found damage and marked its disk, before the failed read
 	// returns. It may start the process over, and need not return.
 	OnCorrupt func()
+	// OnSync, if set, is told how long each fsync of the log took. It must not block.
+	OnSync func(took time.Duration)
 	// Dial is called once for each other member. The replica closes the connections when it stops.
 	Dial func(member int) (*grpc.ClientConn, error)
 	// Authorize says which member is calling, and fails for anybody else.

@@ -81,7 +81,9 @@ func (s stores) open(name string, options *pebble.Options) (*pebble.DB, error) {
 }
 
 // create makes a store, fills it and closes it. When it returns nil, the store is on disk.
+// Nothing names the store until then, so one round of syncs at the end takes the place of Pebble's long series.
 func (s stores) create(name string, options *pebble.Options, fill func(*pebble.DB) error) error {
+	options.FS = storedisk.AroundSyncs(options.FS, func(func() error) error { return nil })
 	db, err := storedisk.Open(s.path(name), options)
 	if err == nil {
 		if err = fill(db); err == nil {
@@ -90,7 +92,7 @@ func (s stores) create(name string, options *pebble.Options, fill func(*pebble.D
 		s.close(db)
 	}
 	if err == nil {
-		err = syncDir(s.fs, s.dir)
+		err = errors.Join(storedisk.SyncFolder(s.fs, s.path(name)), syncDir(s.fs, s.dir))
 	}
 	if blown := s.fuse.Err(); blown != nil {
 		return blown
