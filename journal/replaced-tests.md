@@ -271,3 +271,8 @@ It **loses some cover:** a freeze now seldom comes at a random moment, such as i
 | The test of the garbage collector's setting, and STAPI's of an order's defaults | They follow changed rules. No fault tests. |
 | `TestEveryFormGivesTheSameElements` compares only the name and the elements | It expects of those what it did. |
 | The controller's test rig wakes every partner when a log spreads, and its witnesses now use their ledgers | Sound. The waking is a little kinder than a node, which wakes its controller only for a batch that concerns it. |
+
+## With the fix of bug 330
+
+The auditor's `refusals_name_the_missing`, and the same check in `bench/promises`, now allow `timetable_pending` for one mission hour after a nation has heard fresh elements of a satellite that the order could go on.
+They had demanded the final refusal that was the bug. Nothing else in them changed. Not yet checked by anyone else.

@@ -47,9 +47,17 @@ func checkNamesMissing(f *Facts, v *Finding) {
 		}
 		for _, n := range m.Timetables { // they reach two days ahead, from 15 s after the founding
 			near := l.Request.NotAfter != 0 && l.Request.NotAfter < f.mission(from)+47*hour
-			v.expect(!near || from < 15 || f.apart(l.Nation, n, from-15, to), "%v names the timetable of nation %d, which had time to come", l, n)
+			v.expect(!near || from < 15 || f.awaitsReplans(l, t) || f.apart(l.Nation, n, from-15, to), "%v names the timetable of nation %d, which had time to come", l, n)
 		}
 	}
+}
+
+// awaitsReplans says whether an order came within an hour of fresh elements for a satellite that it could go on.
+func (f *Facts) awaitsReplans(l *Life, t *Try) bool {
+	return slices.ContainsFunc(f.Announced, func(a Announcement) bool {
+		return a.Kind == "elements" && (l.Request.Satellite == nil || *l.Request.Satellite == a.Subject) &&
+			a.Sent <= t.Call.Got && l.sent() <= f.heard(l.Nation, &a)+hour/f.Speed
+	})
 }
 
 // apart says whether anything in the span could have kept one nation from hearing and believing another.

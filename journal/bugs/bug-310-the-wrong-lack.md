@@ -1,15 +1,19 @@
-# Bug 310: a refusal names the wrong lack (open)
+# Bug 310: a refusal named the wrong lack
 
 ## Cause
-`judgeShortage` finds that partners can't cover an order, but doesn't pass on why. The ledger then places it on the nation's own quota, and `firstFit` blames the budget if no hour has enough, whoever has the seconds.
+`judgeShortage` found that partners couldn't cover an order, but didn't pass on why. The ledger then placed it on the nation's own quota, and `firstFit` blames the budget if no hour has enough, whoever has the seconds.
 
-## Is order `bg-460` the same?
-Probably, but this is from its record and the code alone. It wanted 4 exact seconds and 4 J, and was refused `no_energy` for good.
-- Its nation had 0 J left, and five partners had 3,600 to 17,944 J free. So the reason is very likely wrong.
-- It waited 136 ms, which is about one ask, and no deed was made. To be denied energy by all five would take several.
-  One is enough if the seconds' holder denied them, since the energy is asked of that lender too.
-- But no order had been granted those seconds. Only the holder's floor or reserve would then justify a no, and the record has no quotes. **So the refusal itself is not shown to be right.**
+## The fix
+Before a final refusal, the leader asks the hoped-for market what is lacking (`Market.Lack`). That is `no_time` if no hour has the seconds, and otherwise what the first such hour lacks.
+It goes into `Decide`, and the ledger uses it only in place of another of those three reasons. A queued order keeps it, or the ledger's next try would undo it, and `Restate` renews it.
 
-## The fix that we would make
-Before a final refusal, search the hoped-for market again with no budget. If that fails too, the lack is `no_time`; otherwise try energy alone and storage alone.
-Put the result in `Decide`, for the ledger to use only if its own placement is short. Log the quotes on which a final refusal rests, which would have settled `bg-460`.
+## Was order `bg-460` refused wrongly?
+It wanted 4 exact seconds of a relay and 4 J, and was refused `no_energy` for good after one ask. Nobody had been granted those seconds, and one partner had lent only an eighth of its energy.
+We had taken that for a sign that no floor was near. **That was wrong.** A relay's block holds just one typical order of over 30 s, so a loan of any second in its middle costs the floor a whole order.
+
+- `TestALenderWithEnergyToSpareKeepsAQuarterOfItsBlocksOfARelayWhole` plays that order in each block of one lender. Six are granted. The last two are refused after one ask, with no deed, just as `bg-460` was.
+  In that run the other relay's hour was used up, so the floor was twice as high.
+- `TestNoRaceForARelaysSecondsEndsInAFalseRefusal` has six nations race with 2,000 such orders, and then tries each final refusal's loan on a copy of its holder's ledger. None would have been given.
+
+So we take the refusal for right, and only its reason for wrong. The run's own record is gone, so this shows that the floor explains it, and not that it did.
+We did not add a log of quotes: in a crisis most orders are refused.

@@ -71,7 +71,7 @@ func (e *evidence) blamesTheBlameless(s *story, x *record.Exchange, from time.Du
 	const publishedS = 47 * 3600
 	if end := x.Request.NotAfter; end != 0 && end < e.Run.Mission(from)+publishedS && from > promised && !e.Run.Simulated {
 		for _, nation := range m.Timetables {
-			if e.inTouch(s.nation, nation, from-promised, to) && !e.anyAstray(s.nation, nation, span{from, to}) {
+			if e.inTouch(s.nation, nation, from-promised, to) && !e.anyAstray(s.nation, nation, span{from, to}) && !e.awaitsReplans(s.nation, x) {
 				return fmt.Sprintf("names the timetable of nation %d, which nothing kept from coming", nation)
 			}
 		}
@@ -126,4 +126,12 @@ func (e *evidence) hostStalls() (stalls spans) {
 		}
 	}
 	return union(stalls)
+}
+
+// awaitsReplans reports whether an order came within an hour of fresh elements for a satellite that it could go on.
+func (e *evidence) awaitsReplans(nation int, x *record.Exchange) bool {
+	return slices.ContainsFunc(e.Notices, func(n record.Notice) bool {
+		return n.Kind == record.Elements && (x.Request.Satellite == nil || *x.Request.Satellite == n.Subject) &&
+			n.Sent <= x.Answered && e.Run.Wall(e.Run.Mission(x.Sent)-3600) <= e.heardOf(nation, n)
+	})
 }

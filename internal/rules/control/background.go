@@ -73,7 +73,7 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 			return
 		}
 		if g.queueLeft--; g.queued[o.Serial] == nil {
-			w := &waiter{serial: o.Serial, request: s.Ledger.Awaiting(o), sightings: o.Sightings, missing: o.Missing}
+			w := &waiter{serial: o.Serial, request: s.Ledger.Awaiting(o), sightings: o.Sightings, missing: o.Missing, lack: o.Lack}
 			g.queued[o.Serial], b.todo = w, append(b.todo, w)
 		}
 	}

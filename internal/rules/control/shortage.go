@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/lending"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
@@ -94,9 +95,11 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 		w.prospect = unsearched
 		p.park(w, nil)
 	case possible:
-		p.refuse(w, p.silent(w, hoped, booking))
+		p.refuse(w, p.silent(w, hoped, booking), msg.Reason_NO_REASON)
+	case len(chances) == 0:
+		p.refuse(w, nil, msg.Reason_NO_REASON)
 	default:
-		p.refuse(w, nil)
+		p.refuse(w, nil, hoped.Witnessed().Lack(chances))
 	}
 }
 

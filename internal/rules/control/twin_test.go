@@ -14,6 +14,10 @@ import (
 
 // wouldLend tries a loan to nation 0 on a copy of a lender's ledger, and reports whether all of it is given.
 func (a *accord) wouldLend(lender int, hour int64, quota escrow.Bundle) bool {
+	return a.wouldLendTo(0, lender, escrow.Slot{Hour: hour}, quota)
+}
+
+func (a *accord) wouldLendTo(borrower, lender int, slot escrow.Slot, quota escrow.Bundle) bool {
 	if quota.Empty() {
 		return true
 	}
@@ -22,7 +26,7 @@ func (a *accord) wouldLend(lender int, hour int64, quota escrow.Bundle) bool {
 	if err != nil {
 		a.T.Fatal(err)
 	}
-	gift := &ledger.Give{Hour: hour, EnergyJ: quota.Budget.EnergyJ, StorageMb: quota.Budget.StorageMB, KeepFloor: true}
+	gift := &ledger.Give{Receiver: int32(borrower), Satellite: int32(slot.Satellite), Hour: slot.Hour, EnergyJ: quota.Budget.EnergyJ, StorageMb: quota.Budget.StorageMB, KeepFloor: true}
 	for _, run := range quota.Time {
 		gift.Time = append(gift.Time, &msg.Span{Start: run.Start, End: run.End})
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -59,9 +58,6 @@ func TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite(t *testing.T) {
 
 // Nation 1 has the pilot's fresh elements, but not yet the replan that brings the next contact forward.
 func TestNoRefusalIsFinalWhileAFreshOrbitsContactsAreReplanned(t *testing.T) {
-	if knownbug.Open(t, 330, `refused for good with NO_PASS`) {
-		return
-	}
 	w := acquainted(t)
 	w.wait(w.start + 55*60)
 	order := func() *ledger.Order {
@@ -80,4 +76,27 @@ func TestNoRefusalIsFinalWhileAFreshOrbitsContactsAreReplanned(t *testing.T) {
 	if before.State == msg.State_REFUSED && !before.Retryable() {
 		t.Errorf("in the same second, the order was refused for good with %v", before.Reason)
 	}
+}
+
+func TestAfterAnHourOnlyANationWithAContactOutOfSightIsAwaited(t *testing.T) {
+	w := acquainted(t)
+	w.loadOrbit(0, 60, false)
+	expect := func(when string, reason msg.Reason, pending ...int32) {
+		no := w.nations[0].Explain(&ledger.Request{Id: "a", NotAfter: w.now + 500, DurationS: 5}, nil, nil)
+		if no.Reason != reason || !slices.Equal(no.Missing.GetTimetables(), pending) {
+			t.Fatalf("%s: %+v", when, no)
+		}
+	}
+	expect("at first", msg.Reason_TIMETABLE_PENDING, 0, 1, 2)
+	w.wait(w.now + hourS)
+	expect("after an hour", msg.Reason_NO_PASS)
+
+	contacts := w.nations[0].Contacts(0)
+	c := contacts[slices.IndexFunc(contacts, func(c ledger.Contact) bool { return c.Station == 2 && c.Start >= w.start+2*hourS })]
+	recheck := &ledger.Recheck{Version: w.nations[0].OrbitVersion(0), Unseen: []*msg.Contact{{Station: 2, Start: c.Start, End: c.End}}}
+	w.do(0, &ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: &ledger.Rechecks{Rechecks: []*ledger.Recheck{recheck}}}})
+	expect("while a partner has yet to replan", msg.Reason_TIMETABLE_PENDING, 2)
+	w.replan(2, 2, 0)
+	w.must(w.hear(0, 2, false))
+	expect("once it has", msg.Reason_NO_PASS)
 }

@@ -96,7 +96,7 @@ func (l *Ledger) addLanes() {
 	l.testifyAgain()
 }
 
-// fittingS is how long contacts with an added satellite are awaited. A nation that finds no gap publishes nothing.
+// fittingS is how long contacts with an added satellite, or for a fresh orbit, are awaited. A nation that finds no gap publishes nothing.
 const fittingS = escrow.HourS
 
 // fitting reports whether a nation may yet fit an added satellite into the hours that it has published.

@@ -121,7 +121,7 @@ func (l *Ledger) unpublishedEnd(ln *lane, nation int) int64 {
 		return maxTime
 	}
 	from := l.soonest() + l.delayS
-	if !l.fitting(ln, nation) {
+	if !l.fitting(ln, nation) && !l.replanning(ln, nation) {
 		from = max(from, l.publishedTo[nation]*escrow.HourS)
 	}
 	return from + 1 + ln.slewS

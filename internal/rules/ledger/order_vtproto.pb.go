@@ -393,6 +393,13 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lack))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Data != nil {
 		size, err := m.Data.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1305,6 +1312,9 @@ func (m *Order) SizeVT() (n int) {
 	if m.Data != nil {
 		l = m.Data.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lack != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lack))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2976,6 +2986,25 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lack", wireType)
+			}
+			m.Lack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lack |= msg.Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

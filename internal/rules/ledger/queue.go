@@ -168,7 +168,7 @@ func (l *Ledger) obstacle(queued *Order, p Placement, silent *Missing, spent *ef
 		return no, false
 	}
 	lenders := &Missing{Partners: silent.GetPartners(), Unwitnessed: silent.GetUnwitnessed(), Holders: silent.GetHolders(), Search: silent.GetSearch()}
-	if !p.Short() {
+	if p.lack = queued.Lack; !p.Short() {
 		lenders = nil
 	}
 	switch no = l.explain(r, queued.Sightings, p, lenders, spent); no.Reason {

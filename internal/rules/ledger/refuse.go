@@ -77,7 +77,7 @@ func (l *Ledger) refuse(o *Order, sightings []*Sighting, p Placement, silent *Mi
 	no := l.explain(r, sightings, p, silent, new(effort))
 	o.Satellite, o.Reason, o.Missing, o.Advice = int32(no.Satellite), no.Reason, no.Missing, l.advise(r, no.Placement)
 	if r.Queue && (p.Short() || no.Missing != nil) && no.Satellite >= 0 && l.queue.Len() < maxQueued {
-		o.Sightings = sightings
+		o.Sightings, o.Lack = sightings, p.lack
 		l.move(o, msg.State_QUEUED, &Event{By: by})
 		return
 	}
@@ -115,10 +115,22 @@ func (l *Ledger) explain(r *Request, sightings []*Sighting, p Placement, silent 
 	}
 	if no.Missing = no.Missing.Join(silent).Join(&Missing{Search: no.incomplete}); no.Missing != nil {
 		no.Reason = no.Missing.Reason()
-	} else {
-		no.Reason = l.reasonToTell(r, no.Placement)
+	} else if no.Reason = l.reasonToTell(r, no.Placement); no.Short() && (Placement{Reason: p.lack}).Short() {
+		no.Reason = p.lack
 	}
 	return no
+}
+
+// noteLack saves the leader's word on what partners can't make up for a queued order, and returns the order.
+func (l *Ledger) noteLack(queued *Order, lack msg.Reason) *Order {
+	if queued.Lack == lack {
+		return queued
+	}
+	o := l.order(queued.Serial)
+	o.Lack = lack
+	l.store.Set(key(livePrefix, o.Serial), msg.Encode(o))
+	l.enqueue(o)
+	return o
 }
 
 // MissingFor names those, apart from lenders, whose silence may be all that keeps a request from a window. It is nil if nobody's is.

@@ -80,6 +80,21 @@ func (l *Ledger) Flies(satellite int, c Contact) bool {
 	return !l.closures.callOff(c) && l.lanes[satellite].sees(c) && !l.tooOldFor(&l.lanes[satellite], c)
 }
 
+// replanning reports whether a nation may yet move its contacts with a satellite. One whose contacts stay publishes nothing, so
+// all are awaited for fittingS after fresh elements. After that a nation is awaited only while it has a contact ahead that the orbit rules out.
+func (l *Ledger) replanning(ln *lane, nation int) bool {
+	if o := l.orbits.inUse[ln.satellite]; o != nil && o.Since <= l.Now() && l.Now() < o.Since+fittingS {
+		return true
+	}
+	return slices.ContainsFunc(ln.unseen, func(c Contact) bool {
+		if c.Start < l.near() || l.charter.Station(c.Station).Nation != nation {
+			return false
+		}
+		_, planned := slices.BinarySearchFunc(ln.contacts, c, Contact.compare)
+		return planned
+	})
+}
+
 // replan takes in and publishes the nation's own.
 func (l *Ledger) replan(all *msg.Replans) error {
 	err := l.mayPublishFlight()

@@ -36,6 +36,11 @@ func (r *Request) starts(run escrow.Run) escrow.Run {
 	return escrow.Run{Start: run.Start, End: run.End - r.DurationS + 1}
 }
 
+// Starts returns the seconds at which the demand's window could open.
+func (d Demand) Starts() escrow.Run {
+	return escrow.Run{Start: d.Range.Start, End: d.Range.End - d.DurationS + 1}
+}
+
 // fallShort finishes a placement whose search has failed. passed has the starts of the free windows that it found no room for.
 func (l *Ledger) fallShort(ln *lane, r *Request, p Placement, passed []int64, q quota, spent, inVain *effort) Placement {
 	p.barren = l.afterFullContacts(ln, r.starts(p.Range))

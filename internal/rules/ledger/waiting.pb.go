@@ -9,6 +9,7 @@
 package ledger
 
 import (
+	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -222,8 +223,9 @@ type Decide struct {
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	Missing   *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped
 	// Someone was missing when the leader looked. If nobody is now, a loan may have become possible, so the order goes on waiting.
-	Retryable     bool      `protobuf:"varint,6,opt,name=retryable,proto3" json:"retryable,omitempty"`
-	Darkness      *Darkness `protobuf:"bytes,600,opt,name=darkness,proto3" json:"darkness,omitempty"`
+	Retryable     bool       `protobuf:"varint,6,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Darkness      *Darkness  `protobuf:"bytes,600,opt,name=darkness,proto3" json:"darkness,omitempty"`
+	Lack          msg.Reason `protobuf:"varint,740,opt,name=lack,proto3,enum=boreal.Reason" json:"lack,omitempty"` // what the nation and all its partners lack between them, if anything
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *Decide) GetDarkness() *Darkness {
 	return nil
 }
 
+func (x *Decide) GetLack() msg.Reason {
+	if x != nil {
+		return x.Lack
+	}
+	return msg.Reason(0)
+}
+
 // A Darkness says that an order has no sighting for want of light.
 type Darkness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -366,6 +375,7 @@ type Restate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Missing       *Missing               `protobuf:"bytes,2,opt,name=missing,proto3" json:"missing,omitempty"`
+	Lack          msg.Reason             `protobuf:"varint,740,opt,name=lack,proto3,enum=boreal.Reason" json:"lack,omitempty"` // as in Decide
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,11 +424,18 @@ func (x *Restate) GetMissing() *Missing {
 	return nil
 }
 
+func (x *Restate) GetLack() msg.Reason {
+	if x != nil {
+		return x.Lack
+	}
+	return msg.Reason(0)
+}
+
 var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\"\xac\x02\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\x1a\x1finternal/world/msg/uplink.proto\"\xac\x02\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
@@ -434,7 +451,7 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05short\x18\x06 \x01(\bR\x05short\x12$\n" +
-	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\xd6\x02\n" +
+	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\xfb\x02\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
@@ -443,13 +460,15 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\tsightings\x18\x04 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x120\n" +
 	"\amissing\x18\x05 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\x1c\n" +
 	"\tretryable\x18\x06 \x01(\bR\tretryable\x124\n" +
-	"\bdarkness\x18\xd8\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\")\n" +
+	"\bdarkness\x18\xd8\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12#\n" +
+	"\x04lack\x18\xe4\x05 \x01(\x0e2\x0e.boreal.ReasonR\x04lack\")\n" +
 	"\bDarkness\x12\x1d\n" +
 	"\n" +
-	"next_light\x18\x01 \x01(\x03R\tnextLight\"S\n" +
+	"next_light\x18\x01 \x01(\x03R\tnextLight\"x\n" +
 	"\aRestate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
-	"\amissing\x18\x02 \x01(\v2\x16.boreal.ledger.MissingR\amissingB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\amissing\x18\x02 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12#\n" +
+	"\x04lack\x18\xe4\x05 \x01(\x0e2\x0e.boreal.ReasonR\x04lackB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_waiting_proto_rawDescOnce sync.Once
@@ -475,6 +494,7 @@ var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Bounds)(nil),   // 7: boreal.ledger.Bounds
 	(*Promised)(nil), // 8: boreal.ledger.Promised
 	(*Missing)(nil),  // 9: boreal.ledger.Missing
+	(msg.Reason)(0),  // 10: boreal.Reason
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	5,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
@@ -488,12 +508,14 @@ var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	6,  // 8: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
 	9,  // 9: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
 	3,  // 10: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	9,  // 11: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 11: boreal.ledger.Decide.lack:type_name -> boreal.Reason
+	9,  // 12: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	10, // 13: boreal.ledger.Restate.lack:type_name -> boreal.Reason
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }

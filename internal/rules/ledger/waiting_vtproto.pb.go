@@ -5,6 +5,7 @@
 package ledger
 
 import (
+	msg "accord.example/boreal/internal/world/msg"
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -252,6 +253,13 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lack))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Darkness != nil {
 		size, err := m.Darkness.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -399,6 +407,13 @@ func (m *Restate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lack))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Missing != nil {
 		size, err := m.Missing.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -527,6 +542,9 @@ func (m *Decide) SizeVT() (n int) {
 		l = m.Darkness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Lack != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lack))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -556,6 +574,9 @@ func (m *Restate) SizeVT() (n int) {
 	if m.Missing != nil {
 		l = m.Missing.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lack != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lack))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1300,6 +1321,25 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lack", wireType)
+			}
+			m.Lack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lack |= msg.Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1476,6 +1516,25 @@ func (m *Restate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lack", wireType)
+			}
+			m.Lack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lack |= msg.Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
