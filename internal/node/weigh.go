@@ -42,6 +42,7 @@ func (n *Node) Weigh(ctx context.Context, r *ledger.Request, seen []orbit.Opport
 func weigh(v control.View, r *ledger.Request, o orbit.Opportunity) (offer Offer, sure bool) {
 	one := []*ledger.Sighting{control.SightingOf(o)}
 	placed := v.Ledger.Place(r, one)
-	offer = Offer{Reason: placed.Reason, Lendable: v.Lendable(r, placed), Silent: v.Ledger.Silent(o.Satellite)}
+	offer.Lendable, offer.Reason = v.Lendable(r, placed)
+	offer.Silent = v.Ledger.Silent(o.Satellite)
 	return offer, placed.Reason == msg.Reason_NO_REASON || offer.Lendable || !v.Ledger.AwaitsNews(r, one)
 }

@@ -4,7 +4,7 @@
 `judgeShortage` found that partners couldn't cover an order, but didn't pass on why. The ledger then placed it on the nation's own quota, and `firstFit` blames the budget if no hour has enough, whoever has the seconds.
 
 ## The fix
-Before a final refusal, the leader asks the hoped-for market what is lacking (`Market.Lack`). That is `no_time` if no hour has the seconds, and otherwise what the first such hour lacks.
+Before a final refusal, the leader asks the hoped-for market what is lacking (`Market.Lack`). The list of opportunities does the same.
 It goes into `Decide`, and the ledger uses it only in place of another of those three reasons. A queued order keeps it, or the ledger's next try would undo it, and `Restate` renews it.
 
 ## Was order `bg-460` refused wrongly?

@@ -247,8 +247,15 @@ func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Plac
 }
 
 // Lendable forecasts whether partners that are not Down could make up what a placement lacks. They have the last word.
-func (v View) Lendable(r *ledger.Request, placed ledger.Placement) bool {
+// The reason is what a refusal would name.
+func (v View) Lendable(r *ledger.Request, placed ledger.Placement) (lendable bool, lack msg.Reason) {
 	p := newBroker(len(v.Partners), 0).newPass(&step{View: v, rules: v.lending(nil)}, nil)
-	_, could := p.find(p.quoted, &waiter{request: r}, placed.Shortfalls(r), expected)
-	return could
+	w, chances := &waiter{request: r}, placed.Shortfalls(r)
+	if _, lendable = p.find(p.quoted, w, chances, expected); lendable || !placed.Short() {
+		return lendable, placed.Reason
+	}
+	if _, possible := p.find(p.quoted, w, chances, anybody); possible {
+		return false, placed.Reason
+	}
+	return false, p.quoted.Lack(chances)
 }

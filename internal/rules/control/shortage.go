@@ -96,8 +96,6 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 		p.park(w, nil)
 	case possible:
 		p.refuse(w, p.silent(w, hoped, booking), msg.Reason_NO_REASON)
-	case len(chances) == 0:
-		p.refuse(w, nil, msg.Reason_NO_REASON)
 	default:
 		p.refuse(w, nil, hoped.Witnessed().Lack(chances))
 	}
