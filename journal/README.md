@@ -374,5 +374,5 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 301](bugs/bug-301-a-loan-that-stalls-during-its-ask.md): a slot that stalled during an ask made its refusal final.
 - [Bug 302](bugs/bug-302-a-deed-that-only-its-receiver-has.md): a lender lost a delivered deed before publishing it, so no other nation heard of it.
 - [Bug 310](bugs/bug-310-the-wrong-lack.md): a refusal names what the nation lacks, and not what its partners lack too (open).
-- [Bug 303](bugs/bug-303-a-rollback-past-a-delivered-loan.md): a lender that is rolled back past a delivered loan can grant it again (open).
+- [Bug 303](bugs/bug-303-a-rollback-past-a-delivered-loan.md): a lender that is rolled back past a delivered loan could grant it again.
 - [Bug 330](bugs/bug-330-a-final-no-before-a-replan.md): `no_pass` can be final while a fresh orbit's contacts are replanned (open).

@@ -18,7 +18,7 @@ Can two acknowledged orders overlap, or quota be had twice, with a lying lender 
 The limits already allowed a rollback to lose the last second's transfers. But their reason was that [nothing within reach could tell](bugs/bug-284-two-branches.md#the-limit), and here B holds L's own signature on a deed that L lacks.
 Before direct delivery, a deed reached B only once it was in L's log, whose head followed at once.
 
-To halt L when it is shown such a deed would shorten this to a fetch. To close it, a start must also ask each partner for the newest deed that it has of L's. A former life's deeds must halt no new life. **Neither is built.**
+To halt L when it is shown such a deed would shorten this to a fetch. To close it, a start must also ask each partner for the newest deed that it has of L's. A former life's deeds must halt no new life. [Both were built later](bugs/bug-303-a-rollback-past-a-delivered-loan.md).
 
 ## What held
 

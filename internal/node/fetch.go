@@ -89,7 +89,7 @@ func (n *Node) fetch(ctx context.Context, giver int, slot escrow.Slot) (good []*
 	err = n.Peek(func(l *ledger.Ledger) error {
 		request.Held, book = l.Holds(slot), escrow.NewBook(n.Edition(), l.Mandates().Clone())
 		for _, d := range l.Book().Deeds(slot.Satellite, slot.Hour) {
-			known[d.ID] = true
+			known[d.ID] = !d.Pending()
 		}
 		return nil
 	})

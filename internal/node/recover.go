@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -16,6 +17,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // checkedWithin is how long a request waits for the check of a start, which is a little longer than that takes with dead stations.
@@ -32,7 +34,7 @@ func (n *Node) newCopy() *offsite.Copy {
 		Charter: n.charter, Endpoint: n.endpoint, Key: n.config.NationKey, Voices: n.ownVoices, FindKey: n.keys.find,
 		View: n.machine.view, Barrier: n.raftBarrier, Log: n.log,
 		Voice:  func() []ed25519.PublicKey { return n.machine.voices.Load().Of(n.Nation()) },
-		Halted: n.halted,
+		Halted: n.halted, ShowDeeds: n.showDeeds,
 		Wants: func(keeper int32) bool {
 			wants := true // until there is a ledger to say
 			n.look(func(l *ledger.Ledger) { wants = l.WantsCopyAt(keeper) })
@@ -50,6 +52,24 @@ func (n *Node) newCopy() *offsite.Copy {
 			return results[len(results)-1].Err
 		},
 	})
+}
+
+// showDeeds has the ledger itself judge a deed of the nation's that this replica lacks, since the replica may only be behind.
+func (n *Node) showDeeds(ctx context.Context, deeds []*msg.Signed) error {
+	lost := -1
+	err := n.Peek(func(l *ledger.Ledger) error {
+		lost = slices.IndexFunc(deeds[:min(len(deeds), ledger.MaxNewestDeeds)], l.HaltsOn)
+		return nil
+	})
+	if err != nil || lost < 0 {
+		return err
+	}
+	fetched := &ledger.Fetched{Deeds: []*msg.Signed{deeds[lost].BareDeed()}}
+	results, err := n.proposeUnchecked(ctx, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}})
+	if err != nil {
+		return err
+	}
+	return results[0].Err
 }
 
 func (n *Node) raftBarrier(ctx context.Context) error {
@@ -125,7 +145,12 @@ func (s *partnerService) Keep(ctx context.Context, request *wire.KeepRequest) (*
 	newest, err := s.node.keeper.Keep(ctx, request)
 	keepsNone := status.Code(err) == codes.PermissionDenied
 	if caller, ok := wire.Caller(ctx); request.Starting && ok && caller.Role == wire.Replica && (err == nil || keepsNone) {
-		return &wire.Newest{Head: newest.GetHead(), Published: s.node.feed.Heads(caller.Nation)}, nil
+		if err := s.starts[caller.Nation].Wait(ctx); err != nil { // finding the deeds holds up orders
+			return nil, status.Error(codes.ResourceExhausted, "too many calls")
+		}
+		shown := &wire.Newest{Head: newest.GetHead(), Published: s.node.feed.Heads(caller.Nation)}
+		s.node.look(func(l *ledger.Ledger) { shown.Deeds = l.NewestDeeds(caller.Nation) })
+		return shown, nil
 	}
 	return newest, err
 }

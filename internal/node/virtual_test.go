@@ -24,8 +24,10 @@ type virtualAccord struct {
 	*testing.T
 	*links.Network
 	charter *charter.Charter
+	keys    *charter.Keyring
 	nodes   [][]*Node
 	hosts   map[*Node]*host
+	stops   map[*Node]func()
 }
 
 // A host is one replica's side of the network, which can silently lose all to and from one address.
@@ -68,7 +70,7 @@ func (c lossy) Write(p []byte) (int, error) {
 func inVirtualTime(t *testing.T, nations, replicas int, test func(*virtualAccord)) {
 	memnet.Test(t, func(t *testing.T) {
 		c, keys, err := charter.Reference(charter.Size{Nations: nations, Replicas: replicas, Stations: nations, Satellites: 2})
-		a, under := &virtualAccord{T: t, charter: c, nodes: make([][]*Node, nations), hosts: map[*Node]*host{}}, new(memnet.Network)
+		a, under := &virtualAccord{T: t, charter: c, nodes: make([][]*Node, nations), keys: keys, hosts: map[*Node]*host{}, stops: map[*Node]func(){}}, new(memnet.Network)
 		a.must(err)
 		for nation := range c.Nations {
 			c.Stations[nation].Address = under.Address()
@@ -92,18 +94,37 @@ func inVirtualTime(t *testing.T, nations, replicas int, test func(*virtualAccord
 			for i, key := range keys.Replicas[nation] {
 				host, dir := &host{Network: under}, filepath.Join(dir, fmt.Sprint(nation, "-", i))
 				a.must(replica.Found(dir))
-				n, err := Open(Config{
+				n := a.run(host, Config{
 					Charter: c, Nation: nation, Replica: i, Key: key, NationKey: keys.Nations[nation], Dir: dir,
 					Proxy: a.Proxy(nation), Network: host, Clock: still, Log: slog.New(slog.DiscardHandler),
 				})
-				a.must(err)
-				running.Go(func() { _ = n.Run(t.Context()) })
-				a.nodes[nation], a.hosts[n] = append(a.nodes[nation], n), host
+				a.nodes[nation] = append(a.nodes[nation], n)
 			}
 		}
 		time.Sleep(8 * time.Second)
 		test(a)
 	})
+}
+
+func (a *virtualAccord) run(on *host, config Config) *Node {
+	n, err := Open(config)
+	a.must(err)
+	ctx, cancel := context.WithCancel(a.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = n.Run(ctx) })
+	a.hosts[n], a.stops[n] = on, func() { cancel(); running.Wait() }
+	a.Cleanup(a.stops[n])
+	return n
+}
+
+// stop ends a replica, and returns what starts it again on the same disk.
+func (a *virtualAccord) stop(nation, index int) (start func() *Node) {
+	old := a.nodes[nation][index]
+	a.stops[old]()
+	return func() *Node {
+		a.nodes[nation][index] = a.run(a.hosts[old], old.config)
+		return a.nodes[nation][index]
+	}
 }
 
 func (a *virtualAccord) must(err error) {

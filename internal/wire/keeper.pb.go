@@ -89,7 +89,7 @@ type KeepRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Piece         *Piece                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`        // none only asks for the newest head
 	Follows       []byte                 `protobuf:"bytes,2,opt,name=follows,proto3" json:"follows,omitempty"`    // the signature of the keeper's newest head; if that is another, the piece is not kept
-	Starting      bool                   `protobuf:"varint,3,opt,name=starting,proto3" json:"starting,omitempty"` // the caller has just started, and wants Newest.published
+	Starting      bool                   `protobuf:"varint,3,opt,name=starting,proto3" json:"starting,omitempty"` // the caller has just started, and wants Newest.published and Newest.deeds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +149,7 @@ type Newest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Head          *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
 	Published     []*msg.Signed          `protobuf:"bytes,2,rep,name=published,proto3" json:"published,omitempty"` // from a partner: the heads that it has of the nation's two public logs
+	Deeds         []*msg.Signed          `protobuf:"bytes,700,rep,name=deeds,proto3" json:"deeds,omitempty"`       // from a partner: the newest that it has of the nation's, under each mandate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *Newest) GetHead() *msg.Signed {
 func (x *Newest) GetPublished() []*msg.Signed {
 	if x != nil {
 		return x.Published
+	}
+	return nil
+}
+
+func (x *Newest) GetDeeds() []*msg.Signed {
+	if x != nil {
+		return x.Deeds
 	}
 	return nil
 }
@@ -306,10 +314,11 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\vKeepRequest\x12(\n" +
 	"\x05piece\x18\x01 \x01(\v2\x12.boreal.wire.PieceR\x05piece\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\fR\afollows\x12\x1a\n" +
-	"\bstarting\x18\x03 \x01(\bR\bstarting\"Z\n" +
+	"\bstarting\x18\x03 \x01(\bR\bstarting\"\x81\x01\n" +
 	"\x06Newest\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12,\n" +
-	"\tpublished\x18\x02 \x03(\v2\x0e.boreal.SignedR\tpublished\"%\n" +
+	"\tpublished\x18\x02 \x03(\v2\x0e.boreal.SignedR\tpublished\x12%\n" +
+	"\x05deeds\x18\xbc\x05 \x03(\v2\x0e.boreal.SignedR\x05deeds\"%\n" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"P\n" +
 	"\n" +
@@ -343,12 +352,13 @@ var file_internal_wire_keeper_proto_depIdxs = []int32{
 	0, // 1: boreal.wire.KeepRequest.piece:type_name -> boreal.wire.Piece
 	5, // 2: boreal.wire.Newest.head:type_name -> boreal.Signed
 	5, // 3: boreal.wire.Newest.published:type_name -> boreal.Signed
-	0, // 4: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 4: boreal.wire.Newest.deeds:type_name -> boreal.Signed
+	0, // 5: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_keeper_proto_init() }

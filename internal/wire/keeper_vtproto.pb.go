@@ -166,6 +166,20 @@ func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Deeds) > 0 {
+		for iNdEx := len(m.Deeds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Deeds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2b
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Published) > 0 {
 		for iNdEx := len(m.Published) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Published[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -336,6 +350,12 @@ func (m *Newest) SizeVT() (n int) {
 		for _, e := range m.Published {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Deeds) > 0 {
+		for _, e := range m.Deeds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -766,6 +786,40 @@ func (m *Newest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Published = append(m.Published, &msg.Signed{})
 			if err := m.Published[len(m.Published)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deeds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Deeds = append(m.Deeds, &msg.Signed{})
+			if err := m.Deeds[len(m.Deeds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -114,6 +114,9 @@ func (n *nation) fetchDeeds() {
 		giver, held := n.nations[lack.Giver], n.ledger.Holds(lack.Slot)
 		n.send(n.index, giver.index, giver.whileUp(func() {
 			fetched := &ledger.Fetched{Deeds: giver.ledger.DeedsFor(n.index, lack.Satellite, held)}
+			if n == n.treachery.lender { // a liar would not halt on its own rivals
+				fetched.Deeds = slices.DeleteFunc(fetched.Deeds, n.twin.HaltsOn)
+			}
 			if len(fetched.Deeds) == 0 {
 				return
 			}

@@ -33,7 +33,7 @@ func (c *Copy) TakeWord(heardEvery bool) {
 }
 
 // Check is for a replica that has just started. All the nation's disks may have gone back in time, which no roll call
-// shows. So it asks the keepers and all partners for their newest heads, and has the ledger halt if it lacks one.
+// shows. So it asks the keepers and all partners for the newest heads and deeds that they have of it, and has the ledger halt if it lacks one.
 //
 // It waits answerWithin for those that are silent. If too few have answered by then, the nation can at least be administered.
 // The leader and the feeds judge each of the others as soon as that answers. Check returns only once it has HeardEvery.
@@ -47,6 +47,7 @@ func (c *Copy) Check(ctx context.Context) {
 type answer struct {
 	from    *keeper
 	heads   []*msg.Signed
+	deeds   []*msg.Signed
 	refused bool // the first call failed, so it is not within reach
 	absent  bool // the charter gives it no address, and so it keeps nothing
 }
@@ -114,7 +115,7 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 		}
 		select {
 		case a := <-answers:
-			c.compare(ctx, a.heads)
+			c.compare(ctx, a)
 			p.take(a, slices.Contains(keepers.counted, a.from))
 		case <-patience.C:
 			waited = true
@@ -145,7 +146,7 @@ func (c *Copy) askHeads(ctx context.Context, k *keeper, keeps bool, answers chan
 			newest, err := askNewest(ctx, client, true, grpc.WaitForReady(!first))
 			if code := status.Code(err); err == nil || code == codes.Unimplemented || code == codes.PermissionDenied && !keeps || ctx.Err() != nil {
 				published := newest.GetPublished()
-				last = answer{from: k, heads: append(published[:min(len(published), publicLogs)], newest.GetHead())}
+				last = answer{from: k, heads: append(published[:min(len(published), publicLogs)], newest.GetHead()), deeds: newest.GetDeeds()}
 				return
 			}
 			if first {
@@ -158,9 +159,10 @@ func (c *Copy) askHeads(ctx context.Context, k *keeper, keeps bool, answers chan
 	answers <- last
 }
 
-// compare has the ledger halt if it lacks what one of the heads covers.
-func (c *Copy) compare(ctx context.Context, heads []*msg.Signed) {
-	for _, head := range heads {
+// compare has the ledger halt if it lacks what one of the heads covers, or one of the deeds.
+func (c *Copy) compare(ctx context.Context, a answer) {
+	persist(ctx, func() bool { return len(a.deeds) == 0 || c.ShowDeeds(ctx, a.deeds) == nil })
+	for _, head := range a.heads {
 		persist(ctx, func() bool {
 			_, lost, ok := c.judge(head)
 			return ok && (!lost || c.Halted() || c.show(ctx, head) == nil)

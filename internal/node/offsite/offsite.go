@@ -49,7 +49,9 @@ type Config struct {
 	// Barrier and Commit go through Raft, and don't wait for Check.
 	Barrier func(context.Context) error
 	Commit  func(context.Context, *ledger.Command) error
-	Log     *slog.Logger
+	// ShowDeeds has the ledger halt if it has lost one of some deeds, which may be hostile.
+	ShowDeeds func(context.Context, []*msg.Signed) error
+	Log       *slog.Logger
 }
 
 // A Copy is one replica's dealings with its nation's keepers.

@@ -2,6 +2,7 @@ package escrow
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"accord.example/boreal/internal/world/charter"
@@ -36,6 +37,19 @@ func (b *Book) Newest(slot Slot) (newest Aboard) {
 		}
 	}
 	return newest
+}
+
+// LastByMandate returns a giver's applied deed with the highest number under each of its mandates, by rising mandate.
+// Only the giver's last in each slot is considered.
+func (b *Book) LastByMandate(giver int) []*Deed {
+	last := map[uint32]*Deed{}
+	for slot, p := range b.pages {
+		id := p.accounts[giver].last
+		if known := last[id.Mandate]; id.Number > 0 && (known == nil || cmp.Or(cmp.Compare(id.Number, known.ID.Number), slot.Compare(known.Slot())) > 0) {
+			last[id.Mandate] = p.byID[id]
+		}
+	}
+	return slices.SortedFunc(maps.Values(last), func(a, b *Deed) int { return cmp.Compare(a.ID.Mandate, b.ID.Mandate) })
 }
 
 // Record is the form in which an hour's Aboard is sent and saved.

@@ -7,7 +7,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -30,6 +29,7 @@ type Lack struct {
 // Lacking returns each Lack once, by hour, satellite and giver. It leaves out a giver whose deeds
 // have used up their room, which could otherwise bring more of them this way.
 func (l *Ledger) Lacking() (lacks []Lack) {
+	lacks = l.lackingOwn()
 	for _, slot := range l.book.Incomplete() {
 		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
 			if d.Standing == escrow.Waiting {
@@ -71,11 +71,11 @@ func (l *Ledger) HasDeed(slot escrow.Slot, id escrow.DeedID) bool {
 	return d != nil && !d.Pending()
 }
 
-// Holds says which of a slot's deeds a partner's DeedsFor need not send. In its own name the nation wants only those that are pending.
+// Holds says which of a slot's deeds a partner's DeedsFor need not send. In its own name the nation wants only those that are pending, or that it may have lost.
 func (l *Ledger) Holds(slot escrow.Slot) *msg.DeedsHeld {
-	own := escrow.DeedID{Giver: l.self, Number: math.MaxUint64}
+	own := escrow.DeedID{Giver: l.self, Number: l.beforeLost(slot)}
 	if pending := l.pendingIn(slot); len(pending) > 0 {
-		own.Number = pending[0].After.Number
+		own.Number = min(own.Number, pending[0].After.Number)
 	}
 	held := slices.DeleteFunc(l.book.Newest(slot), func(id escrow.DeedID) bool { return id.Giver == l.self })
 	held.Learn(escrow.Aboard{own}.Record(slot.Hour))
@@ -110,7 +110,9 @@ func (l *Ledger) DeedsFor(partner, satellite int, held *msg.DeedsHeld) (deeds []
 // They may overfill their giver's room, or a liar that has filled it could stop an honest partner's deeds. But one liar can
 // fill no more than its room at each nation. Only an accomplice brings more than that.
 func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
-	if !l.timed {
+	if halts := l.checkOwnDeeds(f.Deeds); halts && !l.timed { // as at a start
+		return 0, nil
+	} else if !l.timed {
 		return 0, errUntimed
 	}
 	for _, signed := range f.Deeds {

@@ -36,9 +36,6 @@ func (w *world) hearBorrower(n int) {
 
 // The lender's disks go back to just before a debit that no keeper of its copy has yet. The borrower's word is the only trace.
 func TestALenderThatIsRolledBackGrantsNoSecondsThatItsBorrowerSaysItHas(t *testing.T) {
-	if knownbug.Open(t, 303, `both nations have granted the window`) {
-		return
-	}
 	w := acquainted(t)
 	start := w.nations[0].Place(w.inHour(2, 1), nil).Start
 	claim := w.nations[0].ClaimOf(0, escrow.Run{Start: start, End: start + 5})
