@@ -67,3 +67,8 @@ The outside check's floods, one run each, with a whole Accord of five nations an
 
 The floods got through 13 to 32% fewer orders. We did not raise the ordinary notice instead, because a satellite's allowance for a stale
 clock is tied to it.
+
+## Bookings that woke the sealer for nothing
+Under the race detector, `TestOwnersThatFloodAStationDelayNobodysSealing` once gave up before the station had taken its first 20,000 bookings. We first suspected a change to the station's lines.
+The profile showed an older cause: every booking past its cutoff woke the sealer, even one that was turned down or had no contact, and the sealer then walked 4,096 slots twice with the lock held.
+Now only a booking that leaves a plan to be made wakes it. With the detector, the test took 8.7 s before (one run, on a busier machine) and 3.7 to 4.2 s after. The rate limit alone takes 2.4 s.

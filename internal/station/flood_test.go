@@ -39,7 +39,7 @@ func TestOwnersThatFloodAStationDelayNobodysSealing(t *testing.T) {
 		return &msg.Signed{Body: make([]byte, bytes), Signature: make([]byte, ed25519.SignatureSize)}
 	}
 	small, large := rubbish(100), rubbish(1<<20)
-	// Each of these is past its cutoff, and so wakes the sealer.
+	// Each of these is past its cutoff, and so looks like work for the sealer.
 	many := r.attach(1, nil).flood(func(i int64) *wire.Booking {
 		return &wire.Booking{Satellite: int32(i % 6), ContactStart: r.clock.Now() - i/6%700, Version: uint64(i), Segment: small}
 	})

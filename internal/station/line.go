@@ -141,10 +141,11 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 		defer s.wake.Ring()
 		return s.planner.Timetable(now, about.Timetable)
 	case *wire.ToStation_Booking:
-		if about.Booking.ContactStart <= now+s.config.Charter.CutoffS {
-			defer s.wake.Ring()
+		err := s.planner.Book(now, l.nation, about.Booking)
+		if err == nil && s.planner.Due(now, about.Booking) {
+			s.wake.Ring()
 		}
-		return s.planner.Book(now, l.nation, about.Booking)
+		return err
 	case *wire.ToStation_Reply:
 		return s.reply(now, l.nation, about.Reply)
 	}
