@@ -38,3 +38,15 @@ We aimed at 18 minutes, and missed. At `309d8ff8` it took 1,590 s:
 
 The first benchmark run found that `flat-out boreal` failed with "unexpected EOF". We guessed that the server closed connections that had yet to show a token. It was the limit on one token's connections,
 which shrinks with the limit on open files, and the load didn't dial again.
+
+## One disk can't carry three
+At `95870c1e`, with three drills at once, `calm` and `chaos` failed. Processes waited for the disk 62% of the time, and the median grant took 370 ms in `calm`, against 3 ms alone.
+- `calm`: 23 orders started about half a wall second late, and so said `time_unsure`. That is true, but the auditor knows of no fault that explains it.
+- `chaos`: a wiped replica lacked partners' orders 13 s after its return, which broke `partners_within_10s` 22 times.
+- `crisis` kept its promises, but fell 25,000 orders behind.
+
+We guessed that earmarks had multiplied the flushes. They had not. In 40 s of `calm` (seed 9500, ten quiet cores, three runs of each in turn) the disk flushed 113,000 to 116,000 times at `36f51d18`,
+and 122,000 to 124,000 times at `95870c1e`. So three Accords ask one disk for 9,000 flushes a second, and the earlier passes were probably near the edge too.
+
+The drills were given cores of their own so that none could starve another, and the disk had been forgotten. Now the two that failed have the real disk to themselves, unchanged.
+The three that run beside them keep their folders in memory. A killed process loses the same either way, since a drill never cuts the power. What those three no longer try is a slow disk.
