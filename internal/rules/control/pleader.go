@@ -23,6 +23,8 @@ const (
 	// pleasAtOnce may be under way to one witness, so that a new deed doesn't wait for the last one's round trip.
 	pleasAtOnce    = 12
 	leastPleaDeeds = 8
+	// No link is too thin for a plea of shortPleaBytes. One that runs out of time was lost, and the next should not wait longer.
+	shortPleaBytes = 4 << 10
 )
 
 // A pleader has the nation's pending deeds countersigned, and publishes them. It keeps nothing that
@@ -82,7 +84,7 @@ func (p *pleader) note(s *step, event Event) {
 		if plea := p.end(e.ID); plea != nil {
 			calls := &p.witnesses[plea.Witness]
 			calls.failing, calls.retryAt = true, plea.at+retryEvery/2 // calls fail at once while it elects a leader
-			if s.now >= plea.at+plea.Timeout {
+			if s.now >= plea.at+plea.Timeout && plea.Plea.SizeVT() > shortPleaBytes {
 				calls.timeouts = min(calls.timeouts+1, 7)
 			}
 		}
