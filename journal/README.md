@@ -363,6 +363,8 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 284](bugs/bug-284-two-branches.md): after a rollback that a start did not notice, lost orders were denied and dropped.
 - [Bug 320](bugs/bug-320-a-panic-that-hung.md): under overload a replica could hang for good.
 - [Bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md): the auditor blamed an order whose restored lender had forgotten its promise.
+- [Bug 356](bugs/bug-356-a-slow-disk-taken-for-overload.md): a slow disk was taken for overload, and kept a wiped replica away for 18 s.
+- [Bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md): lost pleas stalled loans for 11 s after a link was mended.
 - [Bug 283](bugs/bug-283-a-lost-attempt.md): an old ledger said that a retryable refusal never ran, though its next attempt had.
 - [Bug 273](bugs/bug-273-two-lost-nations.md): two nations of four that lost their disks together could never come back.
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.

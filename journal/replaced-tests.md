@@ -276,3 +276,6 @@ It **loses some cover:** a freeze now seldom comes at a random moment, such as i
 
 The auditor's `refusals_name_the_missing`, and the same check in `bench/promises`, now allow `timetable_pending` for one mission hour after a nation has heard fresh elements of a satellite that the order could go on.
 They had demanded the final refusal that was the bug. Nothing else in them changed. Not yet checked by anyone else.
+
+## `transfers_are_whole`: a deed that is credited and pending
+The check now passes one whose giver has lost its quorum of witnesses with their ledgers ([bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md)). `within_quota` lets an order count on a promise that its lender lost ([bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md)). Neither has been reviewed yet.

@@ -62,10 +62,9 @@ func (e *evidence) unwilling(witness, giver, satellite int) (unwilling spans) {
 // awaitsTestimony reports whether a nation was revoked on a satellite before one time, and by another had not
 // had the promised 10 s with a quorum of sound witnesses that knew of its reinstatement.
 func (e *evidence) awaitsTestimony(nation, satellite int, from, to time.Duration) bool {
-	sound := slices.DeleteFunc(e.Charter.Witnesses(nation), func(witness int) bool { return e.lostLedger[witness] })
 	return slices.ContainsFunc(e.Votes, func(v record.Vote) bool {
 		return v.Revokes && v.Nation == nation && v.Sent < to && covers(v.Motion, satellite) && e.voters(true, nation, v.Mandate, satellite) >= e.Charter.Majority() &&
-			(len(sound) < e.Charter.Quorum() || e.unwitnessed(nation, satellite).deadline(v.Sent, promised) >= from)
+			(e.lostQuorum(nation) || e.unwitnessed(nation, satellite).deadline(v.Sent, promised) >= from)
 	})
 }
 
