@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
@@ -18,6 +20,8 @@ const (
 	fetchEvery   = time.Second
 	fetchSlots   = 16
 	fetchTimeout = 8 * time.Second
+	// unseenSlots is fewer than fetchSlots, since no order waits for those deeds, and after a cut their givers' logs bring most.
+	unseenSlots = 4
 	// fruitlessRest is how long a giver is left alone after a round that brought nothing.
 	fruitlessRest = 5 * time.Second
 )
@@ -31,6 +35,7 @@ func (n *Node) fetchDeeds(ctx context.Context) {
 	for giver := range rounds {
 		rounds[giver] = make(chan []escrow.Slot)
 		all.Go(func() { n.fetchFrom(ctx, giver, rounds[giver]) })
+		all.Go(func() { n.fetchUnseen(ctx, giver) })
 	}
 	var before map[ledger.Lack]bool
 	clock.Every(ctx, fetchEvery, func() {
@@ -64,22 +69,46 @@ func (n *Node) fetchFrom(ctx context.Context, giver int, rounds <-chan []escrow.
 		}
 		next := max(slices.IndexFunc(slots, func(slot escrow.Slot) bool { return slot.Compare(last) > 0 }), 0)
 		slots = slices.Concat(slots[next:], slots[:next])[:min(len(slots), fetchSlots)]
-		fetched, answered := &ledger.Fetched{Checked: true}, false
-		for _, last = range slots {
-			deeds, err := n.fetch(ctx, giver, last)
-			if err != nil {
-				break
-			}
-			fetched.Deeds, answered = append(fetched.Deeds, deeds...), true
-			if len(fetched.Deeds) >= ledger.MaxFetchedDeeds || fetched.SizeVT() >= ledger.MaxFetchedBytes {
-				break
-			}
+		last = n.fetchRound(ctx, giver, slots)
+	}
+}
+
+// fetchUnseen asks a partner for the deeds that it says it has received, once their givers' logs have had time to bring them.
+func (n *Node) fetchUnseen(ctx context.Context, receiver int) {
+	var last escrow.Slot
+	unseen := func() (slots []escrow.Slot) {
+		n.machine.view(func(r store.Reader) { slots = ledger.Archive{Reader: r}.Unseen(receiver, last, unseenSlots) })
+		return slots
+	}
+	for ctx.Err() == nil {
+		slots := unseen()
+		if clock.Pause(ctx, fetchEvery); len(slots) == 0 {
+			last = escrow.Slot{}
+			continue
 		}
-		fruitful := len(fetched.Deeds) > 0 && n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}).Applied > 0
-		if answered && !fruitful {
-			clock.Pause(ctx, fruitlessRest)
+		n.fetchRound(ctx, receiver, slices.DeleteFunc(unseen(), func(slot escrow.Slot) bool { return !slices.Contains(slots, slot) }))
+		last = slots[len(slots)-1]
+	}
+}
+
+// fetchRound fetches some slots' deeds from a partner and commits them. It returns the last slot that it tried.
+func (n *Node) fetchRound(ctx context.Context, partner int, slots []escrow.Slot) (last escrow.Slot) {
+	fetched, answered := &ledger.Fetched{Checked: true}, false
+	for _, last = range slots {
+		deeds, err := n.fetch(ctx, partner, last)
+		if err != nil {
+			break
+		}
+		fetched.Deeds, answered = append(fetched.Deeds, deeds...), true
+		if len(fetched.Deeds) >= ledger.MaxFetchedDeeds || fetched.SizeVT() >= ledger.MaxFetchedBytes {
+			break
 		}
 	}
+	fruitful := len(fetched.Deeds) > 0 && n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}).Applied > 0
+	if answered && !fruitful {
+		clock.Pause(ctx, fruitlessRest)
+	}
+	return last
 }
 
 // fetch returns the new deeds of a slot that a giver sends, up to the first that is bad.
@@ -87,8 +116,9 @@ func (n *Node) fetch(ctx context.Context, giver int, slot escrow.Slot) (good []*
 	request, book := &wire.DeedsRequest{Satellite: int32(slot.Satellite)}, (*escrow.Book)(nil)
 	known := map[escrow.DeedID]bool{}
 	err = n.Peek(func(l *ledger.Ledger) error {
-		request.Held, book = l.Holds(slot), escrow.NewBook(n.Edition(), l.Mandates().Clone())
-		for _, d := range l.Book().Deeds(slot.Satellite, slot.Hour) {
+		listed := l.BookWith(disk.Reader(n.machine.db), slot)
+		request.Held, book = l.HoldsIn(listed, slot), escrow.NewBook(n.Edition(), l.Mandates().Clone())
+		for _, d := range listed.Deeds(slot.Satellite, slot.Hour) {
 			known[d.ID] = true
 		}
 		return nil

@@ -2,10 +2,21 @@
 
 The check of promises found it at `e97ad22c`. A lender lost all its disks after its witnesses had delivered a deed, and before it had published that. So no log ever had the deed, and the books differed for good.
 
-Once a giver has a new life, a nation that hears a receiver say that one of its deeds has arrived, and lacks it, now fetches it from that receiver (`ledger/fetch.go`).
-`TestEveryNationLearnsOfADeedThatItsGiverLostBeforePublishing` failed without that. It covers only hours that the book still has, and the giver's own new life still doesn't list the deed.
+## A first fix, which was too narrow
+Once a giver had a new life, nations fetched from its receivers the deeds that they lacked, for the hours that the book still had.
+The scenario `restored-life`, seed 8103, still broke `whole_transfers`: five deeds were for hour 2, and the new life began in hour 4. A giver may also never come back.
 
-**It is still open.** With this change, the scenario `restored-life`, seed 8103, still broke `whole_transfers`: each of five deeds was listed by its receiver alone.
-All five were for hour 2. The new life began 68 s into a run at 240 times real speed, so in hour 4, when the books had dropped hour 2.
-`TestEveryNationListsALostDeedWhoseHourEndedBeforeItsGiversNewLife` has those hours, and is expected to fail.
-A whole fix must fetch as soon as the receiver says that a deed has arrived, or else fetch past hours too.
+## The fix
+A nation notes in its store each word of a receiver's about a deed that it lacks (`ledger/unseen.go`). If the giver's log hasn't brought the deed a second later, it is fetched from the receiver, whatever has become of the giver.
+The receiver answers for past hours from its store, so a nation that was cut off gets the deed too. That costs one look-up for each arrival and each deed.
+
+We also thought of having the receiver publish such deeds. But it can't tell which: it may have read a stretch of the giver's log that others never get.
+
+The giver's own new life lists none of its lost deeds, published or not.
+
+## A deed that was in transit again
+`lost-lender` showed deeds to the former life as in transit for about 2 s. A new life disowns the old log, and partners then dropped all its arrivals, as they must a thief's.
+They now keep them unless the nation was revoked, as they already kept its testimony.
+
+## Tests
+`TestEveryNationListsALostDeedWhoseHourEndedBeforeItsGiversNewLife` was the expected failure. The others are in `ledger/unseen_test.go`.

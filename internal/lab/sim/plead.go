@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"maps"
+	"math"
 	"slices"
 
 	"accord.example/boreal/internal/lab/record"
@@ -103,17 +104,25 @@ func (w *world) freedLate(d *escrow.Deed) bool {
 		slices.ContainsFunc(w.record.Votes, func(v record.Vote) bool { return !v.Motion.Revokes && v.Motion.Nation == d.ID.Giver })
 }
 
-// fetchDeeds asks the giver of each waiting deed for what that rests on.
+// fetchDeeds asks the giver of each waiting deed for what that rests on, and receivers for the deeds that no log has brought.
 func (n *nation) fetchDeeds() {
-	maps.DeleteFunc(n.lacked, func(lack ledger.Lack, _ bool) bool { return !slices.Contains(n.ledger.Lacking(), lack) })
-	for _, lack := range n.ledger.Lacking() {
+	lacks := n.ledger.Lacking()
+	for receiver := range n.nations {
+		for _, slot := range n.archive().Unseen(receiver, escrow.Slot{}, math.MaxInt) {
+			if lack := (ledger.Lack{Slot: slot, Giver: receiver}); !slices.Contains(lacks, lack) {
+				lacks = append(lacks, lack)
+			}
+		}
+	}
+	maps.DeleteFunc(n.lacked, func(lack ledger.Lack, _ bool) bool { return !slices.Contains(lacks, lack) })
+	for _, lack := range lacks {
 		if !n.lacked[lack] { // its giver's log will most likely bring it
 			n.lacked[lack] = true
 			continue
 		}
-		giver, held := n.nations[lack.Giver], n.ledger.Holds(lack.Slot)
+		giver, held := n.nations[lack.Giver], n.ledger.HoldsIn(n.ledger.BookWith(n.archive().Reader, lack.Slot), lack.Slot)
 		n.send(n.index, giver.index, giver.whileUp(func() {
-			fetched := &ledger.Fetched{Deeds: giver.ledger.DeedsFor(n.index, lack.Satellite, held)}
+			fetched := &ledger.Fetched{Deeds: giver.ledger.AnswerFetch(giver.archive().Reader, lack.Satellite, held)}
 			if len(fetched.Deeds) == 0 {
 				return
 			}

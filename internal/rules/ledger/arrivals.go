@@ -28,8 +28,10 @@ func routeOf(d *escrow.Deed) route {
 	return route{d.Hour, int32(d.Satellite), int32(d.Receiver), int32(d.ID.Giver)}
 }
 
-func (r route) key() []byte {
-	return key(heardPrefix, uint64(r.receiver), uint64(r.hour), uint64(r.satellite), uint64(r.giver))
+func (r route) key() []byte { return r.keyUnder(heardPrefix) }
+
+func (r route) keyUnder(prefix byte) []byte {
+	return key(prefix, uint64(r.receiver), uint64(r.hour), uint64(r.satellite), uint64(r.giver))
 }
 
 func routeAt(k []byte) route {
@@ -79,6 +81,9 @@ func (l *Ledger) noteArrival(way route, deed uint64) bool {
 		l.chargeRecord(int(way.receiver), 8)
 	}
 	l.store.Set(way.key(), binary.BigEndian.AppendUint64(nil, deed))
+	if int(way.receiver) != l.self && int(way.giver) != l.self {
+		way.noteIfUnseen(l.store, deed)
+	}
 	return true
 }
 
@@ -112,7 +117,14 @@ func (l *Ledger) takeHeard(receiver int, heard *msg.Heard) error {
 func (l *Ledger) forgetArrivals(beforeHour uint64) {
 	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return way.hour < l.hour()-1 })
 	for receiver := range uint64(len(l.charter.Nations)) {
-		l.store.DeleteRange(key(heardPrefix, receiver), key(heardPrefix, receiver, beforeHour))
+		l.dropArrivals(receiver, 0, beforeHour)
+	}
+}
+
+// dropArrivals deletes what the store has of a receiver's word, from one hour up to another.
+func (l *Ledger) dropArrivals(receiver, fromHour, toHour uint64) {
+	for _, prefix := range []byte{heardPrefix, unseenDeedPrefix} {
+		l.store.DeleteRange(key(prefix, receiver, fromHour), key(prefix, receiver, toHour))
 	}
 }
 

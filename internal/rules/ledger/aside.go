@@ -46,7 +46,7 @@ func (l *Ledger) takeFromAside(published []*escrow.Deed) {
 		if _, awaited := l.store.Get(awaitedKey(own.Slot())); !awaited {
 			continue
 		}
-		_, aside := l.savedDeeds(own.Slot())
+		_, aside := l.savedDeeds(l.store, own.Slot())
 		for _, d := range aside {
 			if slices.Contains(d.FundedBy, own.ID) {
 				_ = l.keepWhereItBelongs(d)

@@ -68,9 +68,7 @@ func TestEveryNationLearnsOfADeedThatItsGiverLostBeforePublishing(t *testing.T) 
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: lostHead}}).Err)
 	w.newLife(0)
 	w.must(w.hear(2, 1, false))
-	for _, lack := range w.nations[2].Lacking() {
-		take(2, w.nations[lack.Giver].DeedsFor(2, lack.Satellite, w.nations[2].Holds(lack.Slot))...)
-	}
+	w.fetchUnseen(2, 1)
 	if len(w.nations[2].Book().Deeds(0, hour)) != len(w.nations[1].Book().Deeds(0, hour)) {
 		t.Error("nation 2 lacks the deed")
 	}

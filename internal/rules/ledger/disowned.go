@@ -6,6 +6,7 @@ package ledger
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -22,12 +23,11 @@ func (l *Ledger) forgetWord(nation int) {
 	l.takeRivals(nation)
 	l.forgetFlight(nation)
 
-	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return int(way.receiver) == nation })
-	l.store.DeleteRange(key(heardPrefix, uint64(nation), uint64(max(l.hour()-1, 0))), key(heardPrefix, uint64(nation)+1))
-
 	if l.lostItsRecord(nation) {
 		return
 	}
+	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return int(way.receiver) == nation })
+	l.dropArrivals(uint64(nation), uint64(max(l.hour()-1, 0)), math.MaxUint64)
 	for i := range l.lanes {
 		if ln := &l.lanes[i]; ln.testimonies[nation] != nil {
 			delete(ln.testimonies, nation)
@@ -37,7 +37,7 @@ func (l *Ledger) forgetWord(nation int) {
 }
 
 // lostItsRecord reports whether the last ruling on a partner was a new life, and none has said that its key was stolen.
-// What it had testified then stands, since the new life can't say it again.
+// What it had testified then stands, since the new life can't say it again. So does its word on the deeds that had arrived.
 func (l *Ledger) lostItsRecord(nation int) bool {
 	life := l.newestLifeOf(nation)
 	return life != nil && !slices.ContainsFunc(l.mandates.Concerning(nation), func(r *escrow.Ruling) bool {

@@ -21,7 +21,7 @@ const (
 )
 
 // A Lack is a slot in which a partner has deeds that the nation needs. Either a deed of that partner's waits for one
-// that has not come, or the partner says that it has a deed which is still pending here, or which its giver may have lost.
+// that has not come, or the partner says that it has a deed which is still pending here. Archive.Unseen has the rest.
 type Lack struct {
 	escrow.Slot
 	Giver int // that partner
@@ -42,27 +42,8 @@ func (l *Ledger) Lacking() (lacks []Lack) {
 			lacks = append(lacks, Lack{d.Slot(), d.Receiver})
 		}
 	}
-	if givers := l.inNewLives(); givers != nil {
-		for way, number := range l.heard {
-			slot, giver := escrow.Slot{Satellite: int(way.satellite), Hour: way.hour}, int(way.giver)
-			if giver != l.self && int(way.receiver) != l.self && slices.Contains(givers, giver) &&
-				!slices.ContainsFunc(l.book.Newest(slot), func(id escrow.DeedID) bool { return id.Giver == giver && id.Number >= number }) {
-				lacks = append(lacks, Lack{slot, int(way.receiver)})
-			}
-		}
-	}
 	slices.SortFunc(lacks, func(a, b Lack) int { return cmp.Or(a.Compare(b.Slot), a.Giver-b.Giver) })
 	return slices.DeleteFunc(slices.Compact(lacks), func(lack Lack) bool { return l.weight(lack.Giver) >= l.rooms(lack.Giver)*deedsRoomBytes })
-}
-
-// inNewLives returns the nations that have lost a ledger, and with it any deeds that were delivered but not yet published.
-func (l *Ledger) inNewLives() (nations []int) {
-	for nation := range l.charter.Nations {
-		if l.newestLifeOf(nation) != nil {
-			nations = append(nations, nation)
-		}
-	}
-	return nations
 }
 
 // HasDeed reports whether the book has a deed with its countersignatures.
@@ -72,30 +53,41 @@ func (l *Ledger) HasDeed(slot escrow.Slot, id escrow.DeedID) bool {
 }
 
 // Holds says which of a slot's deeds a partner's DeedsFor need not send. In its own name the nation wants only those that are pending.
-func (l *Ledger) Holds(slot escrow.Slot) *msg.DeedsHeld {
+func (l *Ledger) Holds(slot escrow.Slot) *msg.DeedsHeld { return l.HoldsIn(l.book, slot) }
+
+// HoldsIn is Holds by a book from BookWith.
+func (l *Ledger) HoldsIn(book *escrow.Book, slot escrow.Slot) *msg.DeedsHeld {
 	own := escrow.DeedID{Giver: l.self, Number: math.MaxUint64}
 	if pending := l.pendingIn(slot); len(pending) > 0 {
 		own.Number = pending[0].After.Number
 	}
-	held := slices.DeleteFunc(l.book.Newest(slot), func(id escrow.DeedID) bool { return id.Giver == l.self })
+	held := slices.DeleteFunc(book.Newest(slot), func(id escrow.DeedID) bool { return id.Giver == l.self })
 	held.Learn(escrow.Aboard{own}.Record(slot.Hour))
 	return held.Record(slot.Hour)
 }
 
-// DeedsFor returns the first that a partner lacks of the nation's deeds in a slot, of those to the nation from that partner or from a lost ledger, and of all that those rest on.
+// DeedsFor returns the first that a partner lacks of the nation's deeds in a slot, of those to the nation from that partner, and of all that those rest on.
 // It leaves out the pending ones. Each comes after those that it rests on. The satellite and held may be hostile.
-func (l *Ledger) DeedsFor(partner, satellite int, held *msg.DeedsHeld) (deeds []*msg.Signed) {
+func (l *Ledger) DeedsFor(partner, satellite int, held *msg.DeedsHeld) []*msg.Signed {
+	return l.grounds(l.book, satellite, held, func(d *escrow.Deed) bool {
+		return d.ID.Giver == l.self || d.Receiver == l.self && d.ID.Giver == partner
+	})
+}
+
+// AnswerFetch is like DeedsFor, but has the deeds to the nation from every giver, and hours that are over. The reader is the ledger's store.
+func (l *Ledger) AnswerFetch(r store.Reader, satellite int, held *msg.DeedsHeld) []*msg.Signed {
+	book := l.BookWith(r, escrow.Slot{Satellite: satellite, Hour: held.GetHour()})
+	return l.grounds(book, satellite, held, func(d *escrow.Deed) bool { return d.ID.Giver == l.self || d.Receiver == l.self })
+}
+
+func (l *Ledger) grounds(book *escrow.Book, satellite int, held *msg.DeedsHeld, served func(*escrow.Deed) bool) (deeds []*msg.Signed) {
 	if len(held.GetNewest()) > len(l.charter.Nations) {
 		return nil
 	}
 	var has escrow.Aboard
 	has.Learn(held)
 	bytes := 0
-	givers := append(l.inNewLives(), partner)
-	served := func(d *escrow.Deed) bool {
-		return d.ID.Giver == l.self || d.Receiver == l.self && slices.Contains(givers, d.ID.Giver)
-	}
-	for _, d := range l.book.Grounds(escrow.Slot{Satellite: satellite, Hour: held.GetHour()}, has, served) {
+	for _, d := range book.Grounds(escrow.Slot{Satellite: satellite, Hour: held.GetHour()}, has, served) {
 		if bytes += d.Signed.WireBytes(); len(deeds) == MaxFetchedDeeds || bytes > MaxFetchedBytes {
 			break
 		}
@@ -104,8 +96,8 @@ func (l *Ledger) DeedsFor(partner, satellite int, held *msg.DeedsHeld) (deeds []
 	return deeds
 }
 
-// takeFetched takes in deeds from whoever had them, and returns how many that let the book apply. Their
-// givers didn't send them, so a bad one is no incident.
+// takeFetched takes in deeds from whoever had them, and returns how many that let the book apply, or were saved for the record.
+// Their givers didn't send them, so a bad one is no incident.
 //
 // They may overfill their giver's room, or a liar that has filled it could stop an honest partner's deeds. But one liar can
 // fill no more than its room at each nation. Only an accomplice brings more than that.
@@ -116,7 +108,7 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 	for _, signed := range f.Deeds {
 		d, err := l.openDeed(signed, f.Checked)
 		switch {
-		case err != nil || d.Hour < l.hour()-1:
+		case err != nil || d.Hour < min(l.totals.KeptFromHour, l.hour()-1):
 		case d.ID.Giver == l.self:
 			if own := l.book.Find(d.Slot(), d.ID); own != nil && own.Pending() && bytes.Equal(own.Signed.Body, d.Signed.Body) {
 				l.publishDeeds(&Publish{Signatures: []*Signature{{Deed: d.ID.Number, Signature: d.Signed.Signature, Countersignatures: d.Signed.Countersignatures}}})
@@ -124,11 +116,16 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 					applied++
 				}
 			}
-		case l.weight(d.ID.Giver) < int64(len(l.charter.Nations))*l.rooms(d.ID.Giver)*deedsRoomBytes && !l.restsOnUnpublished(d):
+		case d.Hour < l.hour()-1 || l.restsOnUnpublished(d):
+			if saved := l.totals.Records; d.Receiver != l.self && l.keepWhereItBelongs(d) == nil {
+				applied += int(l.totals.Records - saved)
+			}
+		case l.weight(d.ID.Giver) < int64(len(l.charter.Nations))*l.rooms(d.ID.Giver)*deedsRoomBytes:
 			woken, _ := l.keepDeed(d)
 			applied += len(woken)
 		}
 	}
+	l.creditLate()
 	l.tellArrivals()
 	return applied, nil
 }

@@ -36,6 +36,7 @@ const (
 	endedPrefix          = 'e' // serial: Order
 	giftPrefix           = 'g' // id: Gift
 	heardPrefix          = 'h' // receiver, hour, satellite, giver: the number of the newest deed that has arrived
+	unseenDeedPrefix     = '7' // as heardPrefix, while the ledger lacks that deed
 	idPrefix             = 'i' // id: serial, or after a fork perhaps several
 	displacedPrefix      = '6' // serial: the spare numbers of other orders that had it
 	submittedPrefix      = 'j' // serial: Act, the audit trail's line about an order that is forgotten

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 )
 
@@ -45,12 +46,7 @@ func (l *Ledger) comeLate(d *escrow.Deed) {
 // creditLate lets those deeds arrive that would now credit the nation, if the book had their slots.
 func (l *Ledger) creditLate() {
 	for _, slot := range slices.SortedFunc(maps.Keys(l.late), escrow.Slot.Compare) {
-		book := escrow.NewBook(l.charter, l.mandates)
-		kept, _ := l.savedDeeds(slot)
-		for _, d := range kept {
-			book.Restore(d)
-		}
-		for _, d := range book.Deeds(slot.Satellite, slot.Hour) {
+		for _, d := range l.savedBook(l.store, slot).Deeds(slot.Satellite, slot.Hour) {
 			if d.Receiver == l.self && d.Standing != escrow.Waiting {
 				l.arrive(d)
 			}
@@ -74,7 +70,7 @@ func (l *Ledger) arriveLate(beforeHour int64) {
 		}
 	}
 	for _, slot := range over {
-		for _, d := range slices.Concat(l.savedDeeds(slot)) {
+		for _, d := range slices.Concat(l.savedDeeds(l.store, slot)) {
 			if d.Receiver == l.self {
 				l.arrive(d)
 			}
@@ -84,10 +80,20 @@ func (l *Ledger) arriveLate(beforeHour int64) {
 	l.tellArrivals()
 }
 
+// savedBook makes a book of one slot's saved deeds.
+func (l *Ledger) savedBook(r store.Reader, slot escrow.Slot) *escrow.Book {
+	book := escrow.NewBook(l.charter, l.mandates)
+	kept, _ := l.savedDeeds(r, slot)
+	for _, d := range kept {
+		book.Restore(d)
+	}
+	return book
+}
+
 // savedDeeds returns a slot's deeds in the order in which they came, and apart from them those that are set aside.
-func (l *Ledger) savedDeeds(slot escrow.Slot) (kept, aside []*escrow.Deed) {
+func (l *Ledger) savedDeeds(r store.Reader, slot escrow.Slot) (kept, aside []*escrow.Deed) {
 	hour, satellite := uint64(slot.Hour), uint64(slot.Satellite)
-	for k, value := range l.store.Scan(key(deedPrefix, hour, satellite), key(deedPrefix, hour, satellite+1)) {
+	for k, value := range r.Scan(key(deedPrefix, hour, satellite), key(deedPrefix, hour, satellite+1)) {
 		if isAside(k) {
 			aside = append(aside, l.parseDeed(value))
 		} else {

@@ -32,6 +32,7 @@ func (w *world) hearBorrower(n int) {
 	for _, lack := range w.nations[n].Lacking() {
 		w.handDeeds(n, w.nations[lack.Giver].DeedsFor(n, lack.Satellite, w.nations[n].Holds(lack.Slot))...)
 	}
+	w.fetchUnseen(n, 1)
 }
 
 // The lender's disks go back to just before a debit that no keeper of its copy has yet. The borrower's word is the only trace.
@@ -68,9 +69,6 @@ func TestALenderThatIsRolledBackGrantsNoSecondsThatItsBorrowerSaysItHas(t *testi
 
 // The deed's hour has left the books by the time that its giver begins a new life.
 func TestEveryNationListsALostDeedWhoseHourEndedBeforeItsGiversNewLife(t *testing.T) {
-	if knownbug.Open(t, 302, `nation 2 lists the deed 0 times`) {
-		return
-	}
 	w := acquainted(t)
 	hour, backup := w.start/hourS+2, w.nations[0].store.Clone()
 	deed := w.deliverLoan(&ledger.Give{Hour: hour, EnergyJ: 1000})
