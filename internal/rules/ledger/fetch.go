@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 
+	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
