@@ -20,3 +20,4 @@ They now keep them unless the nation was revoked, as they already kept its testi
 
 ## Tests
 `TestEveryNationListsALostDeedWhoseHourEndedBeforeItsGiversNewLife` was the expected failure. The others are in `ledger/unseen_test.go`.
+The scenarios `restored-life` and `lost-lender` then held all 72 checks at seed 8103, in one run each.

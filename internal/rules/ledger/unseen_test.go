@@ -6,7 +6,6 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/world/msg"
 )
 
 func (w *world) unseen(n, receiver int) []escrow.Slot {
