@@ -119,7 +119,7 @@ func (n *Node) fetch(ctx context.Context, giver int, slot escrow.Slot) (good []*
 		listed := l.BookWith(disk.Reader(n.machine.db), slot)
 		request.Held, book = l.HoldsIn(listed, slot), escrow.NewBook(n.Edition(), l.Mandates().Clone())
 		for _, d := range listed.Deeds(slot.Satellite, slot.Hour) {
-			known[d.ID] = true
+			known[d.ID] = !d.Pending()
 		}
 		return nil
 	})

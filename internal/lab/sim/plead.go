@@ -123,6 +123,9 @@ func (n *nation) fetchDeeds() {
 		giver, held := n.nations[lack.Giver], n.ledger.HoldsIn(n.ledger.BookWith(n.archive().Reader, lack.Slot), lack.Slot)
 		n.send(n.index, giver.index, giver.whileUp(func() {
 			fetched := &ledger.Fetched{Deeds: giver.ledger.AnswerFetch(giver.archive().Reader, lack.Satellite, held)}
+			if n == n.treachery.lender { // a liar would not halt on its own rivals
+				fetched.Deeds = slices.DeleteFunc(fetched.Deeds, n.twin.HaltsOn)
+			}
 			if len(fetched.Deeds) == 0 {
 				return
 			}
