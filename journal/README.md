@@ -363,6 +363,9 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 280](a-copy-elsewhere.md): a nation that was rolled back while its stations were down granted a second twice.
 - [Bug 284](bugs/bug-284-two-branches.md): after a rollback that a start did not notice, lost orders were denied and dropped.
 - [Bug 320](bugs/bug-320-a-panic-that-hung.md): under overload a replica could hang for good.
+- [Bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md): the auditor blamed an order whose restored lender had forgotten its promise.
+- [Bug 356](bugs/bug-356-a-slow-disk-taken-for-overload.md): a slow disk was taken for overload, and kept a wiped replica away for 18 s.
+- [Bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md): lost pleas stalled loans for 11 s after a link was mended.
 - [Bug 283](bugs/bug-283-a-lost-attempt.md): an old ledger said that a retryable refusal never ran, though its next attempt had.
 - [Bug 273](bugs/bug-273-two-lost-nations.md): two nations of four that lost their disks together could never come back.
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.
@@ -374,6 +377,9 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 293](bugs/bug-293-the-time-under-a-new-key.md): an order that went up under the old key was missed, since only the new key gave the time.
 - [Bug 301](bugs/bug-301-a-loan-that-stalls-during-its-ask.md): a slot that stalled during an ask made its refusal final.
 - [Bug 302](bugs/bug-302-a-deed-that-only-its-receiver-has.md): a lender lost a delivered deed before publishing it, so no other nation heard of it.
-- [Bug 310](bugs/bug-310-the-wrong-lack.md): a refusal names what the nation lacks, and not what its partners lack too (open).
+- [Bug 310](bugs/bug-310-the-wrong-lack.md): a refusal named what the nation lacks, and not what its partners lack too.
 - [Bug 303](bugs/bug-303-a-rollback-past-a-delivered-loan.md): a lender that is rolled back past a delivered loan can grant it again (open).
+- [Bug 330](bugs/bug-330-a-final-no-before-a-replan.md): `no_pass` could be final while a fresh orbit's contacts are replanned.
+- [Bug 310](bugs/bug-310-the-wrong-lack.md): a refusal names what the nation lacks, and not what its partners lack too (open).
+- [Bug 303](bugs/bug-303-a-rollback-past-a-delivered-loan.md): a lender that is rolled back past a delivered loan could grant it again.
 - [Bug 330](bugs/bug-330-a-final-no-before-a-replan.md): `no_pass` can be final while a fresh orbit's contacts are replanned (open).

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -32,13 +31,11 @@ func (w *world) hearBorrower(n int) {
 	for _, lack := range w.nations[n].Lacking() {
 		w.handDeeds(n, w.nations[lack.Giver].DeedsFor(n, lack.Satellite, w.nations[n].Holds(lack.Slot))...)
 	}
+	w.fetchUnseen(n, 1)
 }
 
 // The lender's disks go back to just before a debit that no keeper of its copy has yet. The borrower's word is the only trace.
 func TestALenderThatIsRolledBackGrantsNoSecondsThatItsBorrowerSaysItHas(t *testing.T) {
-	if knownbug.Open(t, 303, `both nations have granted the window`) {
-		return
-	}
 	w := acquainted(t)
 	start := w.nations[0].Place(w.inHour(2, 1), nil).Start
 	claim := w.nations[0].ClaimOf(0, escrow.Run{Start: start, End: start + 5})
@@ -68,9 +65,6 @@ func TestALenderThatIsRolledBackGrantsNoSecondsThatItsBorrowerSaysItHas(t *testi
 
 // The deed's hour has left the books by the time that its giver begins a new life.
 func TestEveryNationListsALostDeedWhoseHourEndedBeforeItsGiversNewLife(t *testing.T) {
-	if knownbug.Open(t, 302, `nation 2 lists the deed 0 times`) {
-		return
-	}
 	w := acquainted(t)
 	hour, backup := w.start/hourS+2, w.nations[0].store.Clone()
 	deed := w.deliverLoan(&ledger.Give{Hour: hour, EnergyJ: 1000})
