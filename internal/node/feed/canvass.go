@@ -71,7 +71,8 @@ func (fo *follower) askAside(ctx context.Context, relay *waitingRelay) {
 	}
 }
 
-// fetchNews tries each of a relay's replicas, and reports whether the route now stands at one that has given all it has.
+// fetchNews tries a relay's replicas, and reports whether the route now stands at one that has given all it has.
+// Replicas pass news to each other, so one that has none speaks for all. The next time, another is asked.
 func (fo *follower) fetchNews(ctx context.Context, side *route) bool {
 	for range side.nations[0].replicas {
 		side.bringsSince = time.Time{}
@@ -79,7 +80,9 @@ func (fo *follower) fetchNews(ctx context.Context, side *route) bool {
 		if how == done {
 			return true
 		}
-		side.failed(how)
+		if side.failed(how); how == unheard {
+			break
+		}
 	}
 	return false
 }
