@@ -41,6 +41,10 @@ type route struct {
 	// idleSince is when its turn began, or it was last of use.
 	idleSince time.Time
 
+	// crossing measures the backlog on the owner's present stream. After each of leansInVain, it must last twice as long before the next.
+	crossing    crossing
+	leansInVain int
+
 	at, tried int  // the nation, and how many of its replicas have failed
 	passed    int  // nations that have failed in this round
 	timedOut  bool // whether any source was silent in this round
