@@ -107,3 +107,21 @@ func TestOnlyARequestThatWasNeverSentLeavesNoDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowNoIsNotPutInDoubtAtAReplicaThatHasJustFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := form(t, Config{}, fail(http.StatusServiceUnavailable, CodeUnavailable), func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				grant(w, r)
+			} else {
+				after(500*time.Millisecond, fail(http.StatusConflict, CodeConflict))(w, r)
+			}
+		})
+		if _, err := c.Whoami(soon(t)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Give(soon(t), Gift{ID: "a"}); CodeOf(err) != CodeConflict {
+			t.Errorf("got %v, want the conflict", err)
+		}
+	})
+}
