@@ -179,7 +179,7 @@ func (fo *follower) try(ctx context.Context, r *route) ending {
 		fo.feed.report(fo.log.Nation, err, []*msg.Signed{fo.cursor().Head, chunk.GetHead()})
 	case errors.Is(err, msg.ErrForged), errors.Is(err, chain.ErrMalformed):
 		how = lied
-		fo.feed.report(from.nation, fmt.Errorf("in the %v log of nation %d: %w", fo.log.Kind, fo.log.Nation, err), nil)
+		fo.feed.report(fo.feed.sender(fo.log, from), fmt.Errorf("in the %v log of nation %d: %w", fo.log.Kind, fo.log.Nation, err), nil)
 	}
 	fo.feed.config.Log.Debug("a feed ended", "nation", fo.log.Nation, "log", fo.log.Kind,
 		"via", from.nation, "replica", from.replica, "error", err)

@@ -65,3 +65,12 @@ func (f *Feed) line(log chain.Log, to source) *line {
 	}
 	return f.siblings[to.replica]
 }
+
+// sender returns the nation that answers for what a source of a log sends. A call that is carried to the
+// owner's leader has TLS from end to end, so whoever carried it is not to blame.
+func (f *Feed) sender(log chain.Log, from source) int {
+	if f.line(log, from) == f.leaders[log.Nation] {
+		return log.Nation
+	}
+	return from.nation
+}

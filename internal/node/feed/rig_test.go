@@ -40,6 +40,7 @@ type rig struct {
 	due         func(nation int) bool // whether its authority may be committed
 	overtake    func(context.Context, *wire.Carried) error
 	era         atomic.Uint64
+	carried     func(from *wire.Endpoint, to int) (grpc.ClientConnInterface, *wire.Inflow) // for Config.Leader
 }
 
 type nation struct {
@@ -156,8 +157,12 @@ func (r *rig) open(n, i int) *Feed {
 	if r.voicing != nil {
 		voicing = r.voicing(n)
 	}
+	var leader func(int) (grpc.ClientConnInterface, *wire.Inflow)
+	if r.carried != nil {
+		leader = func(to int) (grpc.ClientConnInterface, *wire.Inflow) { return r.carried(r.endpoint(n, i), to) }
+	}
 	f, err := Open(Config{
-		Voicing: voicing, Overtake: r.overtake, Era: r.era.Load,
+		Voicing: voicing, Overtake: r.overtake, Era: r.era.Load, Leader: leader,
 		Charter: r.charter, Endpoint: r.endpoint(n, i), Key: r.keys.Nations[n], Dir: nation.replicas[i].dir, RoomBytes: r.roomBytes,
 		FS: nation.replicas[i].files, Distrust: nation.replicas[i].distrust,
 		View: func(read func(store.Reader)) {
