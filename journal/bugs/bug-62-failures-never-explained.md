@@ -40,3 +40,11 @@ We can't judge these again either. Bugs that have been fixed since would cause s
 ## Review
 The checks by turns come on top of those by the clock, so a ledger that miscounts gets past nothing that was caught before. The old `TestARecordShowsWhichOfTwoCloseEventsCameFirst` wanted blame from
 a record that could not show it. The new one has the same case with turns, both ways round, and three more. The old failures are still not explained for certain, and the README now says so.
+
+## A slow loan's order was refused, at `f678e02a`
+`TestAnOrderIsNotRefusedWhileItsLoanIsOnItsWay` failed once in `go test ./...` on a clean clone. It took 13 s where it takes 7, and the refusal was the retryable one that names the lender.
+- Beside the rest of the tests, already compiled, it passed 40 times of 40, with up to 190 threads waiting for 32 cores.
+- We guessed that a slow set-up leaves the lender marked as faltering. With delays of up to 2.4 s put there, it passed 60 times of 60.
+- The lender and the links live in the test's process. Stopping that for 2 s gives the same refusal, which is then the right answer.
+
+So the probable cause, not proven, is that the test's process stood still for 1.6 s while everything was being compiled. CI now compiles first, and runs ten packages at once, not 32. The test is unchanged.
