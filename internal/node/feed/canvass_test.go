@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/wire"
