@@ -165,8 +165,8 @@ func (fo *follower) try(ctx context.Context, r *route) ending {
 	defer calls.ended.Store(true)
 	chunk, err := fo.stream(ctx, r, held)
 	for errors.Is(err, errLinkBound) {
-		if r.leansInVain++; fo.lean(ctx, r.crossing) {
-			r.leansInVain = 0
+		for fo.fetcher(r.failedFetchers) != nil && !fo.lean(ctx, fo.fetcher(r.failedFetchers), r.crossing) {
+			r.failedFetchers++
 		}
 		chunk, err = fo.stream(ctx, r, held)
 	}
@@ -262,7 +262,7 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 		case brings && fo.log.Kind == msg.Log_CLAIMS && from.nation != fo.log.Nation && now.Sub(r.bringsSince) > staleAfter && !fo.feed.Hears(fo.log.Nation):
 			r.bringsSince = time.Time{}
 			return nil, errSilent // it brings news that seems fresh, but no answer to a challenge
-		case from.nation == fo.log.Nation && fo.fetcher() != nil && r.crossing.linkBound(now, leanAfter<<r.leansInVain):
+		case from.nation == fo.log.Nation && fo.fetcher(r.failedFetchers) != nil && r.crossing.linkBound():
 			return nil, errLinkBound
 		case r.untilLevel && (lease > 0 || len(chunk.Entries) == 0):
 			return nil, nil
@@ -272,7 +272,7 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 			deadline = now.Add(backlogSilence)
 		case lease > 0:
 			if r.delivered(); len(chunk.Entries) == 0 {
-				r.grace, r.leansInVain = min(r.grace, firstGrace), 0
+				r.grace, r.failedFetchers = min(r.grace, firstGrace), 0
 			}
 			deadline, r.idleSince = now.Add(lease), now
 		case now.After(deadline):

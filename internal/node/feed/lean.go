@@ -13,7 +13,7 @@ import (
 // A nation's replicas share one link to a partner, so a backlog of claims that each fetched for itself would cross it
 // once for each. Where the link is what they wait for, one replica fetches the backlog, and the others lean on it: they read
 // its mirror instead. One leans only while that is at least as quick as its own stream was. So a fetcher that
-// is dead, frozen or slow costs its siblings about leanSlack, and they need no word of its health.
+// is dead, frozen or slow is soon left for the next, and its siblings need no word of its health.
 
 const (
 	// leanAfter outlasts the time over which an owner spreads a backlog on purpose.
@@ -26,6 +26,7 @@ var errLinkBound = errors.New("the link holds the backlog up")
 // A crossing measures a backlog on one stream.
 type crossing struct {
 	began         time.Time
+	took          time.Duration
 	waited        time.Duration // for chunks, as against taking them in
 	chunks, bytes int
 }
@@ -39,18 +40,18 @@ func (c *crossing) add(chunk *msg.Chunk, asked, came time.Time) {
 	if c.chunks == 0 {
 		c.began = asked
 	}
+	c.took = came.Sub(c.began)
 	c.waited, c.chunks, c.bytes = c.waited+came.Sub(asked), c.chunks+1, c.bytes+chunk.SizeVT()
 }
 
-// linkBound reports whether the backlog has lasted for some time, of which a third or more went on waiting.
-func (c *crossing) linkBound(now time.Time, least time.Duration) bool {
-	return c.chunks > 0 && now.Sub(c.began) > least && 3*c.waited > now.Sub(c.began)
-}
+// linkBound reports whether the backlog has lasted for leanAfter, of which a third or more went on waiting.
+func (c *crossing) linkBound() bool { return c.took > leanAfter && 3*c.waited > c.took }
 
-// fetcher returns the sibling that fetches a log's backlog, or nil if this replica does. They take the partners in turn.
-func (fo *follower) fetcher() *line {
+// fetcher returns the sibling that fetches a log's backlog once so many have failed to, or nil if this replica does.
+// All replicas try them in one order, and stop at themselves, so no two lean on each other.
+func (fo *follower) fetcher(failed int) *line {
 	f := fo.feed
-	switch replica := fo.log.Nation % (len(f.siblings) + 1); {
+	switch replica := (fo.log.Nation + failed) % (len(f.siblings) + 1); {
 	case fo.log.Kind != msg.Log_CLAIMS || replica == f.self.Index:
 		return nil
 	case replica < f.self.Index:
@@ -60,15 +61,14 @@ func (fo *follower) fetcher() *line {
 	}
 }
 
-// lean reads the log from its fetcher, and reports whether that kept up with our own crossing to the backlog's end.
-func (fo *follower) lean(ctx context.Context, own crossing) bool {
-	began, took := time.Now(), time.Since(own.began)
-	patience := leanSlack + took/time.Duration(own.chunks)
+// lean reads the log from a fetcher, and reports whether that kept up with our own crossing to the backlog's end.
+func (fo *follower) lean(ctx context.Context, fetcher *line, own crossing) bool {
+	began, patience := time.Now(), leanSlack+own.took/time.Duration(own.chunks)
 	call, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	watchdog := time.AfterFunc(patience, hangUp)
 	defer watchdog.Stop()
-	stream, err := fo.fetcher().Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
+	stream, err := fetcher.Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
 	if err != nil {
 		return false
 	}
@@ -82,7 +82,7 @@ func (fo *follower) lean(ctx context.Context, own crossing) bool {
 			return false
 		}
 		bytes += chunk.SizeVT()
-		ahead := time.Duration(float64(took)*float64(bytes)/float64(own.bytes)) - time.Since(began)
+		ahead := time.Duration(float64(own.took)*float64(bytes)/float64(own.bytes)) - time.Since(began)
 		if ahead < -patience {
 			return false
 		}

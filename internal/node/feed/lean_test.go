@@ -79,8 +79,8 @@ func TestAReplicaStopsLeaningOnAFetcherThatIsSlowerThanItsOwnStream(t *testing.T
 		r.until("the fetcher has it all", func() bool { return fetcher.end(claims(1)) == uint64(len(backlog)) })
 		reader, began := r.open(0, 0), time.Now()
 		defer reader.Close()
-		own := crossing{began: began.Add(-leanAfter), chunks: 100, bytes: 100 << 18}
-		if kept := reader.newFollower(claims(1), reader.takeClaims).lean(t.Context(), own); kept || reader.end(claims(1)) == 0 || time.Since(began) > 2*leanSlack {
+		own := crossing{took: leanAfter, chunks: 100, bytes: 100 << 18}
+		if kept := reader.newFollower(claims(1), reader.takeClaims).lean(t.Context(), reader.siblings[0], own); kept || reader.end(claims(1)) == 0 || time.Since(began) > 2*leanSlack {
 			t.Errorf("it leant for %v, and got %d entries of %d", time.Since(began), reader.end(claims(1)), len(backlog))
 		}
 	})

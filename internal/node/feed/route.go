@@ -41,9 +41,8 @@ type route struct {
 	// idleSince is when its turn began, or it was last of use.
 	idleSince time.Time
 
-	// crossing measures the backlog on the owner's present stream. After each of leansInVain, it must last twice as long before the next.
-	crossing    crossing
-	leansInVain int
+	crossing       crossing // of the backlog on the present stream
+	failedFetchers int      // of that backlog
 
 	at, tried int  // the nation, and how many of its replicas have failed
 	passed    int  // nations that have failed in this round
