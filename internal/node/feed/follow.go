@@ -164,12 +164,6 @@ func (fo *follower) try(ctx context.Context, r *route) ending {
 	defer calls.open.Add(-1)
 	defer calls.ended.Store(true)
 	chunk, err := fo.stream(ctx, r, held)
-	for errors.Is(err, errLinkBound) {
-		for fo.fetcher(r.failedFetchers) != nil && !fo.lean(ctx, fo.fetcher(r.failedFetchers), r.crossing) {
-			r.failedFetchers++
-		}
-		chunk, err = fo.stream(ctx, r, held)
-	}
 	if errors.Is(err, errFetchAgain) {
 		chunk, err = fo.stream(ctx, r, held)
 	}
@@ -220,7 +214,6 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 	defer watchdog.stop()
 
 	began := time.Now()
-	r.crossing = crossing{}
 	stream, err := line.Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
 	if err != nil {
 		return nil, explain(call, err)
@@ -231,7 +224,6 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 	inbox, supplier := newInbox(call, fo.log, stream), &supplier{line: line}
 	for deadline, first := time.Now().Add(backlogSilence), true; ; first = false {
 		watchdog.start(time.Until(deadline), r.grace)
-		asked := time.Now()
 		chunk, level, err := inbox.next()
 		if err != nil {
 			if err = explain(call, err); errors.Is(err, errSlow) && r.grace == 0 && !first && held.trail.Empty() {
@@ -240,7 +232,6 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 			return nil, err
 		}
 		watchdog.stop() // the time that we take is not the source's silence
-		r.crossing.add(chunk, asked, time.Now())
 		if r.onlyNews && chunk.After+uint64(len(chunk.Entries)) <= fo.feed.end(fo.log) {
 			return nil, nil
 		}
@@ -262,8 +253,6 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 		case brings && fo.log.Kind == msg.Log_CLAIMS && from.nation != fo.log.Nation && now.Sub(r.bringsSince) > staleAfter && !fo.feed.Hears(fo.log.Nation):
 			r.bringsSince = time.Time{}
 			return nil, errSilent // it brings news that seems fresh, but no answer to a challenge
-		case from.nation == fo.log.Nation && fo.fetcher(r.failedFetchers) != nil && r.crossing.linkBound():
-			return nil, errLinkBound
 		case r.untilLevel && (lease > 0 || len(chunk.Entries) == 0):
 			return nil, nil
 		case !held.trail.Empty() && !r.untilLevel && now.Sub(began) > holdFor:
@@ -272,7 +261,7 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 			deadline = now.Add(backlogSilence)
 		case lease > 0:
 			if r.delivered(); len(chunk.Entries) == 0 {
-				r.grace, r.failedFetchers = min(r.grace, firstGrace), 0
+				r.grace = min(r.grace, firstGrace)
 			}
 			deadline, r.idleSince = now.Add(lease), now
 		case now.After(deadline):

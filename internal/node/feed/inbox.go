@@ -58,12 +58,10 @@ func (in *inbox) add(log chain.Log, chunk *msg.Chunk) {
 	}
 }
 
-func isHeartbeat(chunk *msg.Chunk) bool { return len(chunk.Entries) == 0 && isDated(chunk) }
-
-// isDated reports whether a chunk reached its log's end as it was signed. It leaves checking the head to whoever takes the chunk.
-func isDated(chunk *msg.Chunk) bool {
+// isHeartbeat leaves checking the head to whoever takes the chunk.
+func isHeartbeat(chunk *msg.Chunk) bool {
 	head := new(msg.Head)
-	return head.UnmarshalVT(chunk.Head.GetBody()) == nil && head.WallMs > 0
+	return len(chunk.Entries) == 0 && head.UnmarshalVT(chunk.Head.GetBody()) == nil && head.WallMs > 0
 }
 
 func (in *inbox) close(err error) {

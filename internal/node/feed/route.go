@@ -41,9 +41,6 @@ type route struct {
 	// idleSince is when its turn began, or it was last of use.
 	idleSince time.Time
 
-	crossing       crossing // of the backlog on the present stream
-	failedFetchers int      // of that backlog
-
 	at, tried int  // the nation, and how many of its replicas have failed
 	passed    int  // nations that have failed in this round
 	timedOut  bool // whether any source was silent in this round
