@@ -18,7 +18,7 @@ import (
 
 func init() {
 	root.AddCommand(commandGroup("charter", "Draft, sign and check an Accord's founding file",
-		charterNewCommand(), charterAddSatellitesCommand(), charterSignCommand(), charterCheckCommand()))
+		charterNewCommand(), charterAddSatellitesCommand(), charterWitnessesCommand(), charterSignCommand(), charterCheckCommand()))
 }
 
 func charterNewCommand() *cobra.Command {

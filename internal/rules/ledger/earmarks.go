@@ -29,7 +29,7 @@ const (
 	// MaxPromised bounds the deeds that an earmark lets pass, and those that a yes lists.
 	MaxPromised = 16
 	// maxWordEarmarks leaves room for those that a borrower's former leaders have left to it.
-	maxWordEarmarks = 2 * MaxEarmarks * charter.MostWitnesses
+	maxWordEarmarks = 2 * MaxEarmarks * charter.MostWitnessed
 	// MaxWordBytes bounds a word, and its answer.
 	MaxWordBytes = maxWordEarmarks * (MaxPromised + 2) * 48
 	// earmarkBytes is what the beginning of one adds to the log of changes. A borrower may add loanBytesADay of that.

@@ -57,6 +57,8 @@ type Nation struct {
 	Share    int64             // its weight among the nations
 	Key      ed25519.PublicKey // signs its feeds and votes, beside any later key, and commands under its first mandate
 	Replicas []Replica
+
+	Witnesses []int // nil: the next in the charter. Read them by Charter.Witnesses
 }
 
 // A Replica is one process of a nation's control node.
@@ -144,22 +146,6 @@ func ParseKind(name string) (Kind, error) {
 
 // Majority is the least number of nations that is more than half of them.
 func (c *Charter) Majority() int { return len(c.Nations)/2 + 1 }
-
-// MostWitnesses keeps a deed's countersignatures small, however large the Accord.
-const MostWitnesses = 6
-
-// Witnesses returns the nations that countersign a giver's deeds: the next six in the charter's
-// order, going round, or all the others if there are fewer. No ruling changes them.
-func (c *Charter) Witnesses(giver int) []int {
-	witnesses := make([]int, min(len(c.Nations)-1, MostWitnesses))
-	for i := range witnesses {
-		witnesses[i] = (giver + 1 + i) % len(c.Nations)
-	}
-	return witnesses
-}
-
-// Quorum is how many of its giver's witnesses must countersign a deed: more than half.
-func (c *Charter) Quorum() int { return min(len(c.Nations)-1, MostWitnesses)/2 + 1 }
 
 // NewSky flies the charter's fleet. A Sky caches, so make one and share it.
 func (c *Charter) NewSky() *orbit.Sky {

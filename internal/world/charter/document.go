@@ -36,6 +36,7 @@ type document struct {
 type nationEntry struct {
 	Name      string         `yaml:"name"`
 	Share     int64          `yaml:"share"`
+	Witnesses []string       `yaml:"witnesses,omitempty,flow"`
 	Key       encoded        `yaml:"key"`
 	Signature encoded        `yaml:"signature,omitempty"`
 	Replicas  []replicaEntry `yaml:"replicas"`
@@ -155,6 +156,9 @@ func (d *document) charter() (*Charter, error) {
 		c.Nations = append(c.Nations, nation)
 		c.Signatures = append(c.Signatures, n.Signature)
 	}
+	if err := d.findWitnesses(c); err != nil {
+		return nil, err
+	}
 	for i, s := range d.Stations {
 		nation, err := c.FindNation(s.Nation)
 		if err != nil {
@@ -237,7 +241,7 @@ func (c *Charter) document() (*document, error) {
 		}
 		d.Satellites = append(d.Satellites, satelliteEntry{s.Name, names[m], pilot, s.Address, orbitEntry(s.Orbit), encoded(s.Key), s.SealKey})
 	}
-	return d, nil
+	return d, d.nameWitnesses(c)
 }
 
 // Marshal is the charter's text, as Save writes it.

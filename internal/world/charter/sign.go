@@ -46,6 +46,7 @@ func (c *Charter) Fingerprint() [32]byte {
 			t.whole(int64(i), int64(c.Pilot(i)), int64(s.Sensor), s.SlewS, s.LeastRate.EnergyJ, s.LeastRate.StorageMB)
 		}
 	}
+	t.witnesses(c.Nations)
 	sum := sha256.Sum256(t)
 	c.fingerprint.Store(&sum)
 	return sum

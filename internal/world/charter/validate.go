@@ -51,6 +51,7 @@ func (c *Charter) validate(p *problems) error {
 	for i, nation := range c.Nations {
 		p.nation(fmt.Sprintf("nation %d (%s)", i, nation.Name), nation)
 	}
+	p.witnesses(c)
 	for i, station := range c.Stations {
 		p.station(fmt.Sprintf("station %d (%s)", i, station.Name), station, len(c.Nations))
 	}
