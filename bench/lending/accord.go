@@ -2,7 +2,6 @@ package main
 
 import (
 	"log"
-	"time"
 
 	"github.com/tidwall/btree"
 
@@ -10,7 +9,6 @@ import (
 	"accord.example/boreal/internal/lab/workload"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/control"
-	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
@@ -19,7 +17,7 @@ import (
 )
 
 // An accord is every nation's ledger, on a wall clock of its own. Of all faults it
-// knows only one cut at a time, and all nations share one mirror.
+// knows only cuts and slow links, and all nations share one mirror.
 type accord struct {
 	header  workload.Header
 	charter *charter.Charter
@@ -27,7 +25,7 @@ type accord struct {
 	sky     *orbit.Sky
 	mirror  *mirror.Mirror
 	nations []*nation
-	cut     map[int]bool
+	links
 
 	nowMs int64
 	due   btree.Map[int64, []func()]
@@ -41,6 +39,9 @@ type accord struct {
 func newAccord(h workload.Header) *accord {
 	c, keys, err := charter.Reference(h.Size())
 	if err == nil {
+		if h.Regions != nil && !*nextSix {
+			c.NameNearestWitnesses((&links{usual: h.Link}).roundTrip)
+		}
 		err = keys.SignAll(c)
 	}
 	if err != nil {
@@ -48,7 +49,7 @@ func newAccord(h workload.Header) *accord {
 	}
 	mirrored := store.NewMemory()
 	a := &accord{
-		header: h, charter: c, keys: keys, sky: c.NewSky(), cut: map[int]bool{},
+		header: h, charter: c, keys: keys, sky: c.NewSky(), links: links{usual: h.Link},
 		mirror:   mirror.New(c, mirrored, func(write func(store.Store)) { write(mirrored) }),
 		outcomes: map[workload.Key]reference.Outcome{},
 	}
@@ -63,8 +64,6 @@ func (a *accord) now() int64 {
 	return a.charter.Start.Unix() + int64(float64(a.nowMs)*a.header.Speed/1000)
 }
 func (a *accord) wallMs(s float64) int64     { return int64(s * 1000 / a.header.Speed) }
-func (a *accord) oneWayMs() int64            { return int64(a.header.RTTMs / 2) }
-func (a *accord) linked(one, other int) bool { return a.cut[one] == a.cut[other] }
 
 func (a *accord) after(ms int64, do func()) {
 	others, _ := a.due.Get(a.nowMs + ms)
@@ -77,10 +76,6 @@ func (a *accord) every(ms int64, do func()) { a.after(ms, func() { do(); a.every
 func (a *accord) survey() {
 	for _, n := range a.nations {
 		for _, partner := range a.nations {
-			n.partners[partner.index] = health.Partner{State: health.Down, Mirror: health.Down}
-			if a.linked(n.index, partner.index) {
-				n.partners[partner.index] = health.Partner{State: health.Up, Mirror: health.Up, RoundTrip: time.Duration(2*a.oneWayMs()) * time.Millisecond}
-			}
 			n.hear(partner)
 		}
 		tick := &ledger.Tick{NoticeS: int64(a.header.Speed), Surveyed: true}
@@ -104,12 +99,8 @@ func (a *accord) play(w *workload.Workload) {
 			case e.Cancel != nil:
 				a.outcomes[e.Cancel.Key()] = reference.Outcome{Withdrawn: true}
 				a.nations[e.Cancel.Nation].apply(&ledger.Command{Does: &ledger.Command_Cancel{Cancel: e.Cancel.ID}})
-			case e.Fault != nil && e.Fault.Do == workload.Cut:
-				for _, nation := range e.Fault.Nations {
-					a.cut[nation] = true
-				}
-				a.survey()
-				a.after(a.wallMs(e.Fault.For), func() { clear(a.cut); a.survey() })
+			case e.Fault != nil && (e.Fault.Do == workload.Cut || e.Fault.Do == workload.Slow):
+				a.strike(e.Fault)
 			}
 		})
 	}

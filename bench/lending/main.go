@@ -20,6 +20,7 @@ import (
 
 var (
 	why     = flag.Bool("why", false, "list what was refused that the reference served, and which orders took several trips")
+	nextSix = flag.Bool("next-six", false, "among regions, keep the default witnesses instead of naming the nearest")
 	profile = flag.String("cpuprofile", "", "write a profile to this file")
 )
 
