@@ -63,7 +63,7 @@ func newAccord(h workload.Header) *accord {
 func (a *accord) now() int64 {
 	return a.charter.Start.Unix() + int64(float64(a.nowMs)*a.header.Speed/1000)
 }
-func (a *accord) wallMs(s float64) int64     { return int64(s * 1000 / a.header.Speed) }
+func (a *accord) wallMs(s float64) int64 { return int64(s * 1000 / a.header.Speed) }
 
 func (a *accord) after(ms int64, do func()) {
 	others, _ := a.due.Get(a.nowMs + ms)

@@ -29,7 +29,7 @@ type nation struct {
 	wakeAtMs   int64
 
 	claimsSent, noticesSent uint64
-	waiting    map[uint64]func(*ledger.Order) // by turn
+	waiting                 map[uint64]func(*ledger.Order) // by turn
 }
 
 func newNation(a *accord, index int) *nation {

@@ -49,20 +49,20 @@ func TestTwoNationsFoundAnAccordWithoutSharingKeys(t *testing.T) {
 
 func expectOfCharter(t *testing.T, line, want string) {
 	t.Helper()
-		// Fresh commands, because a command keeps its flags' values.
-		boreal := commandGroup("boreal", "",
-			commandGroup("keys", "", keysNewCommand(), keysShowCommand()),
-			commandGroup("charter", "", charterNewCommand(), charterAddSatellitesCommand(), charterWitnessesCommand(), charterSignCommand(), charterCheckCommand()))
-		var output strings.Builder
-		boreal.SetOut(&output)
-		boreal.SetArgs(strings.Fields(line))
-		boreal.SilenceErrors, boreal.SilenceUsage = true, true
-		if err := boreal.Execute(); err != nil {
-			output.WriteString("error: " + err.Error())
-		}
-		if !strings.Contains(output.String(), want) {
-			t.Fatalf("boreal %s\nwant %q, got:\n%s", line, want, &output)
-		}
+	// Fresh commands, because a command keeps its flags' values.
+	boreal := commandGroup("boreal", "",
+		commandGroup("keys", "", keysNewCommand(), keysShowCommand()),
+		commandGroup("charter", "", charterNewCommand(), charterAddSatellitesCommand(), charterWitnessesCommand(), charterSignCommand(), charterCheckCommand()))
+	var output strings.Builder
+	boreal.SetOut(&output)
+	boreal.SetArgs(strings.Fields(line))
+	boreal.SilenceErrors, boreal.SilenceUsage = true, true
+	if err := boreal.Execute(); err != nil {
+		output.WriteString("error: " + err.Error())
+	}
+	if !strings.Contains(output.String(), want) {
+		t.Fatalf("boreal %s\nwant %q, got:\n%s", line, want, &output)
+	}
 }
 
 // The even nations are in one region, and the odd ones in another.

@@ -39,7 +39,7 @@ func TestAListOfWitnessesThatWouldWeakenTheQuorumIsRefused(t *testing.T) {
 		"names 5 witnesses; name 6": {1, 2, 3, 4, 5},
 		"names 8 witnesses; name 6": {1, 2, 3, 4, 5, 6, 7, 8},
 		"its own witness":           {19, 2, 3, 4, 5, 6},
-		"as a witness twice": {1, 2, 3, 4, 5, 1},
+		"as a witness twice":        {1, 2, 3, 4, 5, 1},
 		"no nation 20":              {1, 2, 3, 4, 5, 20},
 		"the limit is 12":           {1, 2, 3, 4, 5, 6},
 	} {
@@ -56,16 +56,16 @@ func TestAListOfWitnessesThatWouldWeakenTheQuorumIsRefused(t *testing.T) {
 func TestRoundTripsAsPeopleSaveThem(t *testing.T) {
 	c, _ := Draft(Size{Nations: 2, Satellites: 1})
 	for text, want := range map[string]string{
-		"Aldmark,Brennia,23.5": "",
+		"Aldmark,Brennia,23.5":                                  "",
 		"\ufefffrom,to,ms\r\n \r\n\"aldmark\", 1 ,23.5 ms,\r\n": "",
-		"# by ping\n0,0,0\n1,0,23.5\n0,1,20\n":                 "",
-		"":                     "round trips to 0 partners",
-		"Aldmark;Brennia;23.5": "line 1: give two nations",
-		"Aldmark,Brennia,23,5": "line 1: give two nations",
-		"Aldmark,Brenia,23.5":  `line 1: the charter has no nation "Brenia"`,
-		"0,1,5\n0,1,NaN":       "line 2: the round trip must be",
-		"Aldmark,Brennia,-1":   "line 1: the round trip must be",
-		"Aldmark,Br\xe9nnia,1": "UTF-8",
+		"# by ping\n0,0,0\n1,0,23.5\n0,1,20\n":                  "",
+		"":                                                      "round trips to 0 partners",
+		"Aldmark;Brennia;23.5":                                  "line 1: give two nations",
+		"Aldmark,Brennia,23,5":                                  "line 1: give two nations",
+		"Aldmark,Brenia,23.5":                                   `line 1: the charter has no nation "Brenia"`,
+		"0,1,5\n0,1,NaN":                                        "line 2: the round trip must be",
+		"Aldmark,Brennia,-1":                                    "line 1: the round trip must be",
+		"Aldmark,Br\xe9nnia,1":                                  "UTF-8",
 	} {
 		trips, err := c.parseRoundTrips([]byte(text))
 		if want == "" && (err != nil || trips.Between(1, 0) != 23500*time.Microsecond) || want != "" && (err == nil || !strings.Contains(err.Error(), want)) {
