@@ -51,6 +51,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-damaged-mirror](a-damaged-mirror.md): a damaged mirror is replaced while the replica runs.
 - [catching-up](catching-up.md): a backlog is spread out, so that live orders keep their processors.
 - [claims-before-deeds](claims-before-deeds.md): after a long cut, partners' orders come first, and certificates overtake.
+- [a-quicker-return](a-quicker-return.md): busy keys get tables, and one replica fetching for its siblings is left out.
 
 ## Stations and satellites
 - [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.

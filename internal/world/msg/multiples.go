@@ -119,7 +119,7 @@ func (all *keyTables) of(key ed25519.PublicKey) *multiples {
 // busyKeys is nil unless KeepKeyTables has been called.
 var busyKeys atomic.Pointer[keyTables]
 
-// KeepKeyTables has the process check signatures about three times as fast, for up to 24 MiB. A replica calls it.
+// KeepKeyTables has the process check signatures over twice as fast, for up to 24 MiB. A replica calls it.
 // Satellites and stations don't, since they check few and one machine may run hundreds. See journal/a-quicker-return.md.
 func KeepKeyTables() { busyKeys.CompareAndSwap(nil, new(keyTables)) }
 
