@@ -20,7 +20,8 @@ type Request struct {
 	DurationS   int64       `json:"duration_s" required:"false" doc:"Left out: 4"`
 	EnergyJ     int64       `json:"energy_j" required:"false" doc:"Left out: 200 for each second on an imager, and 50 on a relay, or the satellite's least if that is more"`
 	StorageMB   int64       `json:"storage_mb" required:"false" doc:"Left out: 100 for each second on an imager, and 5 on a relay, or the satellite's least if that is more"`
-	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now"`
+	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now, unless the nation's policy says in_turn"`
+	Priority    Priority    `json:"priority,omitempty" enum:"routine,urgent" doc:"An urgent order may go ahead of those that are acknowledged already, which keep their windows. It is also first in the queue. Left out: routine"`
 	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had, or a refusal would be retryable. Left out: refuse"`
 	Note        string      `json:"note,omitempty" doc:"Free text of at most 512 bytes, which never leaves the nation"`
 	Attempt     uint32      `json:"attempt,omitzero" doc:"To try a retryable refusal again, send the same order with a higher attempt. Any other order with the id is returned as it stands. Left out: 0"`
@@ -113,6 +114,7 @@ type Order struct {
 	EnergyJ     int64       `json:"energy_j"`
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge Acknowledge `json:"acknowledge,omitempty"`
+	Priority    Priority    `json:"priority,omitempty" doc:"Left out: routine"`
 	IfShort     IfShort     `json:"if_short,omitempty"`
 	Note        string      `json:"note,omitempty"`
 	Image
@@ -122,7 +124,7 @@ type Order struct {
 	View       *View     `json:"view,omitempty" doc:"Of its target, in the middle of its window. The angle is a forecast until the satellite has reported it"`
 	Ran        Ran       `json:"ran,omitempty" enum:"yes,no,partly,unknown" doc:"Whether it ran, once it has ended. Only after no is it sure that ordering again does nothing twice"`
 	Started    *Bounds   `json:"started,omitempty" doc:"When it really started, if the reason is off_time or time_unsure"`
-	LaneNumber uint64    `json:"lane_number,omitzero" doc:"Its place in the nation's lane on the satellite, once acknowledged"`
+	LaneNumber uint64    `json:"lane_number,omitzero" doc:"Its place in the nation's lane on the satellite, once acknowledged. It rises if an urgent order passes it"`
 	Mandate    uint32    `json:"mandate"`
 	Epochs     []Stretch `json:"epochs,omitempty" doc:"The epochs of the slew's and the window's seconds. Left out: 0 throughout"`
 	Borrowed   bool      `json:"borrowed,omitzero" doc:"The nation's charter share alone would not have covered it"`
@@ -130,6 +132,11 @@ type Order struct {
 	Spoiled    string    `json:"spoiled,omitempty" doc:"It is sealed but can no longer run, for a reason such as blackout, station_outage or new_orbit. It is being withdrawn, and expires with that reason unless it runs first"`
 	Overdue    bool      `json:"overdue,omitzero" doc:"Its window passed over two hours ago, and the satellite has not reported yet"`
 	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
+
+	ClosesLaneUntil time.Time `json:"closes_lane_until,omitzero" doc:"While it is acknowledged and open: the nation's routine orders on that satellite get no window before this"`
+	DelayedBy       *Delay    `json:"delayed_by,omitempty" doc:"The lane kept it from a window that is ten minutes or more earlier"`
+	WentAheadOf     int       `json:"went_ahead_of,omitzero" doc:"It is urgent, and so many orders were acknowledged again behind it"`
+	Passed          *Passed   `json:"passed,omitempty" doc:"It was acknowledged again, behind an urgent order"`
 
 	AwaitsLoansFrom []int `json:"awaits_loans_from,omitempty" doc:"Lenders whose loans it was granted on, until all those are countersigned. That takes moments, and it is not sent up before"`
 
@@ -159,7 +166,7 @@ type Event struct {
 	Pass  *PassRef  `json:"pass,omitempty"`
 	Turn  Turn      `json:"turn,omitzero" doc:"Of the grant, and of its ending"`
 
-	Acknowledged bool `json:"acknowledged,omitzero" doc:"The order got its lane number in this step"`
+	Acknowledged bool `json:"acknowledged,omitzero" doc:"The order got its lane number in this step, or a new one"`
 }
 
 // A Turn puts an event in order with all of its nation's grants and deeds, without a clock.

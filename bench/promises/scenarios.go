@@ -96,6 +96,8 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 2, Drain: 28, Script: mixedDisks},
 	{Name: "left-out", About: "orders far ahead that don't say how to acknowledge them, at each door, and then nearer ones",
 		Accord: three, Cores: 2, Drain: 14, Script: leftOut},
+	{Name: "urgent", About: "urgent orders pass others, sealed and on board too, through a cut, dead leaders and restarts of satellites",
+		Accord: three, Cores: 2, Drain: 32, Script: urgentOrders},
 	{Name: "cut-short", About: "satellites are killed, paused or emptied in the middle of a long order",
 		Accord: three, Cores: 2, Drain: 32, Script: cutShort},
 	{Name: "new-key", About: "a nation is revoked and gets a new key, while one partner is away and another hears it only through others",

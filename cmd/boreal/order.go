@@ -195,7 +195,17 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	}
 	s.row("needs", fmt.Sprintf("%d s%s, %d J, %d MB%s", o.DurationS, wordIf(o.SlewS > 0, fmt.Sprintf(" after %d s to slew", o.SlewS)), o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
 	if o.LaneNumber > 0 {
-		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate))
+		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate)+
+			wordIf(!o.ClosesLaneUntil.IsZero(), "; closed to routine orders until "+showTime(o.ClosesLaneUntil)))
+	}
+	if o.Priority == client.Urgent {
+		s.row("priority", "urgent"+wordIf(o.WentAheadOf > 0, fmt.Sprintf("; ahead of %d in the lane, whose windows stand", o.WentAheadOf)))
+	}
+	if delay := o.DelayedBy; delay != nil {
+		s.row("delayed", fmt.Sprintf("by order %s; with --priority urgent it could have started at %s", delay.Order, showTime(delay.CouldStart)))
+	}
+	if o.Passed != nil {
+		s.row("passed", "by the urgent order "+o.Passed.By+wordIf(o.Passed.Times > 1, fmt.Sprintf(", and %d times in all", o.Passed.Times)))
 	}
 	if o.Note != "" {
 		s.row("note", o.Note)

@@ -125,7 +125,9 @@ func (q *windowSearch) search() *chance {
 // searchOn looks at the part of a range that the nation's lane and contacts allowed.
 func (q *windowSearch) searchOn(satellite int, within run) *chance {
 	for _, end := range q.laneEnds(satellite)[q.nation].during(q.span) {
-		within.start = max(within.start, end.value)
+		if q.Priority != "urgent" {
+			within.start = max(within.start, end.value)
+		}
 	}
 	if within.end-within.start < q.DurationS || !q.suits(q.Request, satellite) || q.revoked(q.nation, satellite) || q.astray(q.nation, satellite, span{-never, q.to}) {
 		return nil

@@ -87,7 +87,9 @@ func recordedOrder(o *client.Order) record.Order {
 	if order.Ran = string(o.Ran); o.Started != nil {
 		order.Started = [2]int64{o.Started.Earliest.Unix(), o.Started.Latest.Unix()}
 	}
-	order.AwaitsLoansFrom = o.AwaitsLoansFrom
+	if order.AwaitsLoansFrom = o.AwaitsLoansFrom; o.Passed != nil {
+		order.PassedBy = o.Passed.By
+	}
 	if d := o.Data; d != nil && o.State.Ended() {
 		if order.Data = (record.Data{State: string(d.State), Reason: d.Reason}); d.Came != nil {
 			order.Data.Station, order.Data.At = d.Came.Station, d.Came.At.Unix()

@@ -55,6 +55,7 @@ type Request struct {
 	EnergyJ     int64       `json:"energy_j"`
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge string      `json:"acknowledge,omitempty"`
+	Priority    string      `json:"priority,omitempty"`
 	IfShort     string      `json:"if_short,omitempty"`
 	Image
 }
@@ -85,6 +86,7 @@ type Order struct {
 	Grant      `json:"grant,omitzero"`
 	Mandate    uint32 `json:"mandate,omitempty"`
 	LaneNumber uint64 `json:"lane_number,omitempty"`
+	PassedBy   string `json:"passed_by,omitempty"` // the urgent order behind which it got that number, if any
 
 	Started [2]int64 `json:"started,omitzero"` // the earliest and the latest, if it is not known to have run on time
 
@@ -117,7 +119,7 @@ func (d *Dates) Note(at int64, state State, acknowledged bool) {
 	if d.Granted == 0 && (state == Held || state == Accepted) {
 		d.Granted = at
 	}
-	if acknowledged {
+	if d.Acknowledged == 0 && acknowledged {
 		d.Acknowledged = at
 	}
 	if d.Ended == 0 && state.Ended() {

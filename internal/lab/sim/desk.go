@@ -54,7 +54,11 @@ func (w *world) newID() string {
 	return fmt.Sprint("id-", w.ids)
 }
 
-func (n *nation) order() { n.pursue(n.drawRequest(n.newID(), n.habit)) }
+func (n *nation) order() {
+	r, sightings := n.drawRequest(n.newID(), n.habit)
+	n.hurry(r)
+	n.pursue(r, sightings)
+}
 
 // pursue sends one order, and later asks after it, repeats it or cancels it.
 func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
@@ -233,6 +237,9 @@ func requestOf(r *ledger.Request) *record.Request {
 	if r.Acknowledge != ledger.Request_UNSTATED {
 		request.Acknowledge = strings.ToLower(r.Acknowledge.String())
 	}
+	if r.Urgent {
+		request.Priority = "urgent"
+	}
 	if r.Queue {
 		request.IfShort = "queue"
 	}
@@ -242,7 +249,7 @@ func requestOf(r *ledger.Request) *record.Request {
 func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	order := &record.Order{
 		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(), Spoiled: o.Spoiled.Word(),
-		Mandate: o.Mandate, LaneNumber: o.LaneNumber, AwaitsLoansFrom: o.AwaitedLenders(),
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber, PassedBy: o.Passed.GetBy(), AwaitsLoansFrom: o.AwaitedLenders(),
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}
 	if d := o.DataStanding(); o.State.Ended() {

@@ -62,6 +62,9 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 		}
 		g.queueLeft = queuedAtOnce
 		maps.DeleteFunc(g.queued, func(_ uint64, w *waiter) bool { return !w.waits(s.Ledger) })
+		for _, o := range s.Ledger.QueuedUrgent() {
+			g.takeUp(s, b, o)
+		}
 	}
 	if s.again(); len(b.todo) > 0 {
 		return
@@ -72,12 +75,18 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 			g.nextQueued = o.Serial
 			return
 		}
-		if g.queueLeft--; g.queued[o.Serial] == nil {
-			w := &waiter{serial: o.Serial, request: s.Ledger.Awaiting(o), sightings: o.Sightings, missing: o.Missing, lack: o.Lack}
-			g.queued[o.Serial], b.todo = w, append(b.todo, w)
-		}
+		g.queueLeft--
+		g.takeUp(s, b, o)
 	}
 	g.nextQueued, g.queueLeft = 0, 0
+}
+
+// takeUp has a queued order planned, unless it is being borrowed for already.
+func (g *background) takeUp(s *step, b *broker, o *ledger.Order) {
+	if g.queued[o.Serial] == nil {
+		w := &waiter{serial: o.Serial, request: s.Ledger.Awaiting(o), sightings: o.Sightings, missing: o.Missing, lack: o.Lack}
+		g.queued[o.Serial], b.todo = w, append(b.todo, w)
+	}
 }
 
 // lookAhead fills lenders' cushions again, and asks for what the forecast lacks. It takes one satellite at a tick.

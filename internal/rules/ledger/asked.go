@@ -16,7 +16,7 @@ import (
 // orOnLoans returns own, the first window on the nation's own quota, unless an order that moves the lane could run
 // earlier on what the nation has asked for, and either own is delayed or the nation is hungry in that hour.
 func (l *Ledger) orOnLoans(r *Request, first, own Placement, spent *effort) Placement {
-	if r.Target != nil || r.Acknowledge == Request_IN_TURN || !first.OnDeeds {
+	if r.Target != nil || r.Holds() || !first.OnDeeds {
 		return own
 	}
 	ln := &l.lanes[own.Satellite]

@@ -13,9 +13,14 @@ import (
 
 // SameOrder reports whether two requests differ in nothing but their attempts.
 func (r *Request) SameOrder(other *Request) bool {
-	if r.Attempt != other.Attempt {
-		r = decode(msg.Encode(r), new(Request))
-		r.Attempt = other.Attempt
+	inTurn := func(r *Request) bool { return r.Acknowledge == Request_IN_TURN }
+	leftOut := func(r *Request) bool { return r.Acknowledge == Request_UNSTATED || r.ByPolicy }
+	if inTurn(r) != inTurn(other) && !(leftOut(r) && leftOut(other)) { // the policy may change between a request and its retry
+		return false
+	}
+	if r.Attempt != other.Attempt || r.Acknowledge != other.Acknowledge || r.ByPolicy != other.ByPolicy {
+		r = r.clone()
+		r.Attempt, r.Acknowledge, r.ByPolicy = other.Attempt, other.Acknowledge, other.ByPolicy
 	}
 	return bytes.Equal(msg.Encode(r), msg.Encode(other))
 }

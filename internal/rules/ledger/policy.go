@@ -24,6 +24,15 @@ func DefaultPolicy() *Policy { return &Policy{RetentionS: 30 * dayS} }
 // may keep it.
 func (l *Ledger) Policy() *Policy { return l.totals.Policy }
 
+// complete returns a new request with the nation's default for its acknowledgment.
+func (p *Policy) complete(r *Request) *Request {
+	if r.Acknowledge == Request_UNSTATED && p.GetInTurn() {
+		r = r.clone()
+		r.Acknowledge, r.ByPolicy = Request_IN_TURN, true
+	}
+	return r
+}
+
 // Terms returns on what terms a nation lends, as it last published them.
 func (l *Ledger) Terms(nation int) *msg.Terms { return l.terms[nation] }
 
@@ -92,6 +101,10 @@ func (l *Ledger) setPolicy(given *Policy, by string) error {
 		ReservePercent: given.ReservePercent, RefusedPartners: given.RefusedPartners, RefusedSatellites: given.RefusedSatellites,
 		RetentionS: cmp.Or(given.RetentionS, old.RetentionS), Revision: old.Revision,
 	}
+	acknowledge := ""
+	if inTurn := cmp.Or(given.InTurn, old.InTurn); inTurn != nil && *inTurn {
+		p.InTurn, acknowledge = inTurn, ", orders acknowledged in turn"
+	}
 	if err := l.checkTerms(p.terms()); err != nil {
 		return err
 	}
@@ -104,8 +117,8 @@ func (l *Ledger) setPolicy(given *Policy, by string) error {
 		terms := p.terms()
 		l.setTerms(l.self, terms)
 		l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: terms}})
-		l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days",
-			p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS)
+		l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days%s",
+			p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS, acknowledge)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // Limits on a request.
@@ -88,6 +89,8 @@ func (r *Request) Range(now, horizonS int64) escrow.Run {
 	}
 	return allowed
 }
+
+func (r *Request) clone() *Request { return decode(msg.Encode(r), new(Request)) }
 
 // Budget is the energy and storage that a request needs.
 func (r *Request) Budget() charter.Budget {

@@ -16,6 +16,8 @@ const lacks = {
   behind_lane: 'behind the lane', lane_full: 'lane is full', no_key: 'no key', not_visible: 'too brief', revoked: 'revoked', uncleared: 'not cleared',
 };
 
+const laneWords = 'An order acknowledged now closes its satellite’s lane: later routine orders must run after it. In turn leaves the lane open. An urgent order goes ahead, and the others keep their windows.';
+
 // openDesk returns the function that picks a place. It tells scene what to mark.
 export function openDesk(root, parameters, scene, signal) {
   const number = (name, label, value, min, max, step) => field(label, h('input', { name, type: 'number', required: true, value, min, max, step }));
@@ -23,7 +25,8 @@ export function openDesk(root, parameters, scene, signal) {
   const angle = (name, label, placeholder, min, max) => field(label, h('input', { name, type: 'number', min, max, step: 'any', placeholder }));
   const request = form('request', values => pick([+values.lon, +values.lat]),
     number('lat', 'Latitude', parameters.lat, -90, 90, 'any'), number('lon', 'Longitude', parameters.lon, -180, 180, 'any'),
-    field('Acknowledge', select({ name: 'acknowledge' }, [['now', 'now'], ['in_turn', 'in turn']])),
+    field('Acknowledge', select({ name: 'acknowledge' }, [['', 'by policy'], ['now', 'now'], ['in_turn', 'in turn']])),
+    field('Priority', select({ name: 'priority' }, [['', 'routine'], ['urgent', 'urgent']])),
     number('duration_s', 'Seconds', 4, 1, 3600), optional('energy_j', 'Energy, J', '200 a second'), optional('storage_mb', 'Storage, MB', '100 a second'),
     field('Sensor', select({ name: 'sensor' }, [['', 'any'], ['optical', 'optical'], ['radar', 'radar']])),
     angle('min_sun_deg', 'Least sun, °', 10, 0, 90), angle('max_off_nadir_deg', 'Widest angle, °', 45, 1, 45),
@@ -33,11 +36,11 @@ export function openDesk(root, parameters, scene, signal) {
   const found = h('div.scroll', { id: 'opportunities' }), where = h('span.readout'), detail = h('section.panel.order', { hidden: true });
   const unanswered = h('div.outbox', { role: 'status' });
   tick(signal, 100, () => show(unanswered, outbox.describe()));
-  root.append(panel('desk', 'Task a place', [request, unanswered]), detail, panel('found', 'Opportunities', found, where));
+  root.append(panel('desk', 'Task a place', [request, h('p.hint', laneWords), unanswered]), detail, panel('found', 'Opportunities', found, where));
 
   let from, id = parameters.order, reach = firstReach;
   const inputs = request.elements;
-  const needs = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb', 'sensor', 'min_sun_deg', 'max_off_nadir_deg', 'prefer']
+  const needs = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb', 'sensor', 'min_sun_deg', 'max_off_nadir_deg', 'prefer', 'priority']
     .map(name => inputs[name]).filter(({ value }) => value).map(({ name, type, value }) => [name, type === 'number' ? +value : value]));
   const keep = () => remember('map', { lon: scene.target?.[0], lat: scene.target?.[1], order: id });
   const watch = followOrder(detail, signal, order => {
@@ -87,7 +90,7 @@ export function openDesk(root, parameters, scene, signal) {
     watch(null);
     const answer = await outbox.send({
       satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(),
-      acknowledge: inputs.acknowledge.value, if_short: inputs.if_short.value, note: inputs.note.value,
+      acknowledge: inputs.acknowledge.value || undefined, if_short: inputs.if_short.value, note: inputs.note.value,
     });
     if (answer) watch(answer.id);
     search();

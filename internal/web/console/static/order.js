@@ -26,6 +26,7 @@ export const mayHaveRun = order => ['no_record', 'cut_short'].includes(order.rea
 export const stateOf = order => [
   badge(order.state), mayHaveRun(order) && badge('doubt', order.ran === 'partly' ? 'ran partly' : 'may have run'), order.state === 'executed' && order.reason && badge('doubt', spaced(order.reason)),
   order.retryable && badge('doubt', 'for now'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.spoiled && badge('doubt', `spoiled: ${order.spoiled.replaceAll('_', ' ')}`), order.overdue && badge('overdue'),
+  order.priority === 'urgent' && badge('doubt', 'urgent'),
   order.satellite_silent && badge('lost', 'satellite silent'),
   order.data?.state === 'down' && badge('own', 'data down'), order.data?.state === 'lost' && badge('lost', 'data lost'),
 ];
@@ -58,10 +59,10 @@ export function followOrder(root, signal, onChange) {
 
   async function tryAgain() {
     const { target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt = 0 } = order;
-    const { sensor, min_sun_deg, max_off_nadir_deg, prefer } = order;
+    const { sensor, min_sun_deg, max_off_nadir_deg, prefer, priority } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    complaint = await post('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer }).then(() => null, failure);
+    complaint = await post('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority }).then(() => null, failure);
     hurry();
   }
 
@@ -112,6 +113,10 @@ function describe(order) {
       order.data && fact('Data', whereabouts(order.data)),
       order.attempt && fact('Tried again', plural(order.attempt, 'time')),
       fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
+      order.closes_lane_until && fact('Lane', `closed to routine orders until ${time(order.closes_lane_until)}`),
+      order.went_ahead_of && fact('Ahead of', `${plural(order.went_ahead_of, 'order')}, with no window changed`),
+      order.delayed_by && fact('Delayed', 'by ', orderLink({ id: order.delayed_by.order }), `. An urgent order could have started at ${time(order.delayed_by.could_start)}`),
+      order.passed && fact('Passed by', orderLink({ id: order.passed.by })),
       order.target && fact('Target', place(order.target)),
       order.view && fact('View', `${degrees(order.view.off_nadir_deg)} off nadir, with the sun at ${degrees(order.view.sun_elevation_deg)}`),
       limits(order) && fact('Limits', limits(order)),
