@@ -25,6 +25,7 @@ type Request struct {
 	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had, or a refusal would be retryable. Left out: refuse"`
 	Note        string      `json:"note,omitempty" doc:"Free text of at most 512 bytes, which never leaves the nation"`
 	Attempt     uint32      `json:"attempt,omitzero" doc:"To try a retryable refusal again, send the same order with a higher attempt. Any other order with the id is returned as it stands. Left out: 0"`
+	Replaces    []string    `json:"replaces,omitempty" doc:"The ids of up to 32 open orders, which are cancelled just if this one is granted, in the same commit. It can use what they free. A sealed one frees nothing, and may still run"`
 	Image
 
 	// An EnergyJ or StorageMB of 0 is left out, and so takes its default, unless these say that it is meant.
@@ -138,6 +139,11 @@ type Order struct {
 	WentAheadOf     int       `json:"went_ahead_of,omitzero" doc:"It is urgent, and so many orders were acknowledged again behind it"`
 	Passed          *Passed   `json:"passed,omitempty" doc:"It was acknowledged again, behind an urgent order"`
 
+	Replaces     []string `json:"replaces,omitempty"`
+	ReplacedBy   string   `json:"replaced_by,omitempty" doc:"The id of the order whose grant cancelled it, or asked its satellite to"`
+	AllOrNothing bool     `json:"all_or_nothing,omitzero" doc:"It came in such a batch, and can be sent again only with that"`
+	DryRun       bool     `json:"dry_run,omitzero" doc:"It is only what would happen, so it has no serial or lane number"`
+
 	AwaitsLoansFrom []int `json:"awaits_loans_from,omitempty" doc:"Lenders whose loans it was granted on, until all those are countersigned. That takes moments, and it is not sent up before"`
 
 	SatelliteSilent bool `json:"satellite_silent,omitzero" doc:"Its satellite has stopped answering, so it runs only if that comes back in time"`
@@ -184,9 +190,10 @@ type PassRef struct {
 // MaxBatch is the most requests that a Batch may hold.
 const MaxBatch = 1000
 
-// A Batch is several requests. Each is decided by itself, in turn.
+// A Batch is several requests. They are decided in turn.
 type Batch struct {
-	Orders []Request `json:"orders"`
+	Orders       []Request `json:"orders"`
+	AllOrNothing bool      `json:"all_or_nothing,omitzero" doc:"Grant them all in one commit, or refuse them all. There may then be at most 100"`
 }
 
 // Results answers a Batch, in the same order.
@@ -220,7 +227,7 @@ func (c *Client) Submit(ctx context.Context, request Request) (Order, error) {
 
 // SubmitBatch sends several orders in one request.
 func (c *Client) SubmitBatch(ctx context.Context, requests []Request) ([]Result, error) {
-	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/batches", body: Batch{requests}, bulk: true})
+	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/batches", body: Batch{Orders: requests}, bulk: true})
 	return answer.Results, err
 }
 

@@ -1,5 +1,5 @@
 /*
- * One lane, in which urgent orders pass others: internal/rules/ledger/urgent.go.
+ * One lane, in which urgent orders pass others, and any may replace another: urgent.go and replace.go in internal/rules/ledger.
  *
  * The satellite has the rules of wire 11, which know nothing of urgency (takeNew and takeRepeat in
  * internal/rules/onboard/command.go). Every version of every command that was ever sent to its present boot may
@@ -13,6 +13,7 @@
  *   SKIP_SEALED       only unsealed orders are acknowledged again
  *   NO_SLEW_AFTER     an urgent order leaves the next one no time to turn
  *   FREED_BUDGET      the budget of the passed orders counts as free while they are withdrawn
+ *   FREES_SEALED      a sealed order that is replaced frees its window at once
  *   FORGETS           the satellite takes a repeat with another number for a new command
  */
 
@@ -76,6 +77,12 @@ hidden byte fits, passes;
 #define passable(i) open(i)
 #endif
 
+#ifdef FREES_SEALED
+#define frees(i) (i == old)
+#else
+#define frees(i) (i == old && state[i] == GRANTED)
+#endif
+
 inline acknowledge(o) {
 	lastNumber++;
 	number[o] = lastNumber;
@@ -103,7 +110,7 @@ inline place(at, urgent) {
 	fits = at > now; passes = false; used = 0;
 	for (j : 0 .. N - 1) {
 		if
-		:: booked(j) ->
+		:: booked(j) && !frees(j) ->
 			fits = fits && !clashes(j, at);
 			passes = passes || number[j] != 0 && start[j] > at;
 			used = used + spends(j, at)
@@ -181,20 +188,25 @@ inline tick() {
 bool overlap, outOfOrder, overBudget, ranAfterItsEnd, outOfTurn;
 
 active [N] proctype order() {
-	byte n;
+	byte n, old; /* the order that it replaces, or itself for none */
 	bool urgent, inTurn;
 end:
 	do
 	:: atomic {
 		state[_pid] == NONE && (_pid == 0 || state[_pid - 1] != NONE) ->
-		select (n : 1 .. LAST); select (urgent : 0 .. 1); select (inTurn : 0 .. 1);
+		select (n : 1 .. LAST); select (urgent : 0 .. 1); select (inTurn : 0 .. 1); select (old : 0 .. _pid);
 		d_step {
 			place(n, urgent);
 			if
-			:: fits -> grant(_pid, n, inTurn); send()
+			:: fits && (old == _pid || open(old) && !cancelling[old]) ->
+				if
+				:: old != _pid -> cancel(old)
+				:: else
+				fi;
+				grant(_pid, n, inTurn); send()
 			:: else
 			fi;
-			n = 0; urgent = false; inTurn = false
+			n = 0; old = 0; urgent = false; inTurn = false
 		}
 	}
 	:: d_step { state[_pid] == GRANTED -> state[_pid] = SEALED; send(); skip }

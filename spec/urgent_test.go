@@ -11,6 +11,7 @@ func TestUrgentOrders(t *testing.T) {
 		{defines: "SKIP_SEALED", violates: "outOfTurn"},
 		{defines: "NO_SLEW_AFTER", violates: "overlap"},
 		{defines: "FREED_BUDGET BUDGET=1", violates: "overBudget"},
+		{defines: "FREES_SEALED", violates: "overlap"},
 		{defines: "FORGETS", violates: "assertion"},
 	})
 }

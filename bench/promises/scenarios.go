@@ -98,6 +98,8 @@ var scenarios = []Scenario{
 		Accord: three, Cores: 2, Drain: 14, Script: leftOut},
 	{Name: "urgent", About: "urgent orders pass others, sealed and on board too, through a cut, dead leaders and restarts of satellites",
 		Accord: three, Cores: 2, Drain: 32, Script: urgentOrders},
+	{Name: "changes", About: "orders replace others, in races too, and come in all-or-nothing batches, through the same faults",
+		Accord: three, Cores: 2, Drain: 32, Script: changedOrders},
 	{Name: "cut-short", About: "satellites are killed, paused or emptied in the middle of a long order",
 		Accord: three, Cores: 2, Drain: 32, Script: cutShort},
 	{Name: "new-key", About: "a nation is revoked and gets a new key, while one partner is away and another hears it only through others",

@@ -129,24 +129,25 @@ var urgentPlants = []Plant{
 	}},
 	{"urgent", "an order is passed by an urgent one that came before it", func(f *Facts) {
 		a, b := f.oneAfterAnother()
-		a.makeUrgent()
+		a.asSent().Priority = "urgent"
 		b.Final.Passed = &Passed{a.ID, 1}
 	}},
 	{"urgent", "an order keeps its acknowledgment ahead of an urgent one", func(f *Facts) {
 		a, _ := f.oneAfterAnother()
-		a.makeUrgent()
+		a.asSent().Priority = "urgent"
 		rewrite(a, func(o *Order) { o.Lane += 1e6 })
 	}},
 	{"urgent", "a satellite refuses an order for its number", func(f *Facts) { end(f.unrun(f.plain()), "expired", "out_of_order") }},
 	{"ack_order", "an urgent order runs ahead of an acknowledgment that stands", func(f *Facts) {
 		a, b := f.oneAfterAnother()
-		a.makeUrgent()
+		a.asSent().Priority = "urgent"
 		a.Tries[0].Call.Sent = b.Saved + 1
 	}},
 	{"saved", "a lane number rises, and nothing has passed", func(f *Facts) { f.plain().Final.Lane += 1e6 }},
 }
 
-func (l *Life) makeUrgent() {
+// asSent gives an order's request in the record, for a plant to change.
+func (l *Life) asSent() *Request {
 	requests := l.Tries[0].Call.Requests
-	requests[slices.IndexFunc(requests, func(r Request) bool { return r.ID == l.ID })].Priority = "urgent"
+	return &requests[slices.IndexFunc(requests, func(r Request) bool { return r.ID == l.ID })]
 }

@@ -170,7 +170,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 		return err
 	}
 	s := d.sheet()
-	s.row("order", fmt.Sprintf("%s (serial %d of %s)", o.ID, o.Serial, status.Name))
+	s.row("order", o.ID+wordIf(!o.DryRun, fmt.Sprintf(" (serial %d of %s)", o.Serial, status.Name)))
 	s.row("state", describeState(o))
 	if o.Ran != "" {
 		s.row("ran", o.Ran)
@@ -207,6 +207,12 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	if o.Passed != nil {
 		s.row("passed", "by the urgent order "+o.Passed.By+wordIf(o.Passed.Times > 1, fmt.Sprintf(", and %d times in all", o.Passed.Times)))
 	}
+	if o.Replaces != nil {
+		s.row("replaces", strings.Join(o.Replaces, ", ")+wordIf(o.Window == nil, "; nothing was cancelled"))
+	}
+	if o.ReplacedBy != "" {
+		s.row("replaced", "by "+o.ReplacedBy)
+	}
 	if o.Note != "" {
 		s.row("note", o.Note)
 	}
@@ -215,7 +221,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 
 // describeState is the state with whatever qualifies it, as in "expired (revoked)".
 func describeState(o client.Order) string {
-	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Spoiled != "", " spoiled:"+o.Spoiled) + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent"))
+	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Spoiled != "", " spoiled:"+o.Spoiled) + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent") + wordIf(o.DryRun, " dry_run"))
 	return string(o.State) + wordIf(len(remarks) > 0, " ("+strings.Join(remarks, ", ")+")")
 }
 

@@ -128,7 +128,7 @@ func TestATimeoutBoundsEachStepOfALongCommandAndNotTheWhole(t *testing.T) {
 			t.Error("the timeout runs while the file is written")
 		}
 	}()
-	err = d.submitFile(t.Context(), fmt.Sprint("/dev/fd/", read.Fd()))
+	err = d.submitFile(t.Context(), fmt.Sprint("/dev/fd/", read.Fd()), sending{})
 	if err == nil || !strings.Contains(err.Error(), "after 1 orders") || !strings.Contains(out.String(), "refused") {
 		t.Errorf("it ended with %v, and printed:\n%s", err, out.String())
 	}

@@ -21,7 +21,7 @@ func refusalsNameTheMissing(e *evidence, f *Finding) {
 		f.Judged++
 		if wrong := misnamed(x.Order); wrong != "" {
 			f.violate("%v %s", e.tell(s), wrong)
-		} else if partner, held := e.heldByTheSilent(s, x, lanes); held {
+		} else if partner, held := e.heldByTheSilent(s, x, lanes); held && !s.tied() {
 			f.violate("%v is final, though nation %d held its seconds and could not be asked", e.tell(s), partner)
 		} else if from := s.sent - promised; from > 0 && !e.Run.Shared && !stalls.touch(from, x.Answered) {
 			if wrong := e.blamesTheBlameless(s, x, from); wrong != "" {

@@ -99,7 +99,7 @@ func (h *holdings) newWindowSearch(fate *Fate) *windowSearch {
 	if !fate.Scored || x == nil || x.Order != nil && x.Order.State != record.Refused && x.Order.State != record.Queued {
 		return nil
 	}
-	if r := x.Request; h.lostLedger[fate.Nation] || r.DurationS <= 0 || r.EnergyJ < 0 || r.StorageMB < 0 {
+	if r := x.Request; h.lostLedger[fate.Nation] || fate.story.tied() || r.DurationS <= 0 || r.EnergyJ < 0 || r.StorageMB < 0 {
 		return nil
 	}
 	return &windowSearch{h, x.Request, fate.Nation, fate.story.sent, span{fate.story.sent - settled, x.Answered}}

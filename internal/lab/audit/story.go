@@ -25,6 +25,9 @@ type story struct {
 	ran  *onboard.Entry
 	done *onboard.Entry // its satellite's word that it ran to its end
 
+	replaced []*story // those that its request names; nil for one that nobody sent
+	batch    []*story // all of its all-or-nothing batch, if it is in one
+
 	request      *record.Request // the first that was sent
 	due, sent    time.Duration   // of that request; never for an order that nobody sent
 	late         time.Duration   // how far behind the load generator was with it
@@ -86,6 +89,7 @@ func (e *evidence) gatherStories() {
 			e.bySerial[serial{s.nation, s.last.Serial}] = s
 		}
 	}
+	e.gatherTies(func(nation int, id string) *story { return byID[key{nation, id}] })
 	for i := range e.SatelliteLog {
 		entry := &e.SatelliteLog[i]
 		if s := e.commanded(entry); s != nil {

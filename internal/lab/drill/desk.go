@@ -82,7 +82,7 @@ func (d *drill) observe(ctx context.Context, k *desk, replica int, a client.Atte
 func recordedOrder(o *client.Order) record.Order {
 	order := record.Order{
 		Nation: o.Nation, ID: o.ID, Serial: o.Serial, State: record.State(o.State), Reason: o.Reason, Spoiled: o.Spoiled,
-		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber, ReplacedBy: o.ReplacedBy,
 	}
 	if order.Ran = string(o.Ran); o.Started != nil {
 		order.Started = [2]int64{o.Started.Earliest.Unix(), o.Started.Latest.Unix()}

@@ -57,6 +57,8 @@ type Request struct {
 	Acknowledge string      `json:"acknowledge,omitempty"`
 	Priority    string      `json:"priority,omitempty"`
 	IfShort     string      `json:"if_short,omitempty"`
+	Replaces    []string    `json:"replaces,omitempty"`
+	Batch       uint64      `json:"batch,omitempty"` // the same for all of an all-or-nothing batch
 	Image
 }
 
@@ -87,6 +89,7 @@ type Order struct {
 	Mandate    uint32 `json:"mandate,omitempty"`
 	LaneNumber uint64 `json:"lane_number,omitempty"`
 	PassedBy   string `json:"passed_by,omitempty"` // the urgent order behind which it got that number, if any
+	ReplacedBy string `json:"replaced_by,omitempty"`
 
 	Started [2]int64 `json:"started,omitzero"` // the earliest and the latest, if it is not known to have run on time
 

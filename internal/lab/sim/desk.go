@@ -56,7 +56,10 @@ func (w *world) newID() string {
 
 func (n *nation) order() {
 	r, sightings := n.drawRequest(n.newID(), n.habit)
-	n.hurry(r)
+	if n.hurried() {
+		n.hurry(r)
+		n.change(r)
+	}
 	n.pursue(r, sightings)
 }
 
@@ -66,14 +69,11 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	n.sightings[id] = sightings
 	serve := func(answer func(ledger.Result)) {
-		// A replica searches as the request arrives, and by then a restore may have taken a satellite from its fleet.
-		seen := slices.DeleteFunc(slices.Clone(sightings), func(s *ledger.Sighting) bool { return int(s.Satellite) >= len(n.known()) })
-		n.sightings[id] = seen
-		admit := &ledger.Admit{Request: r, Sightings: seen[:min(len(seen), ledger.FewSightings)]}
-		if n.physical() && r.Target != nil {
-			admit = control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
+		if r.Batch != 0 {
+			n.submitTogether(r, answer)
+		} else {
+			n.submit(n.admitOf(r, sightings), answer)
 		}
-		n.submit(admit, answer)
 	}
 	n.call(submit, serve)
 
@@ -95,6 +95,17 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 			})
 		})
 	}
+}
+
+func (n *nation) admitOf(r *ledger.Request, sightings []*ledger.Sighting) *ledger.Admit {
+	// A replica searches as the request arrives, and by then a restore may have taken a satellite from its fleet.
+	seen := slices.DeleteFunc(slices.Clone(sightings), func(s *ledger.Sighting) bool { return int(s.Satellite) >= len(n.known()) })
+	n.sightings[r.Id] = seen
+	admit := &ledger.Admit{Request: r, Sightings: seen[:min(len(seen), ledger.FewSightings)]}
+	if n.physical() && r.Target != nil {
+		admit = control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
+	}
+	return admit
 }
 
 func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sighting) {
@@ -136,7 +147,11 @@ func (n *nation) submit(admit *ledger.Admit, answer func(ledger.Result)) {
 	if r := admit.Request; r.Target == nil && r.Check(n.ledger.Charter()) == nil && n.archive().Find(r.Id) == nil {
 		n.replicas[0].step(control.Coming{Request: r})
 	}
-	n.propose(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}, func(r ledger.Result) {
+	n.decide(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}, answer)
+}
+
+func (n *nation) decide(command *ledger.Command, answer func(ledger.Result)) {
+	n.propose(command, func(r ledger.Result) {
 		if r.Waits != 0 {
 			n.released[r.Waits] = append(n.released[r.Waits], answer)
 		} else {
@@ -224,6 +239,7 @@ func (n *nation) giveByHand(receiver int) {
 func requestOf(r *ledger.Request) *record.Request {
 	request := &record.Request{
 		NotBefore: r.NotBefore, NotAfter: r.NotAfter, DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb,
+		Replaces: r.Replaces, Batch: r.Batch,
 	}
 	if r.Target != nil {
 		request.Target = &[2]float64{r.Target.LonDeg, r.Target.LatDeg}
@@ -249,7 +265,7 @@ func requestOf(r *ledger.Request) *record.Request {
 func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	order := &record.Order{
 		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(), Spoiled: o.Spoiled.Word(),
-		Mandate: o.Mandate, LaneNumber: o.LaneNumber, PassedBy: o.Passed.GetBy(), AwaitsLoansFrom: o.AwaitedLenders(),
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber, PassedBy: o.Passed.GetBy(), ReplacedBy: o.ReplacedBy, AwaitsLoansFrom: o.AwaitedLenders(),
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}
 	if d := o.DataStanding(); o.State.Ended() {

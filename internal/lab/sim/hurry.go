@@ -5,7 +5,8 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 )
 
-// From firstHurriedSeed on, the desks of every third run also send urgent orders. The seeds before it give the runs that they always did.
+// From firstHurriedSeed on, the desks of every third run also send urgent orders, replacements and all-or-nothing batches.
+// The seeds before it give the runs that they always did.
 const firstHurriedSeed = 3_000_000
 
 func (w *world) hurried() bool {
@@ -15,7 +16,6 @@ func (w *world) hurried() bool {
 // hurry makes some orders urgent, and has some others close their lanes far ahead, so that there is something to pass.
 func (n *nation) hurry(r *ledger.Request) {
 	switch {
-	case !n.hurried():
 	case n.chance(0.4):
 		r.Urgent = true
 	case r.NotBefore > n.mission()+escrow.HourS && n.chance(0.3):

@@ -10,6 +10,10 @@ var hurriedBugs = []bug{{
 	name: "sealed orders are not acknowledged again", file: "ledger/urgent.go",
 	old: "booking.inLine", new: "booking.unsealed",
 	foundBy: []string{"acknowledgment_order"},
+}, {
+	name: "a replaced order ends without its satellite's word", file: "ledger/replace.go",
+	old: "l.cancelOpen(o, by)", new: "l.move(o, msg.State_CANCELLED, &Event{By: by})",
+	foundBy: []string{"endings_are_true"},
 }}
 
 func TestAFewSeedsWithUrgentOrders(t *testing.T) {

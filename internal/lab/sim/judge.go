@@ -71,6 +71,7 @@ func (n *nation) readOrders() {
 		n.record.Orders = append(n.record.Orders, *n.orderOf(o))
 		n.Tally[strings.TrimSpace("orders "+o.State.Word()+" "+o.Reason.Word())]++
 		n.tallyPassing(o)
+		n.tallyChange(o)
 		if data := o.DataStanding(); data.State != "" && o.State == msg.State_EXECUTED {
 			n.Tally["executed orders with data "+data.State]++
 		}

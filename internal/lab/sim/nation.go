@@ -55,6 +55,8 @@ type nation struct {
 	ballotTimer  sequence.Timer
 	rulingsSeen  map[msg.Digest]bool
 	formerClaims [][]byte // its log of claims just before it was restored
+
+	drawn []*ledger.Request // by its desks, if they are hurried
 }
 
 type proposal struct {

@@ -19,7 +19,7 @@ func (l *Ledger) orOnLoans(r *Request, first, own Placement, spent *effort) Plac
 	if r.Target != nil || r.Holds() || !first.OnDeeds {
 		return own
 	}
-	ln := &l.lanes[own.Satellite]
+	ln := l.laneFor(r, own.Satellite)
 	p := l.placeOn(ln, r, escrow.Run{Start: first.Start, End: own.Start + r.DurationS - 1}, askedQuota, spent)
 	if p.Reason != msg.Reason_NO_REASON || own.Start < l.DelayedFrom(r, nil) && !l.hungry(ln, p.Start/escrow.HourS) {
 		return own

@@ -33,7 +33,7 @@ func (l *Ledger) strands(r *Request, sightings []*Sighting, p Placement) bool {
 
 // RestsOnGift reports whether a window would take quota that the nation holds, and has not asked for.
 func (l *Ledger) RestsOnGift(r *Request, satellite int, window escrow.Run) bool {
-	ln, first, claim := &l.lanes[satellite], window.Start/escrow.HourS, l.ClaimOf(satellite, window)
+	ln, first, claim := l.laneFor(r, satellite), window.Start/escrow.HourS, l.ClaimOf(satellite, window)
 	for hour := claim.Start / escrow.HourS; hour*escrow.HourS < claim.End; hour++ {
 		if l.timeOf(askedQuota, ln, hour).Within(claim).Len() < l.freeTime(ln, hour).Within(claim).Len() {
 			return true

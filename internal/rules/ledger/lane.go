@@ -33,6 +33,7 @@ type lane struct {
 	closed      escrow.Runs             // by its pilot's blackouts
 	unseen      []Contact               // those that its orbit rules out, by start
 	doubts      uint64                  // see Ledger.DoubtsOn
+	supposed    []Supposition           // only in a copy; see rehearsal.go
 
 	unconfirmed int // bookings that are not on board yet
 	// These bounds spare a tick from walking all the bookings. No booking starts before bookedFrom,

@@ -157,6 +157,7 @@ type Request struct {
 	Urgent        bool                   `protobuf:"varint,780,opt,name=urgent,proto3" json:"urgent,omitempty"`                             // it may pass earlier orders of its lane
 	Replaces      []string               `protobuf:"bytes,781,rep,name=replaces,proto3" json:"replaces,omitempty"`                          // the ids of orders that end if it is granted, in the same commit
 	ByPolicy      bool                   `protobuf:"varint,782,opt,name=by_policy,json=byPolicy,proto3" json:"by_policy,omitempty"`         // its desk left acknowledge out, and the nation's policy has filled that in
+	Batch         uint64                 `protobuf:"fixed64,783,opt,name=batch,proto3" json:"batch,omitempty"`                              // if it is in an all-or-nothing batch: a digest of that batch's ids
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +309,13 @@ func (x *Request) GetByPolicy() bool {
 		return x.ByPolicy
 	}
 	return false
+}
+
+func (x *Request) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
 }
 
 // An Image says what would make a picture useful. A limit that is the default is left out.
@@ -581,7 +589,8 @@ type Order struct {
 	DisplacedTo   uint64  `protobuf:"varint,580,opt,name=displaced_to,json=displacedTo,proto3" json:"displaced_to,omitempty"`
 	WentAheadOf   uint32  `protobuf:"varint,780,opt,name=went_ahead_of,json=wentAheadOf,proto3" json:"went_ahead_of,omitempty"` // how many acknowledged orders it passed, as it was granted
 	Passed        *Passed `protobuf:"bytes,781,opt,name=passed,proto3" json:"passed,omitempty"`
-	Delayed       *Advice `protobuf:"bytes,782,opt,name=delayed,proto3" json:"delayed,omitempty"` // if its lane kept it from a much earlier window: when that was, and behind which order
+	Delayed       *Advice `protobuf:"bytes,782,opt,name=delayed,proto3" json:"delayed,omitempty"`                         // if its lane kept it from a much earlier window: when that was, and behind which order
+	ReplacedBy    string  `protobuf:"bytes,783,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // the id of the order whose grant cancelled it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +842,13 @@ func (x *Order) GetDelayed() *Advice {
 	return nil
 }
 
+func (x *Order) GetReplacedBy() string {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return ""
+}
+
 // Passed says that an order's acknowledgment has been withdrawn and given again, behind an urgent order.
 type Passed struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,6 +1087,7 @@ type Advice struct {
 	ClearFrom     int64                  `protobuf:"varint,3,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`         // for UNCLEARED: if its range begins earlier, the first time that enough witnesses have a record of
 	NextLight     int64                  `protobuf:"varint,600,opt,name=next_light,json=nextLight,proto3" json:"next_light,omitempty"`       // for NO_LIGHT: as in a Darkness
 	UrgentStart   int64                  `protobuf:"varint,780,opt,name=urgent_start,json=urgentStart,proto3" json:"urgent_start,omitempty"` // the window that it would have had on what the nation holds, if it were urgent; 0 if none
+	DueTo         string                 `protobuf:"bytes,781,opt,name=due_to,json=dueTo,proto3" json:"due_to,omitempty"`                    // the id of another order that is the cause of its refusal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1155,13 @@ func (x *Advice) GetUrgentStart() int64 {
 		return x.UrgentStart
 	}
 	return 0
+}
+
+func (x *Advice) GetDueTo() string {
+	if x != nil {
+		return x.DueTo
+	}
+	return ""
 }
 
 // An Event is one step in an order's history.
@@ -1291,7 +1315,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xd4\x04\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xeb\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1313,7 +1337,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x05image\x18\xd8\x04 \x01(\v2\x14.boreal.ledger.ImageR\x05image\x12\x17\n" +
 	"\x06urgent\x18\x8c\x06 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\breplaces\x18\x8d\x06 \x03(\tR\breplaces\x12\x1c\n" +
-	"\tby_policy\x18\x8e\x06 \x01(\bR\bbyPolicy\"1\n" +
+	"\tby_policy\x18\x8e\x06 \x01(\bR\bbyPolicy\x12\x15\n" +
+	"\x05batch\x18\x8f\x06 \x01(\x06R\x05batch\"1\n" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
@@ -1335,7 +1360,11 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
+<<<<<<< HEAD
 	"\x03end\x18\x03 \x01(\x03R\x03end\"\xc3\t\n" +
+=======
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xc0\t\n" +
+>>>>>>> 8bc8eac4 (Add replacements, all-or-nothing batches and dry runs)
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1372,7 +1401,9 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedTo\x12#\n" +
 	"\rwent_ahead_of\x18\x8c\x06 \x01(\rR\vwentAheadOf\x12.\n" +
 	"\x06passed\x18\x8d\x06 \x01(\v2\x15.boreal.ledger.PassedR\x06passed\x120\n" +
-	"\adelayed\x18\x8e\x06 \x01(\v2\x15.boreal.ledger.AdviceR\adelayedB\x10\n" +
+	"\adelayed\x18\x8e\x06 \x01(\v2\x15.boreal.ledger.AdviceR\adelayed\x12 \n" +
+	"\vreplaced_by\x18\x8f\x06 \x01(\tR\n" +
+	"replacedByB\x10\n" +
 	"\x0e_off_nadir_degB\f\n" +
 	"\n" +
 	"_queued_on\"Z\n" +
@@ -1397,7 +1428,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\aholders\x18\xf4\x03 \x03(\x05R\aholders\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
-	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\xaf\x01\n" +
+	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\xc7\x01\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
@@ -1406,7 +1437,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"clear_from\x18\x03 \x01(\x03R\tclearFrom\x12\x1e\n" +
 	"\n" +
 	"next_light\x18\xd8\x04 \x01(\x03R\tnextLight\x12\"\n" +
-	"\furgent_start\x18\x8c\x06 \x01(\x03R\vurgentStart\"\xd3\x02\n" +
+	"\furgent_start\x18\x8c\x06 \x01(\x03R\vurgentStart\x12\x16\n" +
+	"\x06due_to\x18\x8d\x06 \x01(\tR\x05dueTo\"\xd3\x02\n" +
 	"\x05Event\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.boreal.ledger.Event.KindR\x04kind\x12#\n" +
 	"\x05state\x18\x02 \x01(\x0e2\r.boreal.StateR\x05state\x12\x0e\n" +

@@ -51,6 +51,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Batch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Batch))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xf9
+	}
 	if m.ByPolicy {
 		i--
 		if m.ByPolicy {
@@ -427,6 +435,15 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReplacedBy) > 0 {
+		i -= len(m.ReplacedBy)
+		copy(dAtA[i:], m.ReplacedBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedBy)))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.Delayed != nil {
 		size, err := m.Delayed.MarshalToSizedBufferVT(dAtA[:i])
@@ -1040,6 +1057,15 @@ func (m *Advice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DueTo) > 0 {
+		i -= len(m.DueTo)
+		copy(dAtA[i:], m.DueTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DueTo)))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.UrgentStart != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UrgentStart))
 		i--
@@ -1260,6 +1286,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ByPolicy {
 		n += 3
 	}
+	if m.Batch != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1462,6 +1491,10 @@ func (m *Order) SizeVT() (n int) {
 		l = m.Delayed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.ReplacedBy)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1591,6 +1624,10 @@ func (m *Advice) SizeVT() (n int) {
 	}
 	if m.UrgentStart != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UrgentStart))
+	}
+	l = len(m.DueTo)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2074,6 +2111,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByPolicy = bool(v != 0)
+		case 783:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Batch", wireType)
+			}
+			m.Batch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Batch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3337,6 +3384,38 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 783:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4349,6 +4428,38 @@ func (m *Advice) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 781:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DueTo = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

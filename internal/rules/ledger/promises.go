@@ -88,7 +88,7 @@ func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
 // grantOnPromise grants a window that the nation lacks the quota for, if it would have that once some promised deeds count.
 func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Order) {
 	offer := l.outcome.offer
-	if d.Promised == nil || offer == nil || !l.InEpoch(offer.under) {
+	if d.Promised == nil || r.Batch != 0 || offer == nil || !l.InEpoch(offer.under) {
 		return nil
 	}
 	ln, needed := &l.lanes[d.Within.GetSatellite()], l.neededOf(offer, r, d)
@@ -125,7 +125,7 @@ func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Orde
 // neededOf picks the promised deeds that bring a window's seconds or a budget that it lacks, and those that come before them.
 // So an order hangs on no lender that it doesn't need.
 func (l *Ledger) neededOf(offer *offer, r *Request, d *Decide) (needed []offered) {
-	ln := &l.lanes[d.Within.GetSatellite()]
+	ln := l.laneFor(r, int(d.Within.GetSatellite()))
 	claim := ln.claim(escrow.Run{Start: d.Start, End: d.Start + r.DurationS})
 	lacking, lenders := escrow.Excess(r.Budget(), l.freeBudget(ln, d.Start/escrow.HourS)), map[source]bool{}
 	for _, deed := range slices.Backward(offer.deeds) {

@@ -60,7 +60,7 @@ func (r *Request) Check(c *charter.Charter) error {
 	case r.Acknowledge < Request_UNSTATED || r.Acknowledge > Request_IN_TURN:
 		return invalid("acknowledge", "give now or in_turn")
 	}
-	return cmp.Or(r.checkImage(), r.checkFleet(c))
+	return cmp.Or(r.checkImage(), r.checkFleet(c), r.checkReplaces())
 }
 
 func checkName(field, name string) error {

@@ -28,6 +28,11 @@ func (ln *lane) closedTo(r *Request) int64 {
 // Holds reports whether a request's grant is sure to leave the lane as it is.
 func (r *Request) Holds() bool { return r.Acknowledge == Request_IN_TURN && !r.Urgent }
 
+// waitsItsTurn reports whether a new grant is held. One that passes others can't be, since held orders come last in a lane.
+func (o *Order) waitsItsTurn() bool {
+	return o.Request.Acknowledge == Request_IN_TURN && o.WentAheadOf == 0
+}
+
 // passings has, by satellite, the earliest window that has passed others in the present batch.
 type passings map[int]int64
 
@@ -99,7 +104,7 @@ func (l *Ledger) laneDelay(r *Request, sightings []*Sighting, start int64) *Advi
 		sightings = l.waitlist.byID[r.Id].Sightings
 	}
 	if ln, sooner := l.ifUrgent(r, sightings, start-delayedS); ln != nil {
-		return &Advice{CouldStart: sooner, BehindOrder: l.order(ln.last().serial).Request.Id}
+		return &Advice{CouldStart: sooner, BehindOrder: l.lastIn(ln)}
 	}
 	return nil
 }

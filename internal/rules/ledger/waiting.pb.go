@@ -127,6 +127,8 @@ type Waiting struct {
 	After         uint64                 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`                                     // the turn of the order that must be decided first, if any
 	Short         bool                   `protobuf:"varint,6,opt,name=short,proto3" json:"short,omitempty"`                                     // it lacked quota on the satellite that it names
 	AllSightings  bool                   `protobuf:"varint,600,opt,name=all_sightings,json=allSightings,proto3" json:"all_sightings,omitempty"` // its range has no others
+	Freed         []*Freed               `protobuf:"bytes,780,rep,name=freed,proto3" json:"freed,omitempty"`
+	Together      *Together              `protobuf:"bytes,781,opt,name=together,proto3" json:"together,omitempty"` // if it waits on behalf of such a batch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,151 @@ func (x *Waiting) GetAllSightings() bool {
 	return false
 }
 
+func (x *Waiting) GetFreed() []*Freed {
+	if x != nil {
+		return x.Freed
+	}
+	return nil
+}
+
+func (x *Waiting) GetTogether() *Together {
+	if x != nil {
+		return x.Together
+	}
+	return nil
+}
+
+// Freed names a booking that a grant would cancel.
+type Freed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Start         int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Freed) Reset() {
+	*x = Freed{}
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freed) ProtoMessage() {}
+
+func (x *Freed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freed.ProtoReflect.Descriptor instead.
+func (*Freed) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Freed) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Freed) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *Freed) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+// Together takes a desk's orders, and grants all of them or none. See together.go.
+type Together struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Orders []*Admit               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	// The ledger fills in the rest, while the batch waits.
+	Turn          uint64      `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`      // under which its desk is answered
+	Windows       []*Sighting `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"` // that its first orders could have. The next one is being decided
+	Rounds        uint32      `protobuf:"varint,4,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Together) Reset() {
+	*x = Together{}
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Together) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Together) ProtoMessage() {}
+
+func (x *Together) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Together.ProtoReflect.Descriptor instead.
+func (*Together) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Together) GetOrders() []*Admit {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *Together) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Together) GetWindows() []*Sighting {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+func (x *Together) GetRounds() uint32 {
+	if x != nil {
+		return x.Rounds
+	}
+	return 0
+}
+
 // Decide proposes the outcome of an order that waits.
 type Decide struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -232,7 +379,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +391,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +404,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{2}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Decide) GetTurn() uint64 {
@@ -335,7 +482,7 @@ type Darkness struct {
 
 func (x *Darkness) Reset() {
 	*x = Darkness{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +494,7 @@ func (x *Darkness) String() string {
 func (*Darkness) ProtoMessage() {}
 
 func (x *Darkness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +507,7 @@ func (x *Darkness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Darkness.ProtoReflect.Descriptor instead.
 func (*Darkness) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Darkness) GetNextLight() int64 {
@@ -382,7 +529,7 @@ type Restate struct {
 
 func (x *Restate) Reset() {
 	*x = Restate{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +541,7 @@ func (x *Restate) String() string {
 func (*Restate) ProtoMessage() {}
 
 func (x *Restate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +554,7 @@ func (x *Restate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restate.ProtoReflect.Descriptor instead.
 func (*Restate) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{4}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Restate) GetSerial() uint64 {
@@ -443,7 +590,7 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\rmust_not_wait\x18\xc4\x04 \x01(\bR\vmustNotWait\x122\n" +
 	"\bsearched\x18\xd8\x04 \x01(\v2\x15.boreal.ledger.BoundsR\bsearched\x124\n" +
 	"\bdarkness\x18\xd9\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12\x11\n" +
-	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\"\xe8\x01\n" +
+	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\"\xcb\x02\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
@@ -451,7 +598,22 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05short\x18\x06 \x01(\bR\x05short\x12$\n" +
+<<<<<<< HEAD
 	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\xfb\x02\n" +
+=======
+	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\x12+\n" +
+	"\x05freed\x18\x8c\x06 \x03(\v2\x14.boreal.ledger.FreedR\x05freed\x124\n" +
+	"\btogether\x18\x8d\x06 \x01(\v2\x17.boreal.ledger.TogetherR\btogether\"S\n" +
+	"\x05Freed\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
+	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x97\x01\n" +
+	"\bTogether\x12,\n" +
+	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.AdmitR\x06orders\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\x121\n" +
+	"\awindows\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\awindows\x12\x16\n" +
+	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"\xd6\x02\n" +
+>>>>>>> 8bc8eac4 (Add replacements, all-or-nothing batches and dry runs)
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
@@ -482,10 +644,11 @@ func file_internal_rules_ledger_waiting_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_waiting_proto_rawDescData
 }
 
-var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Admit)(nil),    // 0: boreal.ledger.Admit
 	(*Waiting)(nil),  // 1: boreal.ledger.Waiting
+<<<<<<< HEAD
 	(*Decide)(nil),   // 2: boreal.ledger.Decide
 	(*Darkness)(nil), // 3: boreal.ledger.Darkness
 	(*Restate)(nil),  // 4: boreal.ledger.Restate
@@ -516,6 +679,41 @@ var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
+=======
+	(*Freed)(nil),    // 2: boreal.ledger.Freed
+	(*Together)(nil), // 3: boreal.ledger.Together
+	(*Decide)(nil),   // 4: boreal.ledger.Decide
+	(*Darkness)(nil), // 5: boreal.ledger.Darkness
+	(*Restate)(nil),  // 6: boreal.ledger.Restate
+	(*Request)(nil),  // 7: boreal.ledger.Request
+	(*Sighting)(nil), // 8: boreal.ledger.Sighting
+	(*Bounds)(nil),   // 9: boreal.ledger.Bounds
+	(*Promised)(nil), // 10: boreal.ledger.Promised
+	(*Missing)(nil),  // 11: boreal.ledger.Missing
+}
+var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
+	7,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
+	8,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
+	5,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
+	7,  // 4: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
+	8,  // 5: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
+	2,  // 6: boreal.ledger.Waiting.freed:type_name -> boreal.ledger.Freed
+	3,  // 7: boreal.ledger.Waiting.together:type_name -> boreal.ledger.Together
+	0,  // 8: boreal.ledger.Together.orders:type_name -> boreal.ledger.Admit
+	8,  // 9: boreal.ledger.Together.windows:type_name -> boreal.ledger.Sighting
+	8,  // 10: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
+	10, // 11: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
+	8,  // 12: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	11, // 13: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	5,  // 14: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	11, // 15: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
+>>>>>>> 8bc8eac4 (Add replacements, all-or-nothing batches and dry runs)
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
@@ -531,7 +729,7 @@ func file_internal_rules_ledger_waiting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_waiting_proto_rawDesc), len(file_internal_rules_ledger_waiting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

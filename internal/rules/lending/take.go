@@ -58,6 +58,7 @@ func (m *Market) Asked(from Source, want Want) {
 // Take removes a booking's quota from the market, and adds to wants what lenders have yet to be asked for.
 // The nation and those lenders must cover the booking.
 func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
+	defer m.suppose(b.Demand)()
 	slots := b.Slots()
 	for _, slot := range slots {
 		m.takeTime(slot, b, lenders, wants)

@@ -5,6 +5,7 @@ import { field, form, h, panel, select, show, table } from './dom.js';
 import { mayTask, now, remember, seconds, stamp, tick } from './live.js';
 import { followOrder } from './order.js';
 import * as outbox from './outbox.js';
+import { openSet } from './set.js';
 import { badge, degrees, place, satelliteLink, spaced, time } from './words.js';
 
 const firstReach = { rows: 40, spanS: 12 * 3600, words: 'in the next 12 hours' };
@@ -31,12 +32,14 @@ export function openDesk(root, parameters, scene, signal) {
     field('Sensor', select({ name: 'sensor' }, [['', 'any'], ['optical', 'optical'], ['radar', 'radar']])),
     angle('min_sun_deg', 'Least sun, °', 10, 0, 90), angle('max_off_nadir_deg', 'Widest angle, °', 45, 1, 45),
     field('Prefer', select({ name: 'prefer' }, [['', 'earliest'], ['best_angle', 'best angle']])),
+    field('Replaces', h('input', { name: 'replaces', placeholder: 'orders’ ids', autocomplete: 'off' })),
     field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' })),
     field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), h('button', 'Search'));
   const found = h('div.scroll', { id: 'opportunities' }), where = h('span.readout'), detail = h('section.panel.order', { hidden: true });
   const unanswered = h('div.outbox', { role: 'status' });
+  const set = h('div.outbox.set', { role: 'status' }), addToSet = openSet(set, () => search());
   tick(signal, 100, () => show(unanswered, outbox.describe()));
-  root.append(panel('desk', 'Task a place', [request, h('p.hint', laneWords), unanswered]), detail, panel('found', 'Opportunities', found, where));
+  root.append(panel('desk', 'Task a place', [request, h('p.hint', laneWords), unanswered, set]), detail, panel('found', 'Opportunities', found, where));
 
   let from, id = parameters.order, reach = firstReach;
   const inputs = request.elements;
@@ -61,7 +64,7 @@ export function openDesk(root, parameters, scene, signal) {
     const longestS = briefer.reduce((most, o) => Math.max(most, seconds(o.end) - seconds(o.start)), 0);
     const none = longestS ? `Imagers see this place for at most ${longestS} s at a time ${asked.words}. Ask for fewer seconds.`
       : `No imager sees this place ${asked.words}.${wanted.sensor === 'optical' ? ' An optical one needs the sun, and radar doesn’t.' : ''}`;
-    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
+    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', '', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
       h('p.empty.more', hasMore ? `These are the first ${asked.rows}. ` : opportunities.length > 0 && `There are no more ${asked.words}. `,
         (hasMore || asked === firstReach) && h('button', { onclick: lookFurther }, 'Look further')));
     // The soonest are often out of reach. Start just above the first that isn't.
@@ -82,16 +85,29 @@ export function openDesk(root, parameters, scene, signal) {
       h('td', badge(o.availability, o.availability === 'none' && lack ? lack : availabilities[o.availability])),
       h('td.number', mayTask() && h('button', {
         onclick: () => order(o, target), 'aria-label': `Order at ${time(o.start)}, ${availabilities[o.availability]}`,
-      }, o.availability === 'none' ? 'Try' : 'Order')));
+      }, o.availability === 'none' ? 'Try' : 'Order')),
+      h('td.add', mayTask() && h('button', {
+        onclick: () => add(o, target),
+        title: 'Add to a set, for a dry run or to order all or none', 'aria-label': `Add ${time(o.start)} to the set`,
+      }, '+')));
+  }
+
+  const requestFor = (o, target) => ({
+    satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(), replaces: inputs.replaces.value.match(/[^\s,]+/g) ?? undefined,
+    acknowledge: inputs.acknowledge.value || undefined, if_short: inputs.if_short.value, note: inputs.note.value,
+  });
+
+  function add(o, target) {
+    if (!request.reportValidity()) return;
+    watch(null);
+    addToSet(requestFor(o, target));
   }
 
   async function order(o, target) {
     if (!request.reportValidity()) return;
     watch(null);
-    const answer = await outbox.send({
-      satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(),
-      acknowledge: inputs.acknowledge.value || undefined, if_short: inputs.if_short.value, note: inputs.note.value,
-    });
+    const answer = await outbox.send(requestFor(o, target));
+    if (answer?.window) inputs.replaces.value = '';
     if (answer) watch(answer.id);
     search();
   }

@@ -59,10 +59,10 @@ export function followOrder(root, signal, onChange) {
 
   async function tryAgain() {
     const { target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt = 0 } = order;
-    const { sensor, min_sun_deg, max_off_nadir_deg, prefer, priority } = order;
+    const { sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    complaint = await post('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority }).then(() => null, failure);
+    complaint = await post('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces }).then(() => null, failure);
     hurry();
   }
 
@@ -71,7 +71,7 @@ export function followOrder(root, signal, onChange) {
     show(root,
       h('header', h('h2', 'Order'), h('span.readout.id', id),
         order && mayTask() && !endings.includes(order.state) && !order.cancelling && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
-        order?.retryable && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
+        order?.retryable && !order.all_or_nothing && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
         h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×')),
       h('div.scroll', complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order)));
   }
@@ -117,6 +117,8 @@ function describe(order) {
       order.went_ahead_of && fact('Ahead of', `${plural(order.went_ahead_of, 'order')}, with no window changed`),
       order.delayed_by && fact('Delayed', 'by ', orderLink({ id: order.delayed_by.order }), `. An urgent order could have started at ${time(order.delayed_by.could_start)}`),
       order.passed && fact('Passed by', orderLink({ id: order.passed.by })),
+      order.replaces && fact(order.window ? 'Replaces' : 'Would replace', order.replaces.map(id => [orderLink({ id }), ' '])),
+      order.replaced_by && fact('Replaced by', orderLink({ id: order.replaced_by })),
       order.target && fact('Target', place(order.target)),
       order.view && fact('View', `${degrees(order.view.off_nadir_deg)} off nadir, with the sun at ${degrees(order.view.sun_elevation_deg)}`),
       limits(order) && fact('Limits', limits(order)),

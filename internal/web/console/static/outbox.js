@@ -7,11 +7,12 @@ import { satelliteName, sentence, time } from './words.js';
 
 const entries = new Set();
 
+export const newID = () => `console-${Array.from(crypto.getRandomValues(new Uint8Array(6)), byte => byte.toString(16).padStart(2, '0')).join('')}`;
+
 // send returns the order as it was saved. Without one it returns nothing, and describe says why until the next is sent.
 export async function send(request) {
   for (const entry of entries) if (entry.over) entries.delete(entry);
-  const id = `console-${Array.from(crypto.getRandomValues(new Uint8Array(6)), byte => byte.toString(16).padStart(2, '0')).join('')}`;
-  const entry = { body: { id, ...request }, secret: token.get(), trouble: null, over: false };
+  const entry = { body: { id: newID(), ...request }, secret: token.get(), trouble: null, over: false };
   entries.add(entry);
   const order = await deliver(entry);
   entry.over = true;
