@@ -38,6 +38,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [an-old-copy-keeps-quiet](an-old-copy-keeps-quiet.md): a restored nation publishes nothing that would halt its newer disks.
 - [a-stalled-replica](a-stalled-replica.md): its own pause is no sign that it is cut off; starvation still is.
 - [holes-in-a-store](holes-in-a-store.md): a store can open with writes missing, so each batch is tallied.
+- [resuming-a-watch](resuming-a-watch.md): each batch leaves the numbers of the orders that it changed, for a day.
 - [room-on-disk](room-on-disk.md): Pebble reserves no room, and a partner can fill only its own.
 - [a-month-of-history](a-month-of-history.md): lists over a month needed indexes by day, and a checkpoint is shown to be a snapshot.
 

@@ -81,6 +81,8 @@ func explain(err error) *problem {
 		return errRevokedToken
 	case is(ledger.ErrNotFound):
 		return notFound.say("%v", err)
+	case is(ledger.ErrNewsGone):
+		return gone.say("%v; watch afresh, and list the orders to catch up", err)
 	case is(ledger.ErrNoRoomForToken):
 		return overloaded.say("%v; send it with another token, or have the retention shortened", err)
 	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrStalled, ledger.ErrNoRoom, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrCannotSetTime, ledger.ErrPolicyChanged, escrow.ErrTooManyDeeds):

@@ -59,6 +59,7 @@ const (
 	replanPrefix         = 'M' // hour, nation, satellite: Replan
 	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
 	unseenPrefix         = '#' // satellite: a Recheck, with only its unseen contacts
+	newsPrefix           = '%' // version: the orders that its batch changed. Alone: nothing; some of those are forgotten
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
 	awaitedPrefix        = '0' // hour, satellite: nothing; a deed was set aside there while one of the nation's own was pending
