@@ -1360,11 +1360,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-<<<<<<< HEAD
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xc3\t\n" +
-=======
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xc0\t\n" +
->>>>>>> 8bc8eac4 (Add replacements, all-or-nothing batches and dry runs)
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xe5\t\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +

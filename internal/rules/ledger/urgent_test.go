@@ -125,6 +125,23 @@ func TestPassedOrdersRunOnceWhateverSegmentsArrive(t *testing.T) {
 	}
 }
 
+// The ledger's time is held back, so the window that has run is still to come for it.
+func TestNoOrderPassesOneThatHasRun(t *testing.T) {
+	w := newWorld(t)
+	ran := w.ordering(smallOrder("ran", w.start+hourS+1800))
+	w.ordering(smallOrder("far", w.start+9*hourS))
+	w.pass(0)
+	w.lagS = 2 * hourS
+	w.wait(w.start + 2*hourS)
+	if w.pass(0); w.orderNamed("ran").State != msg.State_EXECUTED {
+		t.Fatalf("got %v", w.orderNamed("ran"))
+	}
+	if o := w.ordering(urgently(smallOrder("urgent", 0))); o.Start < ran.Start || o.WentAheadOf != 1 {
+		t.Errorf("got %v", o)
+	}
+	w.compareTwins()
+}
+
 func TestAPolicyCanHaveOrdersAcknowledgedInTurn(t *testing.T) {
 	w := newWorld(t)
 	set := func(p *ledger.Policy) { w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: p}}).Err) }
