@@ -170,7 +170,7 @@ func (s *watch) tell(w http.ResponseWriter, news ledger.News) {
 func (s *watch) send(w http.ResponseWriter, o *ledger.Order) {
 	if o != nil && s.matches(o) {
 		data, _ := json.Marshal(s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())), leniently)
-		fmt.Fprintf(stream{w}, "event: order\ndata: %s\nid: %s\n\n", data, eventID(s.position))
+		fmt.Fprintf(stream{w}, "id: %s\nevent: order\ndata: %s\n\n", eventID(s.position), data)
 	}
 }
 
