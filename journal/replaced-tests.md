@@ -254,6 +254,7 @@ No fault test was replaced. These checks changed, and nobody else has read the c
 |---|---|
 | `saved_orders_survive`, `acknowledgment_order`; `saved`, `ack_order` and `turns` allow for passing | Only for an order that says that it was passed, or one that was sent as urgent. New rules, with plants, judge those. |
 | The checks that an order which fits is granted leave out `not_replaceable`, and orders of all-or-nothing batches that another may have sunk | They failed on the first runs that had such orders, which no earlier workload has. `grants_match_requests` and `changes` judge those refusals, though less sharply. |
+| `TestAWatchShowsNothingOlderThanItsFirstState` waits for the leader to say what its order lacks | It wants the same events. Since bug 310's fix it had failed 9 times in 30, when the leader spoke in the middle of its setup. |
 | STAPI's test of an order's defaults wants `acknowledge` left out, and not `now` | The nation's policy now fills it in. No fault test. |
 
 ## Reports that share a commit

@@ -29,7 +29,7 @@ func leastRole(method, path string) client.Role {
 		return client.Administer
 	case method == "GET":
 		return client.Read
-	case strings.HasPrefix(path, "/v1/orders") || path == "/v1/batches":
+	case strings.HasPrefix(path, "/v1/orders") || path == "/v1/batches" || path == "/v1/dry-runs":
 		return client.Task
 	}
 	return client.Administer
