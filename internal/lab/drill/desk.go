@@ -152,7 +152,7 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 func (d *drill) linesFor(nation int) int {
 	const least, most = 256, 4096
 	busiest, sent, second := least, 0, time.Duration(0)
-	for _, event := range d.workload.Events {
+	for _, event := range d.live() {
 		if event.Order == nil || event.Order.Nation != nation {
 			continue
 		}

@@ -7,7 +7,7 @@ type Exchange struct {
 	Verb    Verb     `json:"verb"`
 	Nation  int      `json:"nation"`
 	ID      string   `json:"id"`
-	Replica int      `json:"replica"`           // -1 for a client's giving up on them all
+	Replica int      `json:"replica"`           // -1 for a client's giving up on them all, and for a batch of the history
 	Request *Request `json:"request,omitempty"` // for Submit
 
 	Due      time.Duration `json:"due_ns"`                 // the same for every attempt at one event

@@ -13,6 +13,7 @@ package workload
 import (
 	"encoding/json"
 	"fmt"
+	"sort"
 	"time"
 
 	"accord.example/boreal/client"
@@ -23,6 +24,11 @@ import (
 type Workload struct {
 	Header Header
 	Events []Event // sorted by At
+}
+
+// History returns the events before time 0: orders that are already booked, and cuts that are already in force.
+func (w *Workload) History() []Event {
+	return w.Events[:sort.Search(len(w.Events), func(i int) bool { return w.Events[i].At >= 0 })]
 }
 
 // Header describes the Accord that a workload is played against. Read and
@@ -57,7 +63,19 @@ const (
 
 // Scored reports whether an order first sent at the given time counts.
 func (h Header) Scored(at float64) bool {
-	return h.Score == nil || h.Score[0] <= at && at <= h.Score[1]
+	return at >= 0 && (h.Score == nil || h.Score[0] <= at && at <= h.Score[1])
+}
+
+// SharePart is a nation's part of all the shares.
+func (h Header) SharePart(nation int) float64 {
+	if h.Shares == nil {
+		return 1 / float64(h.Nations)
+	}
+	all := 0
+	for _, share := range h.Shares {
+		all += share
+	}
+	return float64(h.Shares[nation]) / float64(all)
 }
 
 // Imagers is how many satellites image. They come first; the rest relay.
