@@ -79,6 +79,7 @@ func (w World) shares() []int {
 		}
 		if rest >= half {
 			shares[0], shares[1] = half, shares[1]-(rest-half)
+			slices.SortFunc(shares, func(a, b int) int { return b - a })
 			return shares
 		}
 	}
