@@ -209,14 +209,20 @@ func (t *traffic) typicalOrder(nation int) *Order {
 	return t.newOrder(nation, t.anySatellite(relay), of, t.duration(of))
 }
 
-// book adds the history: those orders of the last days whose windows are still ahead.
+// book adds the history: those orders of the last days whose ranges are still ahead. Desks plan within their shares, so
+// each range is also long enough for its nation's share of an imager to supply roomFor orders.
 func (t *traffic) book(perHour float64) {
+	const roomFor, imagesAnHour = 12, 250
 	for at := -bookingLead.most; at < 0; at += t.random.ExpFloat64() * hour / perHour {
-		if opens := at + t.draw(bookingLead); opens >= 0 {
-			order := t.typicalOrder(t.byShare.draw(t.random))
-			order.setRange(opens, int64(span{hour, 4 * hour}.anyScale(t.random)))
-			t.add(Event{At: at, Order: order})
+		opens := at + t.draw(bookingLead)
+		if opens < 0 {
+			continue
 		}
+		order := t.typicalOrder(t.byShare.draw(t.random))
+		slackS := span{hour, 4 * hour}.anyScale(t.random)
+		moreS := max(0, roomFor*hour/(imagesAnHour*t.Header.SharePart(order.Nation))-slackS)
+		order.setRange(max(0, opens-moreS), int64(slackS+moreS))
+		t.add(Event{At: at, Order: order})
 	}
 }
 
