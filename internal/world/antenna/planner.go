@@ -203,7 +203,8 @@ func (pl *plan) book(satellite int, passes []orbit.Pass, leastS int64) bool {
 	free := &pl.free[bestSite][bestSpan]
 	rest := span{free.antenna, best.End + slewS, free.end}
 	free.end = best.Start - slewS
-	pl.free[bestSite] = append(pl.free[bestSite], rest)
+	// In a large fleet most satellites find no room, and each would look at every scrap.
+	pl.free[bestSite] = slices.DeleteFunc(append(pl.free[bestSite], rest), func(s span) bool { return s.end-s.start < shortestS })
 	pl.lastSeen[satellite] = best.End
 	pl.contacts = append(pl.contacts, best)
 	return true
