@@ -96,6 +96,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-leaner-accord](a-leaner-accord.md): fewer wake-ups, messages and megabytes, and what staying in touch still costs.
 - [bystanders-hear-with-the-tick](bystanders-hear-with-the-tick.md): deeds between other nations take no commit of their own.
 - [postgres-peer](postgres-peer.md): how PostgreSQL was tuned, to be a fair peer.
+- [the-worldwide-accord](the-worldwide-accord.md): a history before time 0, real power losses at ledger 42, and 36 unequal nations.
 - [large-accord](large-accord.md): what 32 nations and 5,000 satellites showed.
 - [scale](scale.md): the figures of those runs, how costs grew, and 100 nations on paper.
 - [the-large-tail](the-large-tail.md): among 32 nations, slow orders wait for lenders and behind deeds, so loans are fewer and larger.

@@ -279,3 +279,6 @@ They had demanded the final refusal that was the bug. Nothing else in them chang
 
 ## `transfers_are_whole`: a deed that is credited and pending
 The check now passes one whose giver has lost its quorum of witnesses with their ledgers ([bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md)). `within_quota` lets an order count on a promise that its lender lost ([bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md)). Neither has been reviewed yet.
+
+## With the worldwide Accord
+`TestAnAccordSpreadOverMachinesIsCutOnScheduleAndAudited` had not failed. It keeps its workload and its checks, and adds a history, a killed leader and a paused station. Its clock starts 15 s later, for the loading. Not yet checked by anyone else.

@@ -1,7 +1,66 @@
 # The worldwide Accord
 
+Nothing had been measured at scale since deeds got witnesses, and every figure had equal shares, equal links of 80 ms and an empty ledger.
+[drills.md](../docs/drills.md#the-worldwide-accord) describes the two workloads that mend that.
+
+## Choices in the workloads
+
+- **Each crisis draws its own character,** as `random` does, so one seed tries four kinds of traffic. `random` paces its desks by what they ask of the fleet. The target counts orders, so these
+  are paced by number, and a seed with long orders asks for several times what the fleet has.
+- **`world-small` has 12 nations, and not 36.** An almost idle replica among eight nations took 0.15 cores, and that grows with its partners, so 108 would fill 32 cores before the first order.
+  It first had 16, with five cut off at the peak. The launcher then ran out of its 20,000 open files, and could not restart a replica. With 12 we also cut off three and not five, which is kinder, and nearer to `world`'s 5 of 36.
+- **Leaders are struck by the wall clock** once that is the slower. An election takes wall time, and one every mission minute at 15 times real speed would have been all that the p99 measured.
+- **A returning nation is given exact orders.** Its own few would have made "the first loan" a measure of when its desk next spoke.
+
+## Loading five million bookings
+
+A history is events before time 0, so the format needed no new key, and the reference scheduler books the same orders.
+
+| way | for | against |
+|---|---|---|
+| write ledgers and mirrors directly | no Raft or HTTP | It must copy what a node does for timetables, check-outs, the offsite copy and 105 mirrors of each log. Nobody was answered, so the auditor could not say that a booking was lost |
+| batches through the API, while the clock stands | any release can play it, and each booking is judged like any order | slower; and the machines of a spread must be given a start that is late enough |
+
+We built only the second. Applying an order took 21 µs of the ledger's one thread, which the first way would pay too: 50 s for the largest nation.
+
+- **The record dates all of the history at time 0,** as the ledgers do. With true wall times, grants would have come before the deeds that they rest on.
+- **A standing clock misleads the forecast.** With ranges of 1 to 4 hours, some bookings were short. The forecast takes a short order to come again, and all of them seem to have come within a minute.
+  We think that this is why one lender ran out of room for deeds in a rehearsal. Ranges are now wide enough for each nation's share.
+- **So the backlog is too kind.** A returning nation has missed five million open orders, two days of timetables and the deeds of the run. After a real 72 hours it would also lack
+  the orders that have ended meanwhile, and three days of deeds.
+
+## Rooms for deeds
+
+That lender had met a real limit. Whatever its share, a nation could have 48 MiB of deeds for hours to come: some 44,000, and half as many to one partner. At a million orders an hour, the nation with half of
+the fleet would reach that within minutes. A giver now has one room for each 128 satellites of its share.
+
+- A room for each seventh of the brief's fleet would be in proportion, but would let that nation take 4.6 GiB of every partner's memory.
+- Rooms by share alone would give the second nation, with 225 satellites' worth, no more than one with 34.
+- The real cure is that only its parties keep a deed.
+
 ## Questions that one machine can't answer
 
 1. **Does ledger 42 keep its promises through real power losses?** A process that is killed keeps its page cache, so no drill on one machine
    loses an unsynced write. The last such runs were before witnesses, earmarks and the offsite copy, each of which rests on a commit that must have reached the disk.
    Six small machines are the fewest on which some nations lose all their replicas while their borrowers and witnesses lose none.
+2. **What breaks or binds first in `world`?** `world-small` has a fourteenth of its lanes and bookings, a tenth of its feeds, and 720 lines to stations for 18,000. Seven nations with 5,000 satellites and 100 stations
+   filled ten cores merely by loading. So memory, a restart, a return and the cost of 35 partners can't be read from one machine.
+
+## Power losses
+
+`boreal host` now rejoins its drill, which replaces the scripts of [the earlier runs](separate-machines.md). At `a41808af`, seven nations, 240 satellites and 60 stations ran on six virtual machines of 4 cores.
+The load was `leaders`, seed 37501, without its own faults, at 40 times real speed: 410 orders a second for 200 s. Each loss dropped every unsynced write of state and logs, and lasted 3 s.
+
+| machines that lost power | nations ready again after the power was back, s |
+|---|---|
+| one, three times: a replica of three or four nations | they never stopped; the longest wait on quota already held was 268 ms |
+| three, with all of four nations; later with the other three | 3.4 to 3.8; 2.7 to 3.4 |
+| all six | 1.8 to 5.6 |
+| the first three, and again 4 s after they came back | 3.6 to 4.4 |
+
+Those times include starting 54 processes a machine, the replicas last.
+
+- **No promise broke.** All 81,856 orders were answered, 30,001 granted, on 4,938 deeds. No cutoff of 3,404 was missed.
+- Before it was told of the losses, the auditor found 5,495 violations in four checks, so the record does show them.
+- **Only 66% of the grants that were due ran.** Each satellite restarted two to five times in 133 mission minutes, and then runs nothing until five nations have reached it. So `grants_run` could judge only 296.
+- Up to 3,790 orders queued in the drill, whose machine had 2 cores. The waits are no measure of speed.

@@ -163,14 +163,14 @@ func (e *evidence) fates() []Fate {
 func (e *evidence) borrowed() map[*story]bool {
 	borrowed := map[*story]bool{}
 	for _, grants := range e.grants {
-		for _, s := range grants {
-			for block := range e.Charter.Deal(s.last.Satellite, e.claimed(s.last.Grant).start, s.last.End()) {
-				if block.Nation != s.nation {
-					borrowed[s] = true
+		for key, charged := range byLiveHour(grants) {
+			for _, s := range charged {
+				for block := range e.Charter.Deal(s.last.Satellite, e.claimed(s.last.Grant).start, s.last.End()) {
+					if block.Nation != s.nation {
+						borrowed[s] = true
+					}
 				}
 			}
-		}
-		for key, charged := range byHour(grants) {
 			for nation, own := range e.byNation(charged) {
 				share := e.Charter.Share(key.satellite, nation)
 				for s, used := range claiming(own) {
@@ -182,6 +182,17 @@ func (e *evidence) borrowed() map[*story]bool {
 		}
 	}
 	return borrowed
+}
+
+// byLiveHour is byHour, without the hours that have only grants of the history. No figure is about those.
+func byLiveHour(grants []*story) iter.Seq2[satelliteHour, []*story] {
+	return func(yield func(satelliteHour, []*story) bool) {
+		for key, charged := range byHour(grants) {
+			if slices.ContainsFunc(charged, func(s *story) bool { return s.due >= 0 }) && !yield(key, charged) {
+				return
+			}
+		}
+	}
 }
 
 // usedBy leaves out a resource of which an order uses none, since it takes nobody past a limit on that.

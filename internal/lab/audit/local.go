@@ -19,12 +19,10 @@ type Local struct {
 func (h *holdings) local(fates []Fate) Local {
 	local := map[*story]bool{}
 	for _, grants := range h.grants {
-		for key, charged := range byHour(grants) {
+		for key, charged := range byLiveHour(grants) {
 			for nation, own := range h.byNation(charged) {
 				for s, used := range claiming(own) {
-					if s.due >= 0 { // replaying the hours that have only a history would take gigabytes
-						local[s] = !exceeds(usedBy(s, used), h.slot(key).accounts[nation].at(s.sent).held)
-					}
+					local[s] = !exceeds(usedBy(s, used), h.slot(key).accounts[nation].at(s.sent).held)
 				}
 			}
 		}

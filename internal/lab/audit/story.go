@@ -97,15 +97,32 @@ func (e *evidence) gatherStories() {
 			}
 		}
 	}
-	slices.SortStableFunc(e.stories, func(a, b *story) int { return cmp.Compare(a.due, b.due) })
+	sortByDue(e.stories)
 	for _, s := range e.stories {
 		if s.granted() && !e.lostLedger[s.nation] {
 			s.freedAfter = e.earliestRelease(s)
 			e.grants[s.last.Satellite] = append(e.grants[s.last.Satellite], s)
 		}
 	}
-	for _, grants := range e.grants {
-		slices.SortStableFunc(grants, func(a, b *story) int { return cmp.Compare(a.last.Start, b.last.Start) })
+	inParallel(len(e.grants), func(satellite int) {
+		slices.SortStableFunc(e.grants[satellite], func(a, b *story) int { return cmp.Compare(a.last.Start, b.last.Start) })
+	})
+}
+
+// sortByDue is stable. It sorts copies of the keys, since following millions of pointers again and again is slow.
+func sortByDue(stories []*story) {
+	type keyed struct {
+		due   time.Duration
+		place int
+		story *story
+	}
+	all := make([]keyed, len(stories))
+	for i, s := range stories {
+		all[i] = keyed{s.due, i, s}
+	}
+	slices.SortFunc(all, func(a, b keyed) int { return cmp.Or(cmp.Compare(a.due, b.due), a.place-b.place) })
+	for i := range all {
+		stories[i] = all[i].story
 	}
 }
 

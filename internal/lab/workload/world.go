@@ -18,7 +18,7 @@ type World struct {
 // Worlds has the built-in ones, by name. At its speed, the small one sends about as many orders a wall second as the other.
 var Worlds = map[string]World{
 	"world":       {Scale{Nations: 36, Satellites: 5000, Stations: 500, PerHour: 1_000_000, Ends: 30 * minute}, 1},
-	"world-small": {Scale{Nations: 16, Satellites: 360, Stations: 80, PerHour: 72_000, Ends: 50 * minute}, 15},
+	"world-small": {Scale{Nations: 12, Satellites: 360, Stations: 60, PerHour: 72_000, Ends: 50 * minute}, 15},
 }
 
 const (
@@ -128,7 +128,8 @@ func (w World) script(seed uint64) *script {
 	const largest = 0
 	smallest, slow := w.Nations-1, s.Header.SlowNations[0].Nation
 	others := slices.DeleteFunc(s.random.Perm(w.Nations), func(n int) bool { return n == largest || n == smallest || n == slow })
-	away, cutOff := others[:2], []int{smallest, others[2], others[3]}
+	// Two nations are away, and a twelfth are cut off at the peak. More would leave most lenders of a small world without witnesses.
+	away, cutOff := others[:2], append([]int{smallest}, others[2:]...)[:max(1, w.Nations/12)]
 	present := slices.Concat([]int{largest, slow}, others[2:])
 
 	mixes := worldMixes(seed)

@@ -49,7 +49,7 @@ func TestAWorldHasItsHistoryPeakAndFaults(t *testing.T) {
 		if math.Abs(perHour/size.PerHour-1) > 0.05 || math.Abs(booked/size.PerHour/5-1) > 0.02 {
 			t.Errorf("seed %d: %.0f orders an hour at the peak, on top of %.0f", seed, perHour, booked)
 		}
-		if faults["away"] != 2 || faults[Cut] != 3 || faults["station"] != size.Stations/5 || faults["leader"] != 4 {
+		if faults["away"] != 2 || faults[Cut] != 1 || faults["station"] != size.Stations/5 || faults["leader"] != 4 {
 			t.Errorf("seed %d has the faults %v", seed, faults)
 		}
 	}
