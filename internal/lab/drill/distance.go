@@ -58,21 +58,15 @@ func measureLoans(h workload.Header, c *charter.Charter, fates []audit.Fate) Loa
 }
 
 func loanTrip(h workload.Header, c *charter.Charter, borrower, lender int) time.Duration {
-	to := func(nation int) time.Duration {
-		if nation == borrower {
-			return 0
-		}
-		return (conditions(h.Link(borrower, nation)).RTT + conditions(h.Link(nation, borrower)).RTT) / 2
-	}
 	if borrower == lender {
 		return 0
 	}
 	var witnesses []time.Duration
 	for _, witness := range c.Witnesses(lender) {
-		witnesses = append(witnesses, to(witness))
+		witnesses = append(witnesses, h.RoundTrip(borrower, witness))
 	}
 	slices.Sort(witnesses)
-	return max(to(lender), witnesses[c.Quorum()-1])
+	return max(h.RoundTrip(borrower, lender), witnesses[c.Quorum()-1])
 }
 
 func slowNations(h workload.Header) (nations []int) {

@@ -48,6 +48,8 @@ type Header struct {
 	Regions     []int        `json:"regions,omitempty"`
 	RegionRTTMs [][]float64  `json:"region_rtt_ms,omitempty"`
 	SlowNations []SlowNation `json:"slow_nations,omitempty"`
+	// SmallShares is the charter's. Left out, it is as in a new charter.
+	SmallShares charter.SmallShares `json:"small_shares,omitempty"`
 	// Score is nil, or the first and last moment at which scored orders are sent.
 	Score []float64 `json:"score,omitempty"`
 	// Ends is when to stop. Zero means once every fault is undone and every
@@ -86,6 +88,10 @@ func (h Header) Size() charter.Size {
 	size := charter.Size{Nations: h.Nations, Replicas: h.Replicas, Stations: h.Stations, Satellites: h.Satellites, Antennas: h.Antennas, Physical: h.Fleet == Physical}
 	for _, share := range h.Shares {
 		size.Shares = append(size.Shares, int64(share))
+	}
+	size.SmallShares = h.SmallShares
+	if h.Regions != nil || h.SlowNations != nil {
+		size.RoundTrip = h.RoundTrip
 	}
 	return size
 }

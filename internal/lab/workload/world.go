@@ -222,7 +222,8 @@ func (t *traffic) book(perHour float64) {
 		order := t.typicalOrder(t.byShare.draw(t.random))
 		slackS := span{hour, 4 * hour}.anyScale(t.random)
 		moreS := max(0, roomFor*hour/(imagesAnHour*t.Header.SharePart(order.Nation))-slackS)
-		order.setRange(max(0, opens-moreS), int64(slackS+moreS))
+		opens = max(0, opens-moreS)
+		order.setRange(opens, int64(min(slackS+moreS, at+71*hour-opens)))
 		t.add(Event{At: at, Order: order})
 	}
 }
