@@ -37,11 +37,12 @@ type accord struct {
 }
 
 func newAccord(h workload.Header) *accord {
-	c, keys, err := charter.Reference(h.Size())
+	size := h.Size()
+	if *nextSix {
+		size.RoundTrip = nil
+	}
+	c, keys, err := charter.Reference(size)
 	if err == nil {
-		if h.Regions != nil && !*nextSix {
-			c.NameNearestWitnesses((&links{usual: h.Link}).roundTrip)
-		}
 		err = keys.SignAll(c)
 	}
 	if err != nil {
