@@ -245,3 +245,11 @@ func (l *Ledger) IsQueued(serial uint64) bool {
 	_, queued := l.queue.Get(serial)
 	return queued
 }
+
+// stir notes that quota has come free on a satellite, so that its queued orders are tried again at
+// the end of the batch. It can't go by the lane's list, which until a restart also has orders that have left the queue.
+func (l *Ledger) stir(satellite int) {
+	if l.queue.Len() > 0 && !slices.Contains(l.stirred, satellite) {
+		l.stirred = append(l.stirred, satellite)
+	}
+}

@@ -24,7 +24,7 @@ const MaxTogether = 100
 func Bind(requests []*Request) {
 	ids := sha256.New()
 	for _, r := range requests {
-		fmt.Fprintln(ids, r.Id)
+		ids.Write(append([]byte(r.Id), 0))
 	}
 	for _, r := range requests {
 		r.Batch = binary.BigEndian.Uint64(ids.Sum(nil)) | 1
