@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
@@ -26,7 +27,7 @@ type Contact struct {
 
 // survey notes which stations the leader can't reach.
 func (l *Ledger) survey(unreachable []int32) {
-	l.contactsRevision = l.totals.Revision
+	l.contactsChanged()
 	l.totals.Unreachable, l.unreachable = unreachable, make([]bool, l.charter.StationNumbers())
 	for _, station := range unreachable {
 		l.unreachable[station] = true
@@ -93,15 +94,21 @@ func (l *Ledger) soonest() int64 { return l.Now() + l.totals.NoticeS + l.charter
 
 // usable yields, by start, the contacts that a new command could still be sent through. Their
 // stations can be counted on, and their cutoffs are at least a notice away.
-func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
+func (l *Ledger) usable(ln *lane) iter.Seq[Contact] { return l.usableFrom(ln, 0) }
+
+func (l *Ledger) usableFrom(ln *lane, start int64) iter.Seq[Contact] {
 	return func(yield func(Contact) bool) {
-		soonest := l.soonest()
-		for _, c := range ln.contacts {
-			if c.Start >= soonest && l.countsOn(ln, c) && !yield(c) {
+		for _, c := range ln.contactsFrom(max(start, l.soonest())) {
+			if l.countsOn(ln, c) && !yield(c) {
 				return
 			}
 		}
 	}
+}
+
+// contactsFrom returns those that start at a time or later.
+func (ln *lane) contactsFrom(start int64) []Contact {
+	return ln.contacts[sort.Search(len(ln.contacts), func(i int) bool { return ln.contacts[i].Start >= start }):]
 }
 
 // countsOn reports whether a grant may rest on a contact.

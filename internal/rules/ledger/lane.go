@@ -44,6 +44,7 @@ type lane struct {
 	// and exposedTo the latest start of such an order. They bear only on when segments are sent.
 	exposedIn uint64
 	exposedTo int64
+	rest      rest
 }
 
 // A booking is the part of a granted order that stays in memory. It has no pointers, so that a
@@ -157,7 +158,7 @@ func (ln *lane) put(o *Order) {
 	if b.unconfirmed() {
 		ln.unconfirmed++
 	}
-	ln.bookedFrom = min(ln.bookedFrom, b.Start)
+	ln.bookedFrom, ln.rest = min(ln.bookedFrom, b.Start), rest{}
 	if b.number != 0 {
 		ln.end = max(ln.end, b.End)
 	} else {
