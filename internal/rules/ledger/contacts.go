@@ -218,20 +218,10 @@ func (l *Ledger) roomBytes(c Contact) int {
 //
 // A window beyond the timetables has a last contact that is not planned yet. The longest that is known stands in for it, once an hour.
 func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64) {
-	until = l.hopedEnd(ln)
-	var longest Contact
-	for c := range l.usable(ln) {
-		switch {
-		case c.Start >= until:
-			return last, until
-		case ln.opens(c) > start:
-			until = min(until, ln.opens(c))
-		case c.End > last.End:
-			last = c
-		}
-		if c.End-c.Start > longest.End-longest.Start {
-			longest = c
-		}
+	// No contact lasts over an hour. So one that ends in the last two hours beats all that start before the last three.
+	last, until, longest := l.lastContactFrom(ln, start-3*escrow.HourS, start)
+	if last.End < start-2*escrow.HourS || until == maxTime {
+		last, until, longest = l.lastContactFrom(ln, 0, start)
 	}
 	if until < maxTime {
 		return last, until
@@ -242,6 +232,25 @@ func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64) 
 	hour := escrow.Hour(start / escrow.HourS)
 	end := max(last.End, hour.Start-ln.slewS)
 	return Contact{longest.Station, end - (longest.End - longest.Start), end}, hour.End
+}
+
+// lastContactFrom is lastContact among the known contacts that start from a time on. If until is maxTime, it also returns their longest.
+func (l *Ledger) lastContactFrom(ln *lane, from, start int64) (last Contact, until int64, longest Contact) {
+	until = l.hopedEnd(ln)
+	for c := range l.usableFrom(ln, from) {
+		switch {
+		case c.Start >= until:
+			return last, until, longest
+		case ln.opens(c) > start:
+			until = min(until, ln.opens(c))
+		case c.End > last.End:
+			last = c
+		}
+		if c.End-c.Start > longest.End-longest.Start {
+			longest = c
+		}
+	}
+	return last, until, longest
 }
 
 // crowded reports whether a contact is already the last chance of as many commands as the nation's
