@@ -15,7 +15,7 @@ func startPostgres(ctx context.Context) (*target, error) {
 	if err != nil {
 		return nil, err
 	}
-	server, err := postgres.Start(ctx, cores(0, serverCores), fleet, 2)
+	server, err := postgres.Start(ctx, cores(0, serverCores()), fleet, 2)
 	if err != nil {
 		return nil, err
 	}
