@@ -6,6 +6,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
 - [the-deal](the-deal.md): each satellite's seconds are dealt in short blocks, spread evenly by share.
+- [small-shares](small-shares.md): a share too small for one order an hour is dealt in pieces, in rotation.
 - [deeds-by-the-hour](deeds-by-the-hour.md): a deed covers one hour of one satellite.
 - [modelling-deeds](modelling-deeds.md): what a model of deeds and revocations found, and what backdating is left.
 - [rosters](rosters.md): most replicas sign each change of a nation's keys, and handshakes carry it. [The tests that this changed](replaced-tests-rosters.md).
@@ -96,6 +97,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-leaner-accord](a-leaner-accord.md): fewer wake-ups, messages and megabytes, and what staying in touch still costs.
 - [bystanders-hear-with-the-tick](bystanders-hear-with-the-tick.md): deeds between other nations take no commit of their own.
 - [postgres-peer](postgres-peer.md): how PostgreSQL was tuned, to be a fair peer.
+- [the-worldwide-accord](the-worldwide-accord.md): a history before time 0, real power losses at ledger 42, and 36 unequal nations.
 - [large-accord](large-accord.md): what 32 nations and 5,000 satellites showed.
 - [scale](scale.md): the figures of those runs, how costs grew, and 100 nations on paper.
 - [the-large-tail](the-large-tail.md): among 32 nations, slow orders wait for lenders and behind deeds, so loans are fewer and larger.
