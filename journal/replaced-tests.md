@@ -279,3 +279,12 @@ They had demanded the final refusal that was the bug. Nothing else in them chang
 
 ## `transfers_are_whole`: a deed that is credited and pending
 The check now passes one whose giver has lost its quorum of witnesses with their ledgers ([bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md)). `within_quota` lets an order count on a promise that its lender lost ([bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md)). Neither has been reviewed yet.
+
+## Two excuses of the auditor's, narrowed
+| check | excused | now excuses | planted in |
+|---|---|---|---|
+| `endings_are_true` | `loan_unconfirmed`, if any one witness was out of touch | It takes two, or a party. A grant on a promise has a yes to spare | `TestOneAbsentWitnessIsNoReasonForAnUnconfirmedLoan` |
+| `transfers_are_whole` | a pending deed, for good, if a nation that lost its ledger had ever ordered that hour | Only if that order was queued, still awaited its loan, or was within 10 calm seconds of the copy or the loss of the disks, or came after the loss and before the halt. A new life ends it | `TestALostLedgerHoldsUpADeedOnlyIfItWasBorrowingAndOnlyUntilItsNewLife` |
+
+An order for a place still stands for every satellite, since the record doesn't say which it asked for.
+`TestOnlyAnOrderThatAwaitsItsLoanToTheEndMayRestOnAPendingDeed` cut off one witness to explain its expiry, and now cuts off the lender.
