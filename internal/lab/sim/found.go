@@ -18,6 +18,8 @@ func (w *world) found() {
 	nations := pick(w, 2, 3, 3, 3, 4, 5)
 	if w.treacherous() {
 		nations = 7
+	} else if w.worldwide() {
+		nations = worldwideNations
 	}
 	size := charter.Size{Nations: nations, Replicas: 1, Stations: nations + w.random.IntN(3), Satellites: pick(w, 2, 2, 3), Physical: w.physical()}
 	for range nations {
@@ -25,6 +27,7 @@ func (w *world) found() {
 	}
 	c, err := charter.Draft(size)
 	must(err)
+	c.NameNearestWitnesses(w.roundTrip)
 	c.HorizonS = pick[int64](w, 3, 3, 4, 4, 8) * escrow.HourS
 	c.UplinkBitS = pick[int64](w, ampleBitS, ampleBitS, 2_000, 600)
 	if w.Seed%4 == 1 { // so that data waits its turn, and some is erased
