@@ -34,6 +34,7 @@ type accord struct {
 	replies  []reply
 	asks     []ask
 	deeds    int
+	yardstick yardstick
 }
 
 func newAccord(h workload.Header) *accord {
@@ -51,7 +52,7 @@ func newAccord(h workload.Header) *accord {
 	a := &accord{
 		header: h, charter: c, keys: keys, sky: c.NewSky(), links: links{usual: h.Link},
 		mirror:   mirror.New(c, mirrored, func(write func(store.Store)) { write(mirrored) }),
-		outcomes: map[workload.Key]reference.Outcome{},
+		outcomes: map[workload.Key]reference.Outcome{}, yardstick: yardstick{asked: map[[3]int64][]askedAt{}},
 	}
 	for index := range h.Nations {
 		a.nations = append(a.nations, newNation(a, index))
@@ -140,6 +141,7 @@ func (a *accord) order(o *workload.Order) {
 			class = "refused"
 		case answer.Borrowed:
 			class = "borrowed"
+			a.yardstick.noteGrant(o.Nation, answer, sentMs, a.nowMs)
 		}
 		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {

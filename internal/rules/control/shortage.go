@@ -16,9 +16,6 @@ import (
 // After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
 const fewAsks = 2
 
-// A lender that is further away than farRoundTrip is asked only for an order that nearer ones can't cover.
-const farRoundTrip = 500 * time.Millisecond
-
 // borrowing is what has come of an order's asks.
 type borrowing struct {
 	rounds  int         // how often it has needed new wants
@@ -55,7 +52,7 @@ func (p *pass) lenders(w *waiter, t tier) (lenders lending.Nations) {
 			least = expected
 		case calls.failures > 0 || calls.unwitnessed || calls.late || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
 			least = askable
-		case partner.RoundTrip > farRoundTrip:
+		case p.distance(nation) > farRoundTrip:
 			least = askable
 		default:
 			least = likely
