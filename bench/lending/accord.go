@@ -30,10 +30,10 @@ type accord struct {
 	nowMs int64
 	due   btree.Map[int64, []func()]
 
-	outcomes map[workload.Key]reference.Outcome
-	replies  []reply
-	asks     []ask
-	deeds    int
+	outcomes  map[workload.Key]reference.Outcome
+	replies   []reply
+	asks      []ask
+	deeds     int
 	yardstick yardstick
 }
 
