@@ -64,8 +64,8 @@ func TestOneAbsentWitnessIsNoReasonForAnUnconfirmedLoan(t *testing.T) {
 		blamed bool
 	}{{nil, true}, {[]int{2}, true}, {[]int{2, 3}, false}, {[]int{0}, false}, {[]int{1}, false}} {
 		sc := newScene(t)
-		sc.borrow(sec).with(func(a *actor) { a.AwaitsLoansFrom = []int{1} }).becomes(record.Expired, "loan_unconfirmed")
-		s := gather(sc.Record).stories[0]
+		s := &story{grantedAfter: 2 * sec, last: &record.Order{Reason: "loan_unconfirmed", Grant: record.Grant{Start: sc.Run.Began + 3000}}}
+		s.last.AwaitsLoansFrom = []int{1}
 		sc.Charter.Nations = slices.Repeat(sc.Charter.Nations[:1], 7)
 		for _, nation := range c.away {
 			sc.Faults = append(sc.Faults, record.Fault{Do: record.Cut, Nations: []int{nation}, From: sec, To: 95 * sec})
