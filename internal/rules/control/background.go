@@ -82,11 +82,24 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 
 // lookAhead fills lenders' cushions again, and asks for what the forecast lacks. It takes one satellite at a tick.
 func (g *background) lookAhead(s *step, b *broker) {
+	var lenders lending.Nations
+	for nation, partner := range s.Partners {
+		calls := b.asks.lenders[nation]
+		if partner.State == health.Up && partner.Mirror == health.Up && (calls.failures == 0 && !calls.unwitnessed && !calls.late || s.now > calls.lastAskAt+time.Second) {
+			lenders.Add(nation)
+		}
+	}
+	// The forecast sees only the ledger, so it would ask again for a guess that has yet to come.
+	settled := func(satellite int) bool {
+		return !slices.ContainsFunc(b.asks.loans[satellite], func(ln *loan) bool { return ln.kind == guess }) &&
+			!slices.ContainsFunc(b.asks.promises, func(p *promise) bool { return p.guess && p.Satellite == satellite }) &&
+			!slices.ContainsFunc(b.arrived, func(d *escrow.Deed) bool { return d.Satellite == satellite })
+	}
 	switch {
 	case len(g.stirred) > 0:
 		satellite := g.stirred[0]
 		g.topUps = append(g.topUps, s.rules.TopUps(satellite)...)
-		g.short = g.short || slices.ContainsFunc(b.guessGroups(s, satellite), func(lenders lending.Nations) bool { return s.rules.RunsShort(satellite, lenders) })
+		g.short = g.short || settled(satellite) && s.rules.RunsShort(satellite, lenders)
 		if g.stirred = g.stirred[1:]; len(g.stirred) == 0 {
 			g.give(s, b, g.topUps)
 			if g.topUps = nil; g.short { // the asks go anyway, so they may as well speak for every satellite that is busy
@@ -94,8 +107,8 @@ func (g *background) lookAhead(s *step, b *broker) {
 			}
 		}
 	case len(g.busy) > 0:
-		for _, lenders := range b.guessGroups(s, g.busy[0]) {
-			maps.Copy(g.guesses, s.rules.Ahead(g.busy[0], lenders))
+		if satellite := g.busy[0]; settled(satellite) {
+			maps.Copy(g.guesses, s.rules.Ahead(satellite, lenders))
 		}
 		if g.busy = g.busy[1:]; len(g.busy) == 0 {
 			b.asks.add(nil, g.guesses, guess)
@@ -109,35 +122,6 @@ func (g *background) lookAhead(s *step, b *broker) {
 		return
 	}
 	s.again()
-}
-
-// guessGroups returns the sets of lenders that may now be asked ahead for a satellite: the near ones, and apart from them the far ones.
-// So no guess waits for a far lender's answer, and a far lender's quota is fetched before any order must wait for it.
-//
-// It leaves out a set from which a guess has yet to come, since the forecast sees only the ledger and would ask again.
-func (b *broker) guessGroups(s *step, satellite int) (groups []lending.Nations) {
-	if slices.ContainsFunc(b.arrived, func(d *escrow.Deed) bool { return d.Satellite == satellite }) {
-		return nil
-	}
-	for _, far := range []bool{false, true} {
-		belongs := func(lender int) bool { return far == (knob("g") && s.distance(lender) > farRoundTrip) }
-		if far && knob("x") || slices.ContainsFunc(b.asks.loans[satellite], func(ln *loan) bool { return ln.kind == guess && belongs(ln.Lender) }) ||
-			slices.ContainsFunc(b.asks.promises, func(p *promise) bool { return p.guess && p.Satellite == satellite && belongs(p.ID.Giver) }) {
-			continue
-		}
-		var lenders lending.Nations
-		for nation, partner := range s.Partners {
-			calls := &b.asks.lenders[nation]
-			if nation != s.Ledger.Nation() && belongs(nation) && partner.State == health.Up && partner.Mirror == health.Up &&
-				(calls.failures == 0 && !calls.unwitnessed && !calls.late || s.now > calls.lastAskAt+time.Second) {
-				lenders.Add(nation)
-			}
-		}
-		if lenders != (lending.Nations{}) {
-			groups = append(groups, lenders)
-		}
-	}
-	return groups
 }
 
 // returnLoans gives back what lies unused.

@@ -5,9 +5,7 @@ package control
 // is beyond them all, so others are asked too, long before the failure detector gives it up.
 
 import (
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -15,10 +13,6 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/lending"
 )
-
-var knobs = os.Getenv("K") // KNOB
-
-func knob(c string) bool { return strings.Contains(knobs, c) } // KNOB
 
 // A lender that is further away than farRoundTrip is asked only for an order that nearer ones can't cover.
 const farRoundTrip = 500 * time.Millisecond
@@ -54,7 +48,7 @@ type nearness struct {
 func (n *nearness) review(s *step, a *asks, changed map[int]bool) {
 	var overdue lending.Nations
 	for _, sent := range a.sent {
-		if knob("h") && s.due(sent.asked+wellBeyond(s.distance(sent.lender))) {
+		if s.due(sent.asked+wellBeyond(s.distance(sent.lender))) {
 			overdue.Add(sent.lender)
 		}
 	}
@@ -83,7 +77,7 @@ func (n *nearness) sort(s *step) {
 	}
 	slices.SortStableFunc(lenders, func(a, b int) int { return int(s.distance(a) - s.distance(b)) })
 	for n.beyond = nil; len(lenders) > 0; {
-		for edge := wellBeyond(s.distance(lenders[0])); len(lenders) > 0 && (s.distance(lenders[0]) < edge || !knob("r")); lenders = lenders[1:] {
+		for edge := wellBeyond(s.distance(lenders[0])); len(lenders) > 0 && s.distance(lenders[0]) < edge; lenders = lenders[1:] {
 			outside.Remove(lenders[0])
 		}
 		if outside != (lending.Nations{}) {
@@ -105,11 +99,11 @@ func (p *pass) nearest(b lending.Booking, lenders lending.Nations) lending.Natio
 // nearer returns a booking among an order's chances that needs only a nearer ring than b does, or else b.
 // An order that moves its lane keeps to b's hour, since the lane would strand the far lenders' quota in any hour that it passed.
 func (p *pass) nearer(w *waiter, b lending.Booking, chances []ledger.Demand, t tier) lending.Booking {
-	if len(p.broker.nearness.beyond) == 0 || !knob("w") || b.Packs && !knob("n") {
+	if len(p.broker.nearness.beyond) == 0 {
 		return b
 	}
 	lenders := p.lenders(w, t)
-	if chances = p.behindBookings(chances); b.Packs && !knob("L") || knob("H") {
+	if chances = p.behindBookings(chances); b.Packs {
 		for i, d := range chances {
 			chances[i].Range.End = min(d.Range.End, escrow.Hour(b.Window.Start/escrow.HourS).End+d.DurationS-1)
 		}
