@@ -84,6 +84,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [replacing-a-leader](replacing-a-leader.md): a lost leader is replaced in milliseconds, and partners are told at once.
 - [admitting-orders](admitting-orders.md): a line for each token, an early 429, and why overload still misses its target.
 - [waiting-on-partners](waiting-on-partners.md): what a split, the start of a cut and a far partner cost.
+- [Distance](distance.md): the nearest lenders, named witnesses, and why a far partner still holds up its lane.
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
 
