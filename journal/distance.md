@@ -9,19 +9,24 @@ Every figure so far had equal links. A lender an ocean away counted as much as a
 The charter may name them. A list has exactly six, since two quorums of four must share two witnesses for one liar to be harmless. A nation witnesses at most twelve, which bounds its records and a word's earmarks.
 A greedy choice never gets stuck at that limit: at most half of the nations can be full.
 
+The first half hour of `crisis` 34501, among 21 nations in three regions of seven: with near witnesses the mean wait fell from 12.2 ms to 10.6, and the longest from 928 to 566. Fill rose from 91.7% to 93.7%. The borrowed p99 stayed at 284.
+
 ## The nearest ring
 We sort lenders into rings and not one by one. Measured round trips jitter, and borrowers that all asked the single nearest lender would race.
 
-| in regions | before | budgets from the nearest ring | and windows too |
-|---|---|---|---|
-| `crisis` 34501: borrowed p99, ms | 144 | 114 | 114 |
-| its fill | 98.6% | 98.5% | 98.5% |
-| `crisis-many` 34502: borrowed p99; p99.9 of all; waits over 0.5 s | 285; 464; 46 | | 284; 438; 35 |
-| `random` 34504: borrowed p99; mean of all | 295; 113 | | 294; 103 |
+| in regions | before | budgets from the nearest ring | **and windows of `in_turn` orders** | and of `now` orders, within their hour |
+|---|---|---|---|---|
+| `crisis` 34501: borrowed p99, ms; fill | 144; 98.6% | 114; 98.5% | 114; 98.5% | 114; 98.5% |
+| `crisis-many` 34502: borrowed p99; p99.9 of all | 285; 464 | 288; 438 | 284; 444 | 284; 438 |
+| `random` 34504: borrowed p99; mean of all | 295; 113 | 295; 112 | 294; 103 | 294; 103 |
+| the 21 nations: the same, and asks | 284; 10.6; 1,317 | 284; 10.5; 1,658 | 284; 9.6; 1,605 | 310; 10.6; 1,651 |
+
+It has a cost among the 21: more asks, and the p99 of grants within a nation's share rose from 3 ms to 28.
+We also tried a ring only if it had plenty, without cushions or floors. That saved the extra asks, but gave back most of the gain of a second lender.
 
 The gain is small. A crisis uses up every lender, and an exact window has only one.
 
-The target is 1.3 round trips to the farthest of an order's lenders and their quorums, plus 20 ms, at p99. Of borrowed grants, 0.2%, 2.2% and 1.8% took longer, about as before. **So two of three miss it.**
+The target is 1.3 round trips to the farthest of an order's lenders and their quorums, plus 20 ms, at p99. Of borrowed grants, 0.2%, 2.2% and 1.8% took longer, about as before. Among the 21 it was 0.8%. **So two of four miss it.**
 The bench knows only the lenders of an order's own hour, so it also blames an order that waits behind another in its lane, or whose window reaches into the next hour.
 
 ## Asking a second lender

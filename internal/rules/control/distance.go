@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/lending"
@@ -97,23 +96,18 @@ func (p *pass) nearest(b lending.Booking, lenders lending.Nations) lending.Natio
 }
 
 // nearer returns a booking among an order's chances that needs only a nearer ring than b does, or else b.
-// An order that moves its lane keeps to b's hour, since the lane would strand the far lenders' quota in any hour that it passed.
+// An order that moves its lane keeps b, since the lane would strand all the far lenders' quota that it passed.
 func (p *pass) nearer(w *waiter, b lending.Booking, chances []ledger.Demand, t tier) lending.Booking {
-	if len(p.broker.nearness.beyond) == 0 {
+	if len(p.broker.nearness.beyond) == 0 || b.Packs {
 		return b
 	}
 	lenders := p.lenders(w, t)
-	if chances = p.behindBookings(chances); b.Packs {
-		for i, d := range chances {
-			chances[i].Range.End = min(d.Range.End, escrow.Hour(b.Window.Start/escrow.HourS).End+d.DurationS-1)
-		}
-	}
 	for _, far := range p.broker.nearness.beyond {
 		near := lenders.Minus(far)
 		if near == lenders || p.left.Covers(b, near) {
 			break
 		}
-		if other, ok := p.findAmong(p.left, chances, t, near); ok {
+		if other, ok := p.findAmong(p.left, p.behindBookings(chances), t, near); ok {
 			return other
 		}
 	}
