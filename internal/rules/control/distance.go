@@ -16,6 +16,9 @@ import (
 // A lender that is further away than farRoundTrip is asked only for an order that nearer ones can't cover.
 const farRoundTrip = 500 * time.Millisecond
 
+// If over mostOverdue lenders are late at once, the cause is probably load or a wide cut, and more asks would not help.
+const mostOverdue = 2
+
 // wellBeyond is the least time that is clearly longer than a round trip. A smaller difference may be jitter, or a slow commit.
 func wellBeyond(roundTrip time.Duration) time.Duration { return 2*roundTrip + 30*time.Millisecond }
 
@@ -45,12 +48,7 @@ type nearness struct {
 
 // review begins a tick. If a lender has become overdue, it marks the satellites of its asks as changed.
 func (n *nearness) review(s *step, a *asks, changed map[int]bool) {
-	var overdue lending.Nations
-	for _, sent := range a.sent {
-		if s.due(sent.asked+wellBeyond(s.distance(sent.lender))) {
-			overdue.Add(sent.lender)
-		}
-	}
+	overdue := a.overdue(s)
 	if overdue == n.overdue && s.now < n.sortAt {
 		return
 	}
@@ -58,11 +56,36 @@ func (n *nearness) review(s *step, a *asks, changed map[int]bool) {
 		if overdue.Minus(n.overdue).Has(sent.lender) {
 			for _, ln := range sent.loans {
 				changed[ln.Satellite] = true
+				ln.forgo()
 			}
 		}
 	}
 	n.overdue, n.sortAt = overdue, s.now+health.PartnerBeat
 	n.sort(s)
+}
+
+// overdue returns the lenders whose answers are, unless there are over mostOverdue.
+func (a *asks) overdue(s *step) (lenders lending.Nations) {
+	count := 0
+	for _, sent := range a.sent {
+		if s.due(sent.asked+wellBeyond(s.distance(sent.lender))) && !lenders.Has(sent.lender) {
+			lenders.Add(sent.lender)
+			count++
+		}
+	}
+	if count > mostOverdue {
+		return lending.Nations{}
+	}
+	return lenders
+}
+
+// forgo has the orders that can do without a loan stop waiting for it.
+func (ln *loan) forgo() {
+	for _, w := range ln.waiters {
+		if w.optional {
+			w.lenders = nobody
+		}
+	}
 }
 
 func (n *nearness) sort(s *step) {
