@@ -31,7 +31,7 @@ The bench knows only the lenders of an order's own hour, so it also blames an or
 
 ## Asking a second lender
 An answer is overdue after twice the lender's distance, plus 30 ms, and others are then asked too. In `random` 9205, which has many cuts, the borrowed p99 fell from 208 ms to 131, with no more asks. Its target is 124. In `split` nothing changed.
-With every lender silent, one order then asked five in turn, which under load would only add to it. So the rule now holds only while at most two are overdue.
+With every lender silent, one order then asked five in turn, which under load would only add to it. So the rule now holds only while at most two are overdue, and that p99 is 178.
 We did not simply plan such orders again, as for a silent lender. One with no other lender would lose its place, and a later order could close the lane on it. Nor do we ask two from the start, which would double the deeds.
 
 ## One partner 3 s away
