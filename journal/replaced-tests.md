@@ -288,3 +288,5 @@ The check now passes one whose giver has lost its quorum of witnesses with their
 
 An order for a place still stands for every satellite, since the record doesn't say which it asked for.
 `TestOnlyAnOrderThatAwaitsItsLoanToTheEndMayRestOnAPendingDeed` cut off one witness to explain its expiry, and now cuts off the lender.
+## With the worldwide Accord
+`TestAnAccordSpreadOverMachinesIsCutOnScheduleAndAudited` had not failed. It keeps its workload and its checks, and adds a history, a killed leader and a paused station. Its clock starts 15 s later, for the loading. Not yet checked by anyone else.

@@ -23,6 +23,8 @@ type Size struct {
 	// Physical asks for the physical fleet: the same orbits and budgets, but with
 	// sensors, slew and least costs, and with stations on land.
 	Physical bool
+	// RoundTrip, if given, has each nation name its nearest partners as witnesses.
+	RoundTrip func(a, b int) time.Duration
 	// SmallShares defaults to Pieces, if any share is small.
 	SmallShares SmallShares
 }
@@ -85,6 +87,9 @@ func Draft(size Size) (*Charter, error) {
 		}
 		name := fmt.Sprintf("%s-%d", [...]string{Imaging: "imager", Relay: "relay"}[kind], i)
 		c.Satellites = append(c.Satellites, NewSatellite(name, kind, referenceOrbit(i, kind, c.Start)))
+	}
+	if size.RoundTrip != nil {
+		c.NameNearestWitnesses(size.RoundTrip)
 	}
 	if size.Physical {
 		c.makePhysical()
