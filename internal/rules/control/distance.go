@@ -119,9 +119,10 @@ func (p *pass) nearest(b lending.Booking, lenders lending.Nations) lending.Natio
 }
 
 // nearer returns a booking among an order's chances that needs only a nearer ring than b does, or else b.
-// An order that moves its lane keeps b, since the lane would strand all the far lenders' quota that it passed.
+// An order that moves its lane keeps b, since the lane would strand all the far lenders' quota that it passed. So does one
+// whose place in the lane is special, as an urgent one's is.
 func (p *pass) nearer(w *waiter, b lending.Booking, chances []ledger.Demand, t tier) lending.Booking {
-	if len(p.broker.nearness.beyond) == 0 || b.Packs {
+	if len(p.broker.nearness.beyond) == 0 || b.Packs || !b.BehindLaneEnd() {
 		return b
 	}
 	lenders := p.lenders(w, t)
@@ -146,7 +147,7 @@ func (p *pass) stuck(w *waiter, lenders lending.Nations) bool {
 // rebook moves a stuck order to the end of the line, with a window that others can lend. If there is none, it keeps
 // its window and its place, so that no later order closes the lane on it.
 func (p *pass) rebook(w *waiter) {
-	if p.unbooked[w] || w.optional || slices.ContainsFunc(w.after, (*waiter).inLine) || slices.Contains(p.broker.settling.waiters, w) {
+	if p.unbooked[w] || w.optional || !w.booking.BehindLaneEnd() || slices.ContainsFunc(w.after, (*waiter).inLine) || slices.Contains(p.broker.settling.waiters, w) {
 		return
 	}
 	answering := p.lenders(w, likely).Minus(p.broker.nearness.overdue)
