@@ -30,7 +30,8 @@ Afterwards the leader still spent 30% of its time on signatures, at 40 µs each,
 We meant to have the deeds of the coming hours overtake the rest, and wrote the test first (`0077bb55`). But a lender's answer brings the deeds that its loan rests on, so a loan need wait for no log.
 In virtual time, behind 3,600 deeds on links of 0.5 Mbit/s, the first loan was granted 0.8 s after the return.
 
-The test passed 15 times, and failed in its first run with the race detector: no order was granted for 20 s, and the last got an error. We have not found the cause, and the test is not in the suite.
+The test passed 15 times without the race detector. With it, in 4 of 11 runs, each order waited undecided until its caller gave up, for 20 s and more. One other run took 2.1 s.
+Those first orders were sent 0.2 s after the return, as the partners were first heard. **We have not found the cause,** and can't yet make it happen at will, so the test is not in the suite.
 
 ## Built, and left out: one replica fetches for its siblings
 A nation's replicas share a link, and each fetches a backlog of claims across it. In commit `14e4141c`, once the link has held a backlog up for 3 s, all but one hang up and read that one's mirror. They turn to the next sibling if it is silent, or slower than their own streams were.
