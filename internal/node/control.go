@@ -144,7 +144,7 @@ func (d *driver) lead(ctx context.Context) {
 func (d *driver) propose(ctx context.Context, id control.ID, commands ...*ledger.Command) control.Event {
 	ctx, cancel := context.WithTimeout(ctx, submitWithin)
 	defer cancel()
-	results, err := d.node.propose(ctx, commands...)
+	results, err := d.node.proposeWithHitchers(ctx, commands...)
 	if err != nil {
 		return control.Failed{ID: id}
 	}

@@ -66,16 +66,23 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	answer := &wire.Countersignatures{Signatures: make([][]byte, len(bodies))}
-	for i, body := range bodies {
-		if recorded[i] {
-			answer.Signatures[i] = panel.Countersign(key, body)
+	sign := func(recorded []bool) [][]byte {
+		signatures := make([][]byte, len(bodies))
+		for i, body := range bodies {
+			if recorded[i] {
+				signatures[i] = panel.Countersign(key, body)
+			}
 		}
+		n.deliver(panel, plea, signatures)
+		return signatures
 	}
+	answer := &wire.Countersignatures{Signatures: sign(recorded)}
 	if slices.Contains(recorded, false) {
 		n.look(func(l *ledger.Ledger) { answer.Holders = l.Holders(witness, recorded) })
 	}
-	n.deliver(panel, plea, answer.Signatures)
+	if answer.Holders != nil {
+		n.keepBarred(witness, recorded, answer.Holders, func(recorded []bool) { sign(recorded) })
+	}
 	return answer, nil
 }
 

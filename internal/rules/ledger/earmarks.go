@@ -166,6 +166,14 @@ func (l *Ledger) IsNews(word *msg.Word) bool {
 		(last.GetVoice() != voice || cmp.Or(cmp.Compare(word.Id.Epoch, last.GetEpoch()), cmp.Compare(word.Id.Number, last.GetNumber())) > 0)
 }
 
+// OnlyReleases reports whether all that a word asks for stands already, so that no order of its borrower's waits for it.
+func (l *Ledger) OnlyReleases(word *msg.Word) bool {
+	return !slices.ContainsFunc(word.Earmarks, func(e *msg.Earmark) bool {
+		h, stands := l.earmarks.bySource[sourceOf(e)]
+		return !stands || h.borrower != int(word.Borrower) || !bytes.Equal(msg.Encode(h.Earmark), msg.Encode(e))
+	}) && len(word.Earmarks) < len(l.earmarks.byBorrower[word.Borrower].GetEarmarks())
+}
+
 // takeWord replaces a borrower's earmarks by those of its word, as far as they stand already or may begin.
 func (l *Ledger) takeWord(word *msg.Word) {
 	if !l.IsNews(word) {
