@@ -51,3 +51,18 @@ func (l *Ledger) newOrder(r *Request) *Order {
 	l.store.Set(nameKey(idPrefix, r.Id), binary.AppendUvarint(nil, l.totals.Orders))
 	return &Order{Serial: l.totals.Orders, Request: r}
 }
+
+// holdsUp says how a request that has waited bears on the rest of its desk's batch: it still waits, or it was
+// released without an answer. If it has one, or is nil, the result is empty.
+func (l *Ledger) holdsUp(r *Request) Result {
+	if r == nil {
+		return Result{}
+	}
+	if w := l.waitlist.byID[r.Id]; w != nil {
+		return Result{Waits: w.Turn}
+	}
+	if !l.archive().Find(r.Id).Answers(r) {
+		return Result{Err: fmt.Errorf("%w, since one before it in its batch was not", ErrUndecided)}
+	}
+	return Result{}
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"accord.example/boreal/internal/rules/ledger"
+)
+
+// admitAheadFor is how long a batch goes on admitting parts while earlier ones wait for loans. It then waits for
+// those, so that it keeps to the leader's pace and is not turned away for its own backlog.
+const admitAheadFor = 200 * time.Millisecond
+
+// openParts has the orders of a desk's batch that are committed, and whose answers have yet to be gathered.
+// Their loans are sought together, where one part after another would take a round trip each.
+type openParts struct {
+	orders      []openOrder
+	lastWaiting *ledger.Request // which the next part must be decided after
+	heldUp      bool            // one of them can have no answer for now, so no more may be admitted
+}
+
+type openOrder struct {
+	request  *ledger.Request
+	admitted ledger.Result
+	began    time.Time
+	end      func(decided bool)
+	// Where its answer goes.
+	order **ledger.Order
+	err   *error
+}
+
+func (p *openParts) add(o openOrder) {
+	if p.orders = append(p.orders, o); o.admitted.Waits != 0 {
+		p.lastWaiting = o.request
+	}
+	p.heldUp = p.heldUp || o.admitted.Err != nil && !ledger.ConcernsOneRequest(o.admitted.Err)
+}
+
+// answer fills in the answers, until an error holds up the rest. It leaves no part open.
+func (p *openParts) answer(ctx context.Context, n *Node) (err error) {
+	deadline := time.Now().Add(submitWithin)
+	for _, o := range p.orders {
+		if err == nil {
+			if *o.order, *o.err = n.answer(ctx, o.admitted, o.began, deadline); !ledger.ConcernsOneRequest(*o.err) {
+				err = *o.err
+			}
+		}
+		o.end(err == nil)
+	}
+	*p = openParts{}
+	return err
+}
