@@ -33,7 +33,8 @@ type Admit struct {
 	MustNotWait   bool                   `protobuf:"varint,580,opt,name=must_not_wait,json=mustNotWait,proto3" json:"must_not_wait,omitempty"` // its token has too many orders waiting, so it is turned away unless it can be answered at once
 	Searched      *Bounds                `protobuf:"bytes,600,opt,name=searched,proto3" json:"searched,omitempty"`                             // if the sightings are all that there are in this span
 	Darkness      *Darkness              `protobuf:"bytes,601,opt,name=darkness,proto3" json:"darkness,omitempty"`
-	Sky           uint64                 `protobuf:"fixed64,602,opt,name=sky,proto3" json:"sky,omitempty"` // the Digest of the orbits that were searched
+	Sky           uint64                 `protobuf:"fixed64,602,opt,name=sky,proto3" json:"sky,omitempty"`   // the Digest of the orbits that were searched
+	After         *Request               `protobuf:"bytes,700,opt,name=after,proto3" json:"after,omitempty"` // the last of its desk's batch that an earlier commit left waiting
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +116,13 @@ func (x *Admit) GetSky() uint64 {
 		return x.Sky
 	}
 	return 0
+}
+
+func (x *Admit) GetAfter() *Request {
+	if x != nil {
+		return x.After
+	}
+	return nil
 }
 
 // Waiting is an order that has no answer yet. It is not saved, and has no serial.
@@ -435,7 +443,7 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\x1a\x1finternal/world/msg/uplink.proto\"\xac\x02\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\x1a\x1finternal/world/msg/uplink.proto\"\xdb\x02\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
@@ -443,7 +451,8 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\rmust_not_wait\x18\xc4\x04 \x01(\bR\vmustNotWait\x122\n" +
 	"\bsearched\x18\xd8\x04 \x01(\v2\x15.boreal.ledger.BoundsR\bsearched\x124\n" +
 	"\bdarkness\x18\xd9\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12\x11\n" +
-	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\"\xe8\x01\n" +
+	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\x12-\n" +
+	"\x05after\x18\xbc\x05 \x01(\v2\x16.boreal.ledger.RequestR\x05after\"\xe8\x01\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
@@ -501,21 +510,22 @@ var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	6,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
 	7,  // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
 	3,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
-	5,  // 4: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
-	6,  // 5: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 6: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	8,  // 7: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
-	6,  // 8: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 9: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	3,  // 10: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	10, // 11: boreal.ledger.Decide.lack:type_name -> boreal.Reason
-	9,  // 12: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	10, // 13: boreal.ledger.Restate.lack:type_name -> boreal.Reason
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 4: boreal.ledger.Admit.after:type_name -> boreal.ledger.Request
+	5,  // 5: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
+	6,  // 6: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 7: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
+	8,  // 8: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
+	6,  // 9: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 10: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	3,  // 11: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	10, // 12: boreal.ledger.Decide.lack:type_name -> boreal.Reason
+	9,  // 13: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	10, // 14: boreal.ledger.Restate.lack:type_name -> boreal.Reason
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
