@@ -28,6 +28,8 @@ type borrowing struct {
 	surveyed bool
 	// unwitnessed has the lenders that said that they hear too few witnesses to lend anything.
 	unwitnessed lending.Nations
+	// fallback is another window, whose seconds have been asked for too.
+	fallback *lending.Booking
 }
 
 // A tier is a set of lenders, as one order sees them. Each includes those before it.
