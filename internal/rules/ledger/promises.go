@@ -102,13 +102,18 @@ func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Orde
 			Lender: int32(deed.ID.Giver), Hour: deed.Hour, Mandate: deed.ID.Mandate, Number: deed.ID.Number, Digest: deed.digest, Receiver: int32(deed.Receiver),
 		})
 	}
+	claim := ln.claim(escrow.Run{Start: d.Start, End: d.Start + r.DurationS})
 	forgetFree := func() {
+		for hour := range claim.Hours() {
+			ln.forgetFree(hour)
+		}
 		for _, a := range awaits {
 			ln.forgetFree(a.Hour)
 		}
 	}
 	trial.During(func() {
 		forgetFree()
+		l.narrowFree(ln, claim)
 		if p := l.placeAt(r, d.Within, d.Start); p.Reason == msg.Reason_NO_REASON {
 			if r.Target != nil {
 				l.noteDemand(r, p)
@@ -120,6 +125,28 @@ func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Orde
 	})
 	forgetFree()
 	return granted
+}
+
+// narrowFree has the lane's cache show only the free seconds of a claim, until its hours are forgotten. A desk's plan has
+// hundreds of orders in one hour, and to work out all of that for each took most of their commit.
+func (l *Ledger) narrowFree(ln *lane, claim escrow.Run) {
+	var free escrow.Runs
+	for t := range l.book.Tenures(ln.satellite, claim) {
+		if t.Holder == l.self {
+			free.Add(t.Run)
+		}
+	}
+	for b := range ln.before(claim.End + ln.slewS) {
+		if b.End <= claim.Start {
+			break
+		}
+		free.Remove(ln.claim(b.Run))
+	}
+	free = free.Minus(ln.closed)
+	for hour := range claim.Hours() {
+		u := ln.use(hour)
+		u.free, u.freeKnown = free.Within(escrow.Hour(hour)), true
+	}
 }
 
 // neededOf picks the promised deeds that bring a window's seconds or a budget that it lacks, and those that come before them.

@@ -35,6 +35,13 @@ func (w Want) Plus(more Want) Want {
 	}
 }
 
+// Add is Plus in place. The want's runs must not be shared.
+func (w *Want) Add(more Want) {
+	w.Time.AddAll(more.Time)
+	w.Margin.AddAll(more.Margin)
+	w.Budget, w.LastCall = escrow.Plus(w.Budget, more.Budget), w.LastCall || more.LastCall
+}
+
 // Message is the form in which a want for a slot is sent.
 func (w Want) Message(slot escrow.Slot) *msg.Want {
 	return &msg.Want{
@@ -92,7 +99,8 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 				want.Margin = h.time.Within(m.withMargin(b)).Minus(h.asked.Time)
 			}
 			if from := (Source{nation, slot}); len(want.Time)+len(want.Margin) > 0 {
-				wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time, want.Margin)
+				wants[from] = wants[from].Plus(want)
+				h.asked.Time.AddAll(want.Time, want.Margin)
 			}
 		}
 		if !h.ownsTime {
