@@ -7,6 +7,7 @@ package ledger
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -20,10 +21,15 @@ import (
 // promises has the epoch of the nation's words, and an index of the open orders that await deeds.
 type promises struct {
 	epoch    *msg.WordID
-	awaiting btree.Map[uint64, awaiting] // by serial
+	awaiting map[uint64]*awaiting // by serial
+	// byDigests has each of those once. A desk's plan has hundreds of orders that await the same few deeds.
+	byDigests btree.Map[string, *awaiting]
 }
 
+// awaiting is the orders that await one list of deeds.
 type awaiting struct {
+	digests   string // of the deeds, joined
+	serials   map[uint64]bool
 	satellite int
 	deeds     []*Awaited
 }
@@ -34,21 +40,33 @@ func (a awaiting) slot(d *Awaited) escrow.Slot {
 
 func loadPromises(r store.Reader) *promises {
 	value, _ := r.Get(key(epochPrefix))
-	return &promises{epoch: decode(value, new(msg.WordID))}
+	return &promises{epoch: decode(value, new(msg.WordID)), awaiting: map[uint64]*awaiting{}}
 }
 
 func (p *promises) index(o *Order) {
-	if len(o.Awaits) > 0 && !o.State.Ended() {
-		p.awaiting.Set(o.Filed(), awaiting{int(o.Satellite), o.Awaits})
-	} else {
-		p.awaiting.Delete(o.Filed())
+	serial := o.Filed()
+	if a := p.awaiting[serial]; a != nil {
+		delete(p.awaiting, serial)
+		if delete(a.serials, serial); len(a.serials) == 0 {
+			p.byDigests.Delete(a.digests)
+		}
 	}
+	if len(o.Awaits) == 0 || o.State.Ended() {
+		return
+	}
+	var digests []byte
+	for _, d := range o.Awaits {
+		digests = append(digests, d.Digest...)
+	}
+	a, known := p.byDigests.Get(string(digests))
+	if !known {
+		a = &awaiting{string(digests), map[uint64]bool{}, int(o.Satellite), o.Awaits}
+		p.byDigests.Set(a.digests, a)
+	}
+	p.awaiting[serial], a.serials[serial] = a, true
 }
 
-func (p *promises) awaits(serial uint64) bool {
-	_, does := p.awaiting.Get(serial)
-	return does
-}
+func (p *promises) awaits(serial uint64) bool { return p.awaiting[serial] != nil }
 
 // newEpoch fences every proposal that rests on earlier yeses. It goes by the ledger's version, which doesn't go back with the disks.
 func (l *Ledger) newEpoch() *msg.WordID {
@@ -68,17 +86,17 @@ func (l *Ledger) InEpoch(id *msg.WordID) bool {
 	return id != nil && id.Epoch == l.promises.epoch.Epoch && id.Voice == voice && !l.halted()
 }
 
-// Awaited yields the deeds that open orders await and that don't count yet, once for each order. The caller must not change them.
+// Awaited yields the deeds that open orders await and that don't count yet. It may repeat one. The caller must not change them.
 func (l *Ledger) Awaited() iter.Seq2[escrow.Slot, *Awaited] {
 	return func(yield func(escrow.Slot, *Awaited) bool) {
-		l.promises.awaiting.Scan(func(_ uint64, a awaiting) bool {
+		l.promises.byDigests.Scan(func(_ string, a *awaiting) bool {
 			return !slices.ContainsFunc(a.deeds, func(d *Awaited) bool { return !l.honours(a.slot(d), d.ID(), d.Digest) && !yield(a.slot(d), d) })
 		})
 	}
 }
 
 // OrdersOnPromises counts the open orders that await deeds.
-func (l *Ledger) OrdersOnPromises() int { return l.promises.awaiting.Len() }
+func (l *Ledger) OrdersOnPromises() int { return len(l.promises.awaiting) }
 
 // Overdrawn is how much more the nation's orders take of a slot than it holds. They await the rest.
 func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
@@ -192,12 +210,13 @@ func (o *Order) AwaitedLenders() (lenders []int) {
 // redeemPromises ends a batch. It frees the orders whose deeds all count now.
 func (l *Ledger) redeemPromises() {
 	var freed []uint64
-	l.promises.awaiting.Scan(func(serial uint64, a awaiting) bool {
+	l.promises.byDigests.Scan(func(_ string, a *awaiting) bool {
 		if !slices.ContainsFunc(a.deeds, func(d *Awaited) bool { return !l.honours(a.slot(d), d.ID(), d.Digest) }) {
-			freed = append(freed, serial)
+			freed = slices.AppendSeq(freed, maps.Keys(a.serials))
 		}
 		return true
 	})
+	slices.Sort(freed)
 	for _, serial := range freed {
 		o := l.order(serial)
 		ln, slot := &l.lanes[o.Satellite], escrow.Slot{Satellite: int(o.Satellite), Hour: o.Start / escrow.HourS}
