@@ -163,7 +163,7 @@ func (l *Ledger) unfile(o *Order) {
 	l.store.Delete(key(livePrefix, o.Filed()))
 	l.store.Delete(key(stragglerPrefix, o.Filed()))
 	l.queue.Delete(o.Filed())
-	l.promises.awaiting.Delete(o.Filed())
+	l.promises.forget(o.Filed())
 }
 
 // findPlace displaces an order if its serial or its window is taken. former is the version that it replaces, or nil.

@@ -43,15 +43,18 @@ func loadPromises(r store.Reader) *promises {
 	return &promises{epoch: decode(value, new(msg.WordID)), awaiting: map[uint64]*awaiting{}}
 }
 
-func (p *promises) index(o *Order) {
-	serial := o.Filed()
+func (p *promises) forget(serial uint64) {
 	if a := p.awaiting[serial]; a != nil {
 		delete(p.awaiting, serial)
 		if delete(a.serials, serial); len(a.serials) == 0 {
 			p.byDigests.Delete(a.digests)
 		}
 	}
-	if len(o.Awaits) == 0 || o.State.Ended() {
+}
+
+func (p *promises) index(o *Order) {
+	serial := o.Filed()
+	if p.forget(serial); len(o.Awaits) == 0 || o.State.Ended() {
 		return
 	}
 	var digests []byte
