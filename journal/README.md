@@ -19,6 +19,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [lending-ahead](lending-ahead.md): ask ahead from a forecast, and let an order wait only when that can help.
 - [the-reserve](the-reserve.md): what a reserve costs and buys; its 4% was later replaced by the cushion.
 - [delayed-orders](delayed-orders.md): an order borrows before its lane passes idle quota, loans are small, and what `random` still loses.
+- [races-and-plans](races-and-plans.md): fewer second trips among hungry nations, fewer commits for a loan, and a quicker plan.
 - [second-trips](second-trips.md): refunds for asks that bring a loan, and floors that borrowers remember.
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
