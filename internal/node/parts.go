@@ -22,7 +22,7 @@ type openParts struct {
 type openOrder struct {
 	request  *ledger.Request
 	admitted ledger.Result
-	began    time.Time
+	began    time.Time // its part
 	end      func(decided bool)
 	// Where its answer goes.
 	order **ledger.Order
@@ -38,8 +38,11 @@ func (p *openParts) add(o openOrder) {
 
 // answer fills in the answers, until an error holds up the rest. It leaves no part open.
 func (p *openParts) answer(ctx context.Context, n *Node) (err error) {
-	deadline := time.Now().Add(submitWithin)
-	for _, o := range p.orders {
+	var deadline time.Time
+	for i, o := range p.orders {
+		if i == 0 || !o.began.Equal(p.orders[i-1].began) { // each part has its own time
+			deadline = time.Now().Add(submitWithin)
+		}
 		if err == nil {
 			if *o.order, *o.err = n.answer(ctx, o.admitted, o.began, deadline); !ledger.ConcernsOneRequest(*o.err) {
 				err = *o.err
