@@ -170,7 +170,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 		return err
 	}
 	s := d.sheet()
-	s.row("order", fmt.Sprintf("%s (serial %d of %s)", o.ID, o.Serial, status.Name))
+	s.row("order", o.ID+wordIf(!o.DryRun, fmt.Sprintf(" (serial %d of %s)", o.Serial, status.Name)))
 	s.row("state", describeState(o))
 	if o.Ran != "" {
 		s.row("ran", o.Ran)
@@ -195,7 +195,23 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	}
 	s.row("needs", fmt.Sprintf("%d s%s, %d J, %d MB%s", o.DurationS, wordIf(o.SlewS > 0, fmt.Sprintf(" after %d s to slew", o.SlewS)), o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
 	if o.LaneNumber > 0 {
-		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate))
+		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate)+
+			wordIf(!o.ClosesLaneUntil.IsZero(), "; closed to routine orders until "+showTime(o.ClosesLaneUntil)))
+	}
+	if o.Priority == client.Urgent {
+		s.row("priority", "urgent"+wordIf(o.WentAheadOf > 0, fmt.Sprintf("; ahead of %d in the lane, whose windows stand", o.WentAheadOf)))
+	}
+	if delay := o.DelayedBy; delay != nil {
+		s.row("delayed", fmt.Sprintf("by order %s; with --priority urgent it could have started at %s", delay.Order, showTime(delay.CouldStart)))
+	}
+	if o.Passed != nil {
+		s.row("passed", "by the urgent order "+o.Passed.By+wordIf(o.Passed.Times > 1, fmt.Sprintf(", and %d times in all", o.Passed.Times)))
+	}
+	if o.Replaces != nil {
+		s.row("replaces", strings.Join(o.Replaces, ", ")+wordIf(o.Window == nil, "; nothing was cancelled"))
+	}
+	if o.ReplacedBy != "" {
+		s.row("replaced", "by "+o.ReplacedBy)
 	}
 	if o.Note != "" {
 		s.row("note", o.Note)
@@ -205,7 +221,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 
 // describeState is the state with whatever qualifies it, as in "expired (revoked)".
 func describeState(o client.Order) string {
-	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Spoiled != "", " spoiled:"+o.Spoiled) + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent"))
+	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Spoiled != "", " spoiled:"+o.Spoiled) + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent") + wordIf(o.DryRun, " dry_run"))
 	return string(o.State) + wordIf(len(remarks) > 0, " ("+strings.Join(remarks, ", ")+")")
 }
 

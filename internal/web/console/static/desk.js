@@ -5,6 +5,7 @@ import { field, form, h, panel, select, show, table } from './dom.js';
 import { mayTask, now, remember, seconds, stamp, tick } from './live.js';
 import { followOrder } from './order.js';
 import * as outbox from './outbox.js';
+import { openSet } from './set.js';
 import { badge, degrees, place, satelliteLink, spaced, time } from './words.js';
 
 const firstReach = { rows: 40, spanS: 12 * 3600, words: 'in the next 12 hours' };
@@ -16,6 +17,8 @@ const lacks = {
   behind_lane: 'behind the lane', lane_full: 'lane is full', no_key: 'no key', not_visible: 'too brief', revoked: 'revoked', uncleared: 'not cleared',
 };
 
+const laneWords = 'An order acknowledged now closes its satellite’s lane: later routine orders must run after it. In turn leaves the lane open. An urgent order goes ahead, and the others keep their windows.';
+
 // openDesk returns the function that picks a place. It tells scene what to mark.
 export function openDesk(root, parameters, scene, signal) {
   const number = (name, label, value, min, max, step) => field(label, h('input', { name, type: 'number', required: true, value, min, max, step }));
@@ -23,21 +26,24 @@ export function openDesk(root, parameters, scene, signal) {
   const angle = (name, label, placeholder, min, max) => field(label, h('input', { name, type: 'number', min, max, step: 'any', placeholder }));
   const request = form('request', values => pick([+values.lon, +values.lat]),
     number('lat', 'Latitude', parameters.lat, -90, 90, 'any'), number('lon', 'Longitude', parameters.lon, -180, 180, 'any'),
-    field('Acknowledge', select({ name: 'acknowledge' }, [['now', 'now'], ['in_turn', 'in turn']])),
+    field('Acknowledge', select({ name: 'acknowledge' }, [['', 'by policy'], ['now', 'now'], ['in_turn', 'in turn']])),
+    field('Priority', select({ name: 'priority' }, [['', 'routine'], ['urgent', 'urgent']])),
     number('duration_s', 'Seconds', 4, 1, 3600), optional('energy_j', 'Energy, J', '200 a second'), optional('storage_mb', 'Storage, MB', '100 a second'),
     field('Sensor', select({ name: 'sensor' }, [['', 'any'], ['optical', 'optical'], ['radar', 'radar']])),
     angle('min_sun_deg', 'Least sun, °', 10, 0, 90), angle('max_off_nadir_deg', 'Widest angle, °', 45, 1, 45),
     field('Prefer', select({ name: 'prefer' }, [['', 'earliest'], ['best_angle', 'best angle']])),
+    field('Replaces', h('input', { name: 'replaces', placeholder: 'orders’ ids', autocomplete: 'off' })),
     field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' })),
     field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), h('button', 'Search'));
   const found = h('div.scroll', { id: 'opportunities' }), where = h('span.readout'), detail = h('section.panel.order', { hidden: true });
   const unanswered = h('div.outbox', { role: 'status' });
+  const set = h('div.outbox.set', { role: 'status' }), addToSet = openSet(set, () => search());
   tick(signal, 100, () => show(unanswered, outbox.describe()));
-  root.append(panel('desk', 'Task a place', [request, unanswered]), detail, panel('found', 'Opportunities', found, where));
+  root.append(panel('desk', 'Task a place', [request, h('p.hint', laneWords), unanswered, set]), detail, panel('found', 'Opportunities', found, where));
 
   let from, id = parameters.order, reach = firstReach;
   const inputs = request.elements;
-  const needs = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb', 'sensor', 'min_sun_deg', 'max_off_nadir_deg', 'prefer']
+  const needs = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb', 'sensor', 'min_sun_deg', 'max_off_nadir_deg', 'prefer', 'priority']
     .map(name => inputs[name]).filter(({ value }) => value).map(({ name, type, value }) => [name, type === 'number' ? +value : value]));
   const keep = () => remember('map', { lon: scene.target?.[0], lat: scene.target?.[1], order: id });
   const watch = followOrder(detail, signal, order => {
@@ -58,7 +64,7 @@ export function openDesk(root, parameters, scene, signal) {
     const longestS = briefer.reduce((most, o) => Math.max(most, seconds(o.end) - seconds(o.start)), 0);
     const none = longestS ? `Imagers see this place for at most ${longestS} s at a time ${asked.words}. Ask for fewer seconds.`
       : `No imager sees this place ${asked.words}.${wanted.sensor === 'optical' ? ' An optical one needs the sun, and radar doesn’t.' : ''}`;
-    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
+    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', '', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
       h('p.empty.more', hasMore ? `These are the first ${asked.rows}. ` : opportunities.length > 0 && `There are no more ${asked.words}. `,
         (hasMore || asked === firstReach) && h('button', { onclick: lookFurther }, 'Look further')));
     // The soonest are often out of reach. Start just above the first that isn't.
@@ -79,16 +85,29 @@ export function openDesk(root, parameters, scene, signal) {
       h('td', badge(o.availability, o.availability === 'none' && lack ? lack : availabilities[o.availability])),
       h('td.number', mayTask() && h('button', {
         onclick: () => order(o, target), 'aria-label': `Order at ${time(o.start)}, ${availabilities[o.availability]}`,
-      }, o.availability === 'none' ? 'Try' : 'Order')));
+      }, o.availability === 'none' ? 'Try' : 'Order')),
+      h('td.add', mayTask() && h('button', {
+        onclick: () => add(o, target),
+        title: 'Add to a set, for a dry run or to order all or none', 'aria-label': `Add ${time(o.start)} to the set`,
+      }, '+')));
+  }
+
+  const requestFor = (o, target) => ({
+    satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(), replaces: inputs.replaces.value.match(/[^\s,]+/g) ?? undefined,
+    acknowledge: inputs.acknowledge.value || undefined, if_short: inputs.if_short.value, note: inputs.note.value,
+  });
+
+  function add(o, target) {
+    if (!request.reportValidity()) return;
+    watch(null);
+    addToSet(requestFor(o, target));
   }
 
   async function order(o, target) {
     if (!request.reportValidity()) return;
     watch(null);
-    const answer = await outbox.send({
-      satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(),
-      acknowledge: inputs.acknowledge.value, if_short: inputs.if_short.value, note: inputs.note.value,
-    });
+    const answer = await outbox.send(requestFor(o, target));
+    if (answer?.window) inputs.replaces.value = '';
     if (answer) watch(answer.id);
     search();
   }
