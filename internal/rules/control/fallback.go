@@ -20,7 +20,7 @@ func (p *pass) askForFallback(w *waiter, wants lending.Wants) {
 			others, lacksSeconds = others.Minus(asked), true
 		}
 	}
-	if !lacksSeconds || w.turn == 0 || w.optional || !p.supply.Crowded(slot) {
+	if !lacksSeconds || w.turn == 0 || w.optional || w.booking.Supposed != nil || !p.supply.Crowded(slot) {
 		return
 	}
 	seconds := w.booking.Demand // in the same hour, so that the same budget pays for it

@@ -135,7 +135,8 @@ func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Orde
 	trial.During(func() {
 		forgetFree()
 		l.narrowFree(ln, claim)
-		if p := l.placeAt(r, d.Within, d.Start); p.Reason == msg.Reason_NO_REASON {
+		p := l.placeAt(r, d.Within, d.Start)
+		if forgetFree(); p.Reason == msg.Reason_NO_REASON {
 			if r.Target != nil {
 				l.noteDemand(r, p)
 			}
