@@ -12,22 +12,28 @@ import (
 
 // askForFallback goes with an order's first wants.
 func (p *pass) askForFallback(w *waiter, wants lending.Wants) {
-	slot, others, lacksSeconds := w.booking.Slots()[0], p.lenders(w, likely).Minus(p.contested(w.booking)), false
+	var asked lending.Nations // for seconds
 	for from, want := range wants {
 		if len(want.Time) > 0 {
-			var asked lending.Nations
 			asked.Add(from.Lender)
-			others, lacksSeconds = others.Minus(asked), true
 		}
 	}
-	if !lacksSeconds || w.turn == 0 || w.optional || w.booking.Supposed != nil || !p.supply.Crowded(slot) {
+	slot := w.booking.Slots()[0]
+	if asked == (lending.Nations{}) || w.turn == 0 || w.optional || w.booking.Supposed != nil || !p.supply.Crowded(slot) {
 		return
 	}
+	near := p.lenders(w, likely)
+	for _, far := range p.broker.nearness.beyond {
+		if asked.Minus(far) == asked {
+			near = near.Minus(far)
+		}
+	}
+	others := near.Minus(asked).Minus(p.contested(w.booking))
 	seconds := w.booking.Demand // in the same hour, so that the same budget pays for it
 	seconds.Budget, seconds.Range = charter.Budget{}, seconds.Range.Clip(escrow.Hour(slot.Hour))
 	other, found := p.left.FindLikely(seconds, others)
 	if !found && !w.movesLane() { // one lender has them all, and its own orders take the earliest
-		others, seconds.Range.Start = p.lenders(w, likely), (w.booking.Window.End+seconds.Range.End)/2
+		others, seconds.Range.Start = near, (w.booking.Window.End+seconds.Range.End)/2
 		other, found = p.left.FindLikely(seconds, others)
 	}
 	if found {
