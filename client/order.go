@@ -98,6 +98,8 @@ type Order struct {
 	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked. An executed order has none, unless its start was off_time or is time_unsure"`
 	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
 
+	Campaign string `json:"campaign,omitempty" doc:"The id of the campaign that made it"`
+
 	NextLight time.Time `json:"next_light,omitzero" doc:"For no_light: when an optical imager next sees the target lit or, beyond the horizon, when the sun is next high enough. Left out: never"`
 
 	Retryable   bool     `json:"retryable,omitzero" doc:"It was refused for want of an answer, and a higher attempt may be granted"`
@@ -198,6 +200,7 @@ type Result struct {
 type OrderFilter struct {
 	Satellite *int
 	States    []State
+	Campaign  string
 	From, To  time.Time // the window, or without one the range asked for, touches this span
 	Newest    bool      // newest first, instead of by rising serial
 	History   bool
@@ -231,7 +234,7 @@ func (c *Client) Cancel(ctx context.Context, id string) (Order, error) {
 // Orders returns one page of the nation's orders.
 func (c *Client) Orders(ctx context.Context, filter OrderFilter) (Page[Order], error) {
 	q := query{}.number("satellite", filter.Satellite).states(filter.States).span(filter.From, filter.To).
-		flag("newest", filter.Newest).flag("history", filter.History)
+		flag("newest", filter.Newest).flag("history", filter.History).text("campaign", filter.Campaign)
 	return page[Order](ctx, c, "/v1/orders", q, filter.Paging)
 }
 

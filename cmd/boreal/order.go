@@ -67,6 +67,7 @@ func orderListCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{Use: "list", Short: "List orders, newest first"}
 	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
+	campaign := cmd.Flags().String("campaign", "", "only those of the campaign with this `id`")
 	states := stateFlag(cmd)
 	span.addTo(cmd)
 	limit.addTo(cmd)
@@ -75,7 +76,7 @@ func orderListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		filter := client.OrderFilter{Satellite: satellite.value, States: states(), From: from, To: to, Newest: true, Paging: limit.paging()}
+		filter := client.OrderFilter{Satellite: satellite.value, States: states(), Campaign: *campaign, From: from, To: to, Newest: true, Paging: limit.paging()}
 		return showList(d, "ID|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|LANE|RAN|STATE", func(o client.Order) []any {
 			return []any{o.ID, o.Serial, &optionalNumber{o.Satellite}, showStart(o), o.DurationS, o.EnergyJ, o.StorageMB,
 				wordIf(o.LaneNumber > 0, fmt.Sprint(o.LaneNumber)), o.Ran, describeState(o)}

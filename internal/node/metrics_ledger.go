@@ -76,6 +76,7 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	emit(unreachableStations, unreachable[true], "own")
 	emit(unreachableStations, unreachable[false], "partners")
 	n.collectFlight(emit)
+	n.collectCampaigns(emit)
 
 	var free, claimed amounts
 	var short, retired int64

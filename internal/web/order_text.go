@@ -23,7 +23,7 @@ func writeOrder(w http.ResponseWriter, status int, o client.Order) {
 }
 
 func isPlainGrant(o *client.Order) bool {
-	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Note == "" &&
+	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Note == "" && o.Campaign == "" &&
 		!o.Retryable && o.Missing == nil && o.Attempt == 0 && !o.OnSatellite && o.NextLight.IsZero() && o.View == nil && o.Image == (client.Image{}) &&
 		len(o.Epochs) == 0 && len(o.AwaitsLoansFrom) == 0 && len(o.History) == 0 && !o.Borrowed && !o.Cancelling && o.Spoiled == "" && !o.Overdue && !o.SatelliteSilent && isPlainData(o.Data) && o.Ran == "" && o.Started == nil
 }

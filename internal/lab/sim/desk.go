@@ -61,16 +61,7 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	id := r.Id
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	n.sightings[id] = sightings
-	serve := func(answer func(ledger.Result)) {
-		// A replica searches as the request arrives, and by then a restore may have taken a satellite from its fleet.
-		seen := slices.DeleteFunc(slices.Clone(sightings), func(s *ledger.Sighting) bool { return int(s.Satellite) >= len(n.known()) })
-		n.sightings[id] = seen
-		admit := &ledger.Admit{Request: r, Sightings: seen[:min(len(seen), ledger.FewSightings)]}
-		if n.physical() && r.Target != nil {
-			admit = control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
-		}
-		n.submit(admit, answer)
-	}
+	serve := func(answer func(ledger.Result)) { n.submit(n.admitOf(r, sightings), answer) }
 	n.call(submit, serve)
 
 	later := func(p float64, do func()) {
@@ -91,6 +82,16 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 			})
 		})
 	}
+}
+
+func (n *nation) admitOf(r *ledger.Request, sightings []*ledger.Sighting) *ledger.Admit {
+	// A replica searches as the request arrives, and by then a restore may have taken a satellite from its fleet.
+	seen := slices.DeleteFunc(slices.Clone(sightings), func(s *ledger.Sighting) bool { return int(s.Satellite) >= len(n.known()) })
+	n.sightings[r.Id] = seen
+	if n.physical() && r.Target != nil {
+		return control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
+	}
+	return &ledger.Admit{Request: r, Sightings: seen[:min(len(seen), ledger.FewSightings)]}
 }
 
 func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sighting) {
@@ -118,13 +119,16 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 	// The ledger takes the proposer's word for sightings, and so few imagers would
 	// seldom have a true one.
 	r.Satellite, r.Target = 0, &msg.Point{LonDeg: float64(n.number(-180, 180)), LatDeg: float64(n.number(-90, 90))}
-	var sightings []*ledger.Sighting
-	for start := r.NotBefore; start < r.NotAfter; start += n.number(300, 2400) {
+	return r, n.inventSightings(r.NotBefore, r.NotAfter)
+}
+
+func (n *nation) inventSightings(from, to int64) (sightings []*ledger.Sighting) {
+	for start := from; start < to; start += n.number(300, 2400) {
 		if imager := n.random.IntN(len(n.known())); n.charter.Satellites[imager].Kind == charter.Imaging {
 			sightings = append(sightings, &ledger.Sighting{Satellite: int32(imager), Start: start, End: start + n.number(60, 600)})
 		}
 	}
-	return r, sightings
+	return sightings
 }
 
 // submit answers an order at once, or when the leader has decided it.

@@ -52,6 +52,9 @@ func (w *world) judge() {
 	}
 	digest.Sum(w.Digest[:0])
 	w.checkTargets()
+	for _, c := range w.campaigners {
+		c.check()
+	}
 
 	verdict, err := audit.Audit(w.record)
 	must(err)

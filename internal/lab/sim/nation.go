@@ -163,6 +163,9 @@ func (n *nation) apply(entry []byte) *ledger.Outcome {
 	n.twin.Apply(n.twinDisk, decode())
 	n.followFleet()
 	n.witness(outcome)
+	for _, c := range n.campaigners {
+		c.recordOrders(outcome.Changed)
+	}
 	return outcome
 }
 

@@ -9,6 +9,7 @@
 package ledger
 
 import (
+	campaign "accord.example/boreal/internal/rules/campaign"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -148,6 +149,7 @@ type Request struct {
 	Acknowledge   Request_Acknowledge    `protobuf:"varint,9,opt,name=acknowledge,proto3,enum=boreal.ledger.Request_Acknowledge" json:"acknowledge,omitempty"`
 	Queue         bool                   `protobuf:"varint,10,opt,name=queue,proto3" json:"queue,omitempty"` // if short of quota, or of an answer
 	Note          string                 `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	Scene         *campaign.Try          `protobuf:"bytes,800,opt,name=scene,proto3" json:"scene,omitempty"`                                // if a campaign made it
 	Attempt       uint32                 `protobuf:"varint,12,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // a higher one takes the place of a refusal that is worth trying again
 	OnSatellite   bool                   `protobuf:"varint,13,opt,name=on_satellite,json=onSatellite,proto3" json:"on_satellite,omitempty"` // with a target: only the named satellite may take it
 	Image         *Image                 `protobuf:"bytes,600,opt,name=image,proto3" json:"image,omitempty"`                                // only with a target, and nil if it would say nothing
@@ -262,6 +264,13 @@ func (x *Request) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *Request) GetScene() *campaign.Try {
+	if x != nil {
+		return x.Scene
+	}
+	return nil
 }
 
 func (x *Request) GetAttempt() uint32 {
@@ -1179,7 +1188,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xb6\x04\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xe3\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1195,7 +1204,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\vacknowledge\x18\t \x01(\x0e2\".boreal.ledger.Request.AcknowledgeR\vacknowledge\x12\x14\n" +
 	"\x05queue\x18\n" +
 	" \x01(\bR\x05queue\x12\x12\n" +
-	"\x04note\x18\v \x01(\tR\x04note\x12\x18\n" +
+	"\x04note\x18\v \x01(\tR\x04note\x12+\n" +
+	"\x05scene\x18\xa0\x06 \x01(\v2\x14.boreal.campaign.TryR\x05scene\x12\x18\n" +
 	"\aattempt\x18\f \x01(\rR\aattempt\x12!\n" +
 	"\fon_satellite\x18\r \x01(\bR\vonSatellite\x12+\n" +
 	"\x05image\x18\xd8\x04 \x01(\v2\x14.boreal.ledger.ImageR\x05image\x12\x17\n" +
@@ -1334,39 +1344,41 @@ var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(*Event)(nil),            // 11: boreal.ledger.Event
 	(*Pass)(nil),             // 12: boreal.ledger.Pass
 	(*msg.Point)(nil),        // 13: boreal.Point
-	(msg.State)(0),           // 14: boreal.State
-	(msg.Reason)(0),          // 15: boreal.Reason
-	(*msg.Stretch)(nil),      // 16: boreal.Stretch
-	(*Awaited)(nil),          // 17: boreal.ledger.Awaited
-	(*msg.Data)(nil),         // 18: boreal.Data
+	(*campaign.Try)(nil),     // 14: boreal.campaign.Try
+	(msg.State)(0),           // 15: boreal.State
+	(msg.Reason)(0),          // 16: boreal.Reason
+	(*msg.Stretch)(nil),      // 17: boreal.Stretch
+	(*Awaited)(nil),          // 18: boreal.ledger.Awaited
+	(*msg.Data)(nil),         // 19: boreal.Data
 }
 var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	13, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
 	0,  // 1: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	3,  // 2: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
-	2,  // 3: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	6,  // 4: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 5: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	2,  // 6: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	14, // 7: boreal.ledger.Order.state:type_name -> boreal.State
-	15, // 8: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	16, // 9: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	11, // 10: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	15, // 11: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
-	10, // 12: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	6,  // 13: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	17, // 14: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
-	18, // 15: boreal.ledger.Order.data:type_name -> boreal.Data
-	9,  // 16: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
-	8,  // 17: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	1,  // 18: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	14, // 19: boreal.ledger.Event.state:type_name -> boreal.State
-	12, // 20: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 2: boreal.ledger.Request.scene:type_name -> boreal.campaign.Try
+	3,  // 3: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
+	2,  // 4: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	6,  // 5: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 6: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	2,  // 7: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	15, // 8: boreal.ledger.Order.state:type_name -> boreal.State
+	16, // 9: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	17, // 10: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	11, // 11: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	16, // 12: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
+	10, // 13: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	6,  // 14: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	18, // 15: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
+	19, // 16: boreal.ledger.Order.data:type_name -> boreal.Data
+	9,  // 17: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
+	8,  // 18: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
+	1,  // 19: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	15, // 20: boreal.ledger.Event.state:type_name -> boreal.State
+	12, // 21: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }

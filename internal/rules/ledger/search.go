@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -18,6 +19,7 @@ type Search struct {
 	Backward  bool
 	Satellite *int
 	States    []msg.State // nil for all
+	Campaign  string
 	// During, if it is set, must overlap the order's window. For an order that has no window, it
 	// must overlap the range that was asked for.
 	During   *escrow.Run
@@ -126,6 +128,9 @@ func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
 				g.order = nil
 			case g.order == nil:
 				g.order = a.stored(endedPrefix, g.serial) // nil if it has been swept
+			}
+			if g.order != nil && s.Campaign != "" && campaign.Of(g.order.Request.Id) != s.Campaign {
+				g.order = nil
 			}
 			if !yield(g.serial, g.order) {
 				return

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
@@ -221,6 +222,7 @@ func (l *Ledger) turnHour(was int64) {
 	kept := uint64(max(l.Settled()-l.totals.Policy.RetentionS, 0) / escrow.HourS)
 	l.totals.KeptFromHour = max(l.totals.KeptFromHour, int64(kept))
 	l.forgetDeeds(kept)
+	campaign.Forget(l.store, int64(kept)*escrow.HourS)
 	l.earmarks.forget(l.store, int64(kept))
 	l.forgetArrivals(kept)
 	l.repeatArrivals(was)

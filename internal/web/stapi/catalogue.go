@@ -1,6 +1,6 @@
 // Package stapi translates between Boreal's own API and the Sensor Tasking API,
 // version 0.1.0. It keeps nothing and decides nothing: a STAPI order is an
-// ordinary order with a target, and package web serves both.
+// ordinary order with a target, or a campaign, and package web serves both APIs.
 package stapi
 
 import "time"
@@ -9,7 +9,7 @@ const (
 	version = "0.1.0"
 	classes = "https://stapi.example.com/v" + version + "/"
 
-	// Product is the id of the only product: an image of a point.
+	// Product is the id of the product that is an image of a point.
 	Product = "imaging"
 
 	// The media types of documents.
@@ -66,23 +66,28 @@ func (s Site) Landing(nation string, now time.Time) Document {
 	}
 }
 
-// Products lists the one product.
+// Products lists both products.
 func (s Site) Products() Document {
-	return Document{"products": []Document{s.Product()}, "links": []Link{s.get("self", "/products", JSON)}}
+	return Document{"products": []Document{s.Product(), s.CampaignProduct()}, "links": []Link{s.get("self", "/products", JSON)}}
 }
 
-// Product describes the product.
+// Product describes the image of a point.
 func (s Site) Product() Document {
+	return s.product(Product, ProductConformance(), "An image of a point",
+		"Some seconds on the first imager that sees a point, and on which the nation has or can borrow quota.")
+}
+
+func (s Site) product(id string, conformance Document, title, description string) Document {
+	path := "/products/" + id
 	return Document{
 		"type": "Collection", "stapi_type": "Product", "stapi_version": version,
-		"id": Product, "title": "An image of a point", "license": "proprietary", "keywords": []string{"imaging"},
-		"description": "Some seconds on the first imager that sees a point, and on which the nation has or can borrow quota.",
-		"conformsTo":  ProductConformance()["conformsTo"],
+		"id": id, "title": title, "license": "proprietary", "keywords": []string{"imaging"},
+		"description": description, "conformsTo": conformance["conformsTo"],
 		"links": []Link{
-			s.get("self", productPath, JSON), s.get("conformance", productPath+"/conformance", JSON),
-			s.get("queryables", productPath+"/queryables", JSON), s.get("order-parameters", productPath+"/order-parameters", JSON),
-			s.get("orders", productPath+"/orders", GeoJSON),
-			s.post("opportunities", productPath+"/opportunities", nil), s.post("create-order", productPath+"/orders", nil),
+			s.get("self", path, JSON), s.get("conformance", path+"/conformance", JSON),
+			s.get("queryables", path+"/queryables", JSON), s.get("order-parameters", path+"/order-parameters", JSON),
+			s.get("orders", path+"/orders", GeoJSON),
+			s.post("opportunities", path+"/opportunities", nil), s.post("create-order", path+"/orders", nil),
 		},
 	}
 }

@@ -108,7 +108,10 @@ func (s Site) Orders(page client.Page[client.Order], limit int, horizon time.Dur
 // Statuses is one page of an order's history, newest first. A cursor counts from
 // the oldest, so it stays good while the history grows.
 func (s Site) Statuses(o client.Order, cursor string, limit int) (Document, error) {
-	statuses := statusesOf(o)
+	return s.statusPage(o.ID, statusesOf(o), cursor, limit)
+}
+
+func (s Site) statusPage(id string, statuses []status, cursor string, limit int) (Document, error) {
 	if cursor != "" {
 		end, err := strconv.Atoi(cursor)
 		if err != nil || end < 1 || end > len(statuses) {
@@ -121,7 +124,7 @@ func (s Site) Statuses(o client.Order, cursor string, limit int) (Document, erro
 		next, statuses = strconv.Itoa(older), statuses[older:]
 	}
 	slices.Reverse(statuses)
-	return Document{"statuses": statuses, "links": s.pageLinks(orderPath(o.ID)+"/statuses", JSON, next, limit)}, nil
+	return Document{"statuses": statuses, "links": s.pageLinks(orderPath(id)+"/statuses", JSON, next, limit)}, nil
 }
 
 func (s Site) pageLinks(path, mediaType, next string, limit int) []Link {

@@ -41,6 +41,12 @@ export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}
 export const send = (method, path, body) => call(path, { method, body: JSON.stringify(body) });
 export const post = (path, body = {}) => send('POST', path, body);
 
+// refusal is for a catch: it returns a final no, and throws anything else on.
+export function refusal(problem) {
+  if (!problem.final) throw problem;
+  return problem;
+}
+
 // A page may end early, even empty, so only its next says whether there is more.
 // list returns every item, and its limit is only the size of a page. onPage sees all else that a page says.
 export async function list(path, parameters, { most = Infinity, onPage } = {}) {
@@ -57,6 +63,8 @@ export async function list(path, parameters, { most = Infinity, onPage } = {}) {
 
 // first returns as many items as its limit says, if there are so many.
 export const first = (path, parameters) => list(path, parameters, { most: parameters.limit });
+
+export const freshID = stem => `${stem}-${Array.from(crypto.getRandomValues(new Uint8Array(6)), byte => byte.toString(16).padStart(2, '0')).join('')}`;
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 

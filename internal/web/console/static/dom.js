@@ -78,7 +78,14 @@ export function table(headings, rows, empty) {
 }
 
 export const panel = (name, title, body, ...tools) => h(`section.panel.${name}`, h('header', h('h2', title), tools), body);
-export const field = (label, control) => h('label', h('span', label), control);
+export const legend = (attributes, keys) => h('div.legend', attributes, Object.entries(keys).map(([kind, text]) => h('span', h('i', { class: kind }), text)));
+export const fact = (name, ...value) => [h('dt', name), h('dd', value)];
+export const field = (label, control, kind) => h('label', { class: kind }, h('span', label), control);
+export const numberField = (label, name, attributes) => field(label, h('input', { name, type: 'number', ...attributes }));
+
+// The input has no zone of its own, so it is read as mission time, which is UTC.
+export const timeField = (label, name) => field(label, h('input', { name, type: 'datetime-local', max: '2999-12-31T23:59' }), 'double');
+export const timeOf = ({ value }) => value ? `${value}:00Z` : undefined;
 
 // Options are [value, text].
 export const select = (attributes, options, chosen) =>

@@ -1,9 +1,9 @@
 // One order, as it stands and how it got there.
 
 import { get, poll, post } from './api.js';
-import { h, show } from './dom.js';
+import { fact, h, show } from './dom.js';
 import { address, mayTask } from './live.js';
-import { badge, degrees, energy, failure, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
+import { badge, degrees, energy, failure, limits, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -84,11 +84,6 @@ export function followOrder(root, signal, onChange) {
   return watch;
 }
 
-const limits = order => [
-  order.sensor, 'min_sun_deg' in order && `sun at least ${order.min_sun_deg}°`, order.max_off_nadir_deg && `at most ${order.max_off_nadir_deg}° off nadir`,
-  order.prefer && spaced(order.prefer),
-].filter(Boolean).join(', ');
-
 function whereabouts({ state, expected, came, partial, why }) {
   const through = ({ at, station }) => `${time(at)}, through ${stationName(station)}`;
   const due = expected ? `expected by ${through(expected)}` : 'no contact is planned for it yet';
@@ -99,7 +94,6 @@ function whereabouts({ state, expected, came, partial, why }) {
 function describe(order) {
   const history = order.history ?? [];
   const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
-  const fact = (name, ...value) => [h('dt', name), h('dd', value)];
   return [
     h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), order.advice ?? meanings[order.state],
       order.satellite_silent && ' Its satellite has stopped answering, so it runs only if that comes back in time.'),
@@ -112,6 +106,7 @@ function describe(order) {
       order.data && fact('Data', whereabouts(order.data)),
       order.attempt && fact('Tried again', plural(order.attempt, 'time')),
       fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
+      order.campaign && fact('Campaign', h('a', { href: address('campaigns', { campaign: order.campaign }) }, order.campaign)),
       order.target && fact('Target', place(order.target)),
       order.view && fact('View', `${degrees(order.view.off_nadir_deg)} off nadir, with the sun at ${degrees(order.view.sun_elevation_deg)}`),
       limits(order) && fact('Limits', limits(order)),

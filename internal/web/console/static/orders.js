@@ -20,10 +20,10 @@ export function open(root, parameters, signal) {
     field('Satellite', satelliteChoice(parameters.satellite, ['', 'any'])),
     field('Id', h('input', { name: 'id', autocomplete: 'off', size: 18 })), h('button', 'Find'));
   const rows = h('div.scroll'), paging = h('div.tools.end'), detail = h('section.panel.order');
-  root.append(panel('list', 'Orders', rows, filters, paging), detail);
+  root.append(panel('list', parameters.campaign ? `Orders of ${parameters.campaign}` : 'Orders', rows, filters, paging), detail);
 
   let page = { items: [] }, cursor = null, chosen = parameters.order;
-  const filter = () => ({ state: filters.elements.state.value, satellite: filters.elements.satellite.value });
+  const filter = () => ({ state: filters.elements.state.value, satellite: filters.elements.satellite.value, campaign: parameters.campaign });
   const keep = () => remember('orders', { ...filter(), order: chosen });
   const turnTo = next => {
     cursor = next;
