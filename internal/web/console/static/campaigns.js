@@ -76,6 +76,6 @@ export function open(root, parameters, signal) {
   });
 
   choose(parameters.campaign);
-  if (composer && parameters.draw) composer.draw();
+  if (composer && !chosen) composer.resume();
   if (composer && Math.abs(parameters.lon) <= 180 && Math.abs(parameters.lat) <= 90) composer.repeat([+parameters.lon, +parameters.lat]);
 }

@@ -1,7 +1,7 @@
 // Composing a campaign: its area, its rhythm, and what it would cost.
 
 import { freshID, poll, post, refusal } from './api.js';
-import { fact, field, form, h, numberField, panel, select, show, timeField, timeOf } from './dom.js';
+import { fact, field, form, h, keep, keepForm, numberField, panel, select, show, timeField, timeOf } from './dom.js';
 import { imagingOf, imagingOptions } from './imaging.js';
 import { now, seconds, stamp } from './live.js';
 import { AreaEditor, pointsOf, polygonsOf } from './map/area.js';
@@ -22,13 +22,15 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
     h('div.fields',
       field('Repeat', select({ name: 'every_s' }, rhythms)), field('For', select({ name: 'span_s' }, spans, 3 * dayS)),
       field('Name', h('input', { name: 'name', maxlength: 96, pattern: '[A-Za-z0-9][A-Za-z0-9_.:\\-]*', title: 'Letters, digits and - _ . :', autocomplete: 'off' })),
-      timeField('From, UTC (blank: now)', 'not_before'), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
+      timeField('From, UTC (blank: now)', 'not_before', 'double'), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
     imagingOptions(numberField('Scene, km', 'scene_km', { min: 1, max: 200, step: 'any', placeholder: 40 })),
     verdict, send);
   const section = panel('composer', 'New campaign', h('div.scroll', request));
   section.querySelector('.scroll').tabIndex = -1;
   root.prepend(section);
 
+  keepForm(request);
+  const left = { ...history.state, name: request.elements.name.value }; // by a visit that Back returns to
   const inputs = request.elements, editor = new AreaEditor(atlas, change);
   let wanted = null; // what the preview is being fetched for
   let sent = null; // what was last sent: the same again must be the same campaign
@@ -57,6 +59,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
 
   function change() {
     const { geometry, drawing } = editor;
+    keep({ geometry });
     const button = (id, label, onclick) => h('button', { id, type: 'button', 'data-key': id, onclick }, label);
     show(tools, drawing ? [button('finish', 'Finish', () => editor.finish()), button('undo', 'Undo a corner', () => editor.undoCorner()), button('stop', 'Stop', () => editor.set(null))]
       : [button('draw', geometry ? 'Draw another area' : 'Draw an area', draw), button('open', 'Open GeoJSON…', () => file.click())]);
@@ -119,7 +122,11 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
   atlas.element.addEventListener('keydown', ({ key }) => key === 'Escape' && editor.drawing && editor.set(null));
 
   return {
-    draw, pick,
+    pick,
+    resume() {
+      inputs.name.value = left.name;
+      editor.set(left.geometry ?? null);
+    },
     repeat(point) {
       [inputs.every_s.value, inputs.span_s.value] = [6 * hourS, 7 * dayS];
       goTo(point);

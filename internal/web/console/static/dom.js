@@ -84,7 +84,7 @@ export const field = (label, control, kind) => h('label', { class: kind }, h('sp
 export const numberField = (label, name, attributes) => field(label, h('input', { name, type: 'number', ...attributes }));
 
 // The input has no zone of its own, so it is read as mission time, which is UTC.
-export const timeField = (label, name) => field(label, h('input', { name, type: 'datetime-local', max: '2999-12-31T23:59' }), 'double');
+export const timeField = (label, name, kind) => field(label, h('input', { name, type: 'datetime-local', max: '2999-12-31T23:59' }), kind);
 export const timeOf = ({ value }) => value ? `${value}:00Z` : undefined;
 
 // Options are [value, text].
@@ -97,3 +97,15 @@ export const form = (name, submit, ...parts) => h(`form.${name}`, {
     submit(Object.fromEntries(new FormData(event.currentTarget)));
   },
 }, parts);
+
+// keep puts values with the page's entry in the browser's history, where Back finds them. Unlike its address, they go into no bookmark.
+export const keep = values => history.replaceState({ ...history.state, ...values }, '');
+
+// keepForm fills a form in as it was left, and keeps what is typed from now on.
+export function keepForm(element) {
+  for (const [name, value] of history.state?.form ?? []) {
+    element.elements[name].value = value;
+    element.elements[name].dispatchEvent(new Event('change', { bubbles: true }));
+  }
+  for (const type of ['input', 'change']) element.addEventListener(type, () => keep({ form: [...new FormData(element)] }));
+}

@@ -2,7 +2,7 @@
 
 import { get, poll, post } from './api.js';
 import { fact, h, show } from './dom.js';
-import { address, mayTask } from './live.js';
+import { address, mayTask, now, seconds } from './live.js';
 import { badge, degrees, energy, failure, limits, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
@@ -22,6 +22,9 @@ export const orderLink = order => h('a', { href: address('orders', { order: orde
 
 // An order that expired for one of these reasons is not known not to have run.
 export const mayHaveRun = order => ['no_record', 'cut_short'].includes(order.reason);
+
+// No cancellation can reach a satellite once the window has opened.
+const hasOpened = order => order.window && seconds(order.window.start) <= now();
 
 export const stateOf = order => [
   badge(order.state), mayHaveRun(order) && badge('doubt', order.ran === 'partly' ? 'ran partly' : 'may have run'), order.state === 'executed' && order.reason && badge('doubt', spaced(order.reason)),
@@ -69,7 +72,7 @@ export function followOrder(root, signal, onChange) {
     root.hidden = !id && !complaint;
     show(root,
       h('header', h('h2', 'Order'), h('span.readout.id', id),
-        order && mayTask() && !endings.includes(order.state) && !order.cancelling && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
+        order && mayTask() && !endings.includes(order.state) && !order.cancelling && !hasOpened(order) && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
         order?.retryable && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
         h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×')),
       h('div.scroll', complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order)));
