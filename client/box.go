@@ -42,3 +42,9 @@ func (b Box) Polygon() Geometry {
 	// A longer edge is refused as ambiguous.
 	return Polygon([]Point{{b.West, b.South}, {middle, b.South}, {east, b.South}, {east, b.North}, {middle, b.North}, {b.West, b.North}, {b.West, b.South}})
 }
+
+// Contains reports whether a point is in the box, or on its edge.
+func (b Box) Contains(p Point) bool {
+	inside := b.West <= p[0] && p[0] <= b.East || b.East < b.West && (b.West <= p[0] || p[0] <= b.East)
+	return inside && b.South <= p[1] && p[1] <= b.North
+}

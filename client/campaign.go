@@ -20,6 +20,7 @@ type CampaignRequest struct {
 	EnergyJ   int64     `json:"energy_j,omitzero" doc:"Of each scene. Left out, or 0: as for an order"`
 	StorageMB int64     `json:"storage_mb,omitzero" doc:"Of each scene. Left out, or 0: as for an order"`
 	Note      string    `json:"note,omitempty" doc:"Free text of at most 512 bytes, which its orders get too"`
+	Label     string    `json:"label,omitempty" doc:"Its orders get it"`
 	Image
 }
 

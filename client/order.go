@@ -23,6 +23,7 @@ type Request struct {
 	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now"`
 	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had, or a refusal would be retryable. Left out: refuse"`
 	Note        string      `json:"note,omitempty" doc:"Free text of at most 512 bytes, which never leaves the nation"`
+	Label       string      `json:"label,omitempty" doc:"Text of at most 128 bytes, by which orders that belong together are found. It never leaves the nation"`
 	Attempt     uint32      `json:"attempt,omitzero" doc:"To try a retryable refusal again, send the same order with a higher attempt. Any other order with the id is returned as it stands. Left out: 0"`
 	Image
 
@@ -117,6 +118,8 @@ type Order struct {
 	Acknowledge Acknowledge `json:"acknowledge,omitempty"`
 	IfShort     IfShort     `json:"if_short,omitempty"`
 	Note        string      `json:"note,omitempty"`
+	Label       string      `json:"label,omitempty"`
+	Desk        string      `json:"desk,omitempty" doc:"The name of the token that sent it"`
 	Image
 
 	Window     *Window   `json:"window,omitempty" doc:"Present if the order was ever granted"`
@@ -201,10 +204,23 @@ type OrderFilter struct {
 	Satellite *int
 	States    []State
 	Campaign  string
+	Label     string
+	Note      string // any part of it, in any case
+	Desk      string
+	Box       *Box      // holds the target
 	From, To  time.Time // the window, or without one the range asked for, touches this span
 	Newest    bool      // newest first, instead of by rising serial
 	History   bool
 	Paging
+}
+
+func (f OrderFilter) query() query {
+	q := query{}.number("satellite", f.Satellite).states(f.States).span(f.From, f.To).flag("newest", f.Newest).
+		text("campaign", f.Campaign).text("label", f.Label).text("note", f.Note).text("desk", f.Desk)
+	if f.Box != nil {
+		q.text("box", f.Box.String())
+	}
+	return q
 }
 
 // Submit sends an order and returns its answer. A refusal is an answer, not an
@@ -233,9 +249,7 @@ func (c *Client) Cancel(ctx context.Context, id string) (Order, error) {
 
 // Orders returns one page of the nation's orders.
 func (c *Client) Orders(ctx context.Context, filter OrderFilter) (Page[Order], error) {
-	q := query{}.number("satellite", filter.Satellite).states(filter.States).span(filter.From, filter.To).
-		flag("newest", filter.Newest).flag("history", filter.History).text("campaign", filter.Campaign)
-	return page[Order](ctx, c, "/v1/orders", q, filter.Paging)
+	return page[Order](ctx, c, "/v1/orders", filter.query().flag("history", filter.History), filter.Paging)
 }
 
 // AllOrders goes through every page.

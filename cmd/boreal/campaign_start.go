@@ -41,6 +41,7 @@ func (f *campaignFlags) addTo(cmd *cobra.Command) {
 	flags.Int64Var(&f.request.EnergyJ, "energy", 0, "`joules` for each scene (default 200 a second)")
 	flags.Int64Var(&f.request.StorageMB, "storage", 0, "`megabytes` for each scene (default 100 a second)")
 	flags.StringVar(&f.request.Note, "note", "", "free text, which stays within the nation")
+	flags.StringVar(&f.request.Label, "label", "", "a name by which to find, export or cancel orders together")
 	addImageFlags(cmd, &f.request.Image)
 	cmd.MarkFlagsOneRequired("area", "box", "target")
 	cmd.MarkFlagsMutuallyExclusive("area", "box", "target")

@@ -21,7 +21,7 @@ const leastSceneKm, mostSceneKm = 1, 200
 func checkCampaign(c *charter.Charter, in client.CampaignRequest) (*campaign.Start, *ledger.Request, error) {
 	template, wrong := checkRequest(c, &client.Request{
 		ID: in.ID, Satellite: in.Satellite, Target: new(client.Point), NotBefore: in.NotBefore, NotAfter: in.NotAfter, Acknowledge: client.InTurn,
-		DurationS: cmp.Or(in.DurationS, client.DefaultDurationS), EnergyJ: in.EnergyJ, StorageMB: in.StorageMB, Note: in.Note, Image: in.Image,
+		DurationS: cmp.Or(in.DurationS, client.DefaultDurationS), EnergyJ: in.EnergyJ, StorageMB: in.StorageMB, Note: in.Note, Label: in.Label, Image: in.Image,
 	})
 	if wrong != nil {
 		return nil, nil, wrong

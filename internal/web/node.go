@@ -83,6 +83,8 @@ func explain(err error) *problem {
 	switch {
 	case is(ledger.ErrTokenRevoked):
 		return errRevokedToken
+	case is(ledger.ErrAnotherDesks):
+		return forbidden.say("%v", err)
 	case is(ledger.ErrNotFound):
 		return notFound.say("%v", err)
 	case is(ledger.ErrNoRoomForToken):

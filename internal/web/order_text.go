@@ -50,6 +50,12 @@ func appendPlainGrant(b []byte, o *client.Order) []byte {
 	if o.IfShort != "" {
 		b = appendText(b, `,"if_short":`, o.IfShort)
 	}
+	if o.Label != "" {
+		b = appendText(b, `,"label":`, o.Label)
+	}
+	if o.Desk != "" {
+		b = appendText(b, `,"desk":`, o.Desk)
+	}
 	b = appendTime(b, `,"window":{"start":`, o.Window.Start)
 	b = append(appendTime(b, `,"end":`, o.Window.End), '}')
 	if o.SlewS != 0 {

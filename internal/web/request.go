@@ -30,7 +30,7 @@ func checkRequest(c *charter.Charter, r *client.Request) (*ledger.Request, *prob
 	acknowledge, known := acknowledgments[r.Acknowledge]
 	request := &ledger.Request{
 		Id: r.ID, Attempt: r.Attempt, NotBefore: seconds(r.NotBefore), NotAfter: seconds(r.NotAfter),
-		DurationS: r.DurationS, Acknowledge: acknowledge, Queue: r.IfShort == client.Queue, Note: r.Note,
+		DurationS: r.DurationS, Acknowledge: acknowledge, Queue: r.IfShort == client.Queue, Note: r.Note, Label: r.Label,
 	}
 	switch {
 	case !known:

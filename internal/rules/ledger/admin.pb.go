@@ -154,14 +154,15 @@ func (x *Policy) GetRevision() uint64 {
 }
 
 type Token struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          Token_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=boreal.ledger.Token_Role" json:"role,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret
-	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
-	Revoked       bool                   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role           Token_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=boreal.ledger.Token_Role" json:"role,omitempty"`
+	Hash           []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret
+	Created        int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
+	Revoked        bool                   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	CancelsOnlyOwn bool                   `protobuf:"varint,800,opt,name=cancels_only_own,json=cancelsOnlyOwn,proto3" json:"cancels_only_own,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -225,6 +226,13 @@ func (x *Token) GetCreated() int64 {
 func (x *Token) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *Token) GetCancelsOnlyOwn() bool {
+	if x != nil {
+		return x.CancelsOnlyOwn
 	}
 	return false
 }
@@ -325,13 +333,14 @@ const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\x12\x1f\n" +
 	"\vretention_s\x18\x04 \x01(\x03R\n" +
 	"retentionS\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\xbe\x01\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"\xe9\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
 	"\acreated\x18\x04 \x01(\x03R\acreated\x12\x18\n" +
-	"\arevoked\x18\x05 \x01(\bR\arevoked\"*\n" +
+	"\arevoked\x18\x05 \x01(\bR\arevoked\x12)\n" +
+	"\x10cancels_only_own\x18\xa0\x06 \x01(\bR\x0ecancelsOnlyOwn\"*\n" +
 	"\x04Role\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04TASK\x10\x01\x12\x0e\n" +

@@ -138,6 +138,18 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CancelsOnlyOwn {
+		i--
+		if m.CancelsOnlyOwn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Revoked {
 		i--
 		if m.Revoked {
@@ -299,6 +311,9 @@ func (m *Token) SizeVT() (n int) {
 	}
 	if m.Revoked {
 		n += 2
+	}
+	if m.CancelsOnlyOwn {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -748,6 +763,26 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelsOnlyOwn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CancelsOnlyOwn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,7 +67,11 @@ func (l *Ledger) cancelCampaign(id, by string) Result {
 		return Result{Err: l.Ready()}
 	case c == nil:
 		return Result{Err: fmt.Errorf("campaign %q: %w", id, ErrNotFound)}
-	case c.Ended == 0 && !c.Cancelled:
+	}
+	if err := l.checkActsFor(c.By, by); err != nil {
+		return Result{Err: err}
+	}
+	if c.Ended == 0 && !c.Cancelled {
 		l.note(by, "cancel", "campaign %s", id)
 	}
 	for _, order := range l.campaigns.Cancel(l.store, c.Serial, l.Now()) {

@@ -149,6 +149,7 @@ type Request struct {
 	Acknowledge   Request_Acknowledge    `protobuf:"varint,9,opt,name=acknowledge,proto3,enum=boreal.ledger.Request_Acknowledge" json:"acknowledge,omitempty"`
 	Queue         bool                   `protobuf:"varint,10,opt,name=queue,proto3" json:"queue,omitempty"` // if short of quota, or of an answer
 	Note          string                 `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	Label         string                 `protobuf:"bytes,801,opt,name=label,proto3" json:"label,omitempty"`
 	Scene         *campaign.Try          `protobuf:"bytes,800,opt,name=scene,proto3" json:"scene,omitempty"`                                // if a campaign made it
 	Attempt       uint32                 `protobuf:"varint,12,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // a higher one takes the place of a refusal that is worth trying again
 	OnSatellite   bool                   `protobuf:"varint,13,opt,name=on_satellite,json=onSatellite,proto3" json:"on_satellite,omitempty"` // with a target: only the named satellite may take it
@@ -262,6 +263,13 @@ func (x *Request) GetQueue() bool {
 func (x *Request) GetNote() string {
 	if x != nil {
 		return x.Note
+	}
+	return ""
+}
+
+func (x *Request) GetLabel() string {
+	if x != nil {
+		return x.Label
 	}
 	return ""
 }
@@ -1188,7 +1196,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xe3\x04\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfa\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1204,7 +1212,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\vacknowledge\x18\t \x01(\x0e2\".boreal.ledger.Request.AcknowledgeR\vacknowledge\x12\x14\n" +
 	"\x05queue\x18\n" +
 	" \x01(\bR\x05queue\x12\x12\n" +
-	"\x04note\x18\v \x01(\tR\x04note\x12+\n" +
+	"\x04note\x18\v \x01(\tR\x04note\x12\x15\n" +
+	"\x05label\x18\xa1\x06 \x01(\tR\x05label\x12+\n" +
 	"\x05scene\x18\xa0\x06 \x01(\v2\x14.boreal.campaign.TryR\x05scene\x12\x18\n" +
 	"\aattempt\x18\f \x01(\rR\aattempt\x12!\n" +
 	"\fon_satellite\x18\r \x01(\bR\vonSatellite\x12+\n" +

@@ -15,10 +15,11 @@ import (
 
 // Limits on a request.
 const (
-	MaxIDBytes   = 128
-	MaxNoteBytes = 512
-	MaxDurationS = escrow.HourS
-	maxTime      = 1 << 40
+	MaxIDBytes    = 128
+	MaxLabelBytes = 128
+	MaxNoteBytes  = 512
+	MaxDurationS  = escrow.HourS
+	maxTime       = 1 << 40
 )
 
 // An InvalidError says which field of a command is wrong, and what to do.
@@ -38,6 +39,8 @@ func (r *Request) Check(c *charter.Charter) error {
 	switch {
 	case len(r.Note) > MaxNoteBytes || !utf8.ValidString(r.Note):
 		return invalid("note", "give at most %d bytes of text", MaxNoteBytes)
+	case len(r.Label) > MaxLabelBytes || strings.ContainsFunc(r.Label, unicode.IsControl):
+		return invalid("label", "give at most %d bytes of printable text", MaxLabelBytes)
 	case (r.Target == nil || r.OnSatellite) && (r.Satellite < 0 || int(r.Satellite) >= len(c.Satellites)):
 		return invalid("satellite", "there is no satellite %d; give 0 to %d, or a target", r.Satellite, len(c.Satellites)-1)
 	case r.OnSatellite && c.Satellites[r.Satellite].Kind != charter.Imaging:
@@ -69,13 +72,13 @@ func checkName(field, name string) error {
 	return nil
 }
 
-// checkTimely says if a new request's range is over, or not yet in reach.
-func (l *Ledger) checkTimely(r *Request) error {
+// CheckTimely says if a new request's range is over, or not yet in reach.
+func (r *Request) CheckTimely(now, horizonS int64) error {
 	switch {
-	case r.NotAfter != 0 && r.NotAfter <= l.Now():
-		return invalid("not_after", "it has passed; the mission time is %s", stamp(l.Now()))
-	case r.NotBefore+r.DurationS > l.horizon():
-		return invalid("not_before", "orders reach only to %s for now; send it again nearer its time", stamp(l.horizon()))
+	case r.NotAfter != 0 && r.NotAfter <= now:
+		return invalid("not_after", "it has passed; the mission time is %s", stamp(now))
+	case r.NotBefore+r.DurationS > now+horizonS:
+		return invalid("not_before", "orders reach only to %s for now; send it again nearer its time", stamp(now+horizonS))
 	}
 	return nil
 }

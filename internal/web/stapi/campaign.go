@@ -67,11 +67,12 @@ type campaignParameters struct {
 	EnergyJ   int64   `json:"energy_j,omitzero"`
 	StorageMB int64   `json:"storage_mb,omitzero"`
 	Note      string  `json:"note,omitempty"`
+	Label     string  `json:"label,omitempty"`
 	client.Image
 }
 
 func parametersOfCampaign(r client.CampaignRequest) campaignParameters {
-	return campaignParameters{r.EveryS, r.SceneKm, r.DurationS, r.EnergyJ, r.StorageMB, r.Note, r.Image}
+	return campaignParameters{r.EveryS, r.SceneKm, r.DurationS, r.EnergyJ, r.StorageMB, r.Note, r.Label, r.Image}
 }
 
 // ParseCampaign reads the body that previews or creates a campaign. The idempotency key decides its id, as for an order.
@@ -97,7 +98,7 @@ func ParseCampaign(body []byte, key string) (r client.CampaignRequest, err error
 	}
 	r = client.CampaignRequest{
 		ID: idOf(key, maxCampaignID), Geometry: p.Geometry, EveryS: given.EveryS, SceneKm: given.SceneKm, Satellite: limits.Satellite,
-		DurationS: given.DurationS, EnergyJ: given.EnergyJ, StorageMB: given.StorageMB, Note: given.Note, Image: limits.Image,
+		DurationS: given.DurationS, EnergyJ: given.EnergyJ, StorageMB: given.StorageMB, Note: given.Note, Label: given.Label, Image: limits.Image,
 	}
 	r.NotBefore, r.NotAfter, err = parseInterval(p.Datetime)
 	return r, err

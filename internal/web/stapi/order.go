@@ -74,7 +74,7 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 		"product_id": Product, "created": created, "status": statuses[len(statuses)-1], "opportunity_properties": opportunity, "search_parameters": search,
 		"order_parameters": withLimits(o.Image, Document{
 			"duration_s": o.DurationS, "energy_j": o.EnergyJ, "storage_mb": o.StorageMB,
-			"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note, "attempt": o.Attempt,
+			"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note, "label": o.Label, "attempt": o.Attempt,
 		}),
 		"retryable": o.Retryable,
 	}

@@ -19,15 +19,15 @@ export class Problem extends Error {
   get refilling() { return this.code === 'refilling'; }
 }
 
-async function call(path, options) {
+async function call(path, options, read = response => response.json()) {
   const secret = token.get();
   let response, body;
   try {
     response = await fetch(`/v1/${path}`, {
-      ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000),
+      cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000), ...options,
       headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json', 'Boreal-Time': Math.floor(Date.now() / 1000) },
     });
-    body = await response.json();
+    body = await (response.ok ? read(response) : response.json());
   } catch {
     throw new Problem(0, 'this replica does not answer');
   }
@@ -38,6 +38,7 @@ async function call(path, options) {
 
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
+export const download = (path, parameters) => call(`${path}?${query(parameters)}`, { signal: AbortSignal.timeout(600000) }, response => response.blob());
 export const send = (method, path, body) => call(path, { method, body: JSON.stringify(body) });
 export const post = (path, body = {}) => send('POST', path, body);
 

@@ -33,7 +33,7 @@ export function openDesk(root, parameters, signal, map) {
       coordinate('Latitude', 'lat', 90), coordinate('Longitude', 'lon', 180), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
     h('div.fields.halves', timeField('From, UTC (blank: now)', 'not_before'), timeField('Until (blank: any time)', 'not_after')),
     h('div.fields', field('Acknowledge', select({ name: 'acknowledge' }, [['now', 'now'], ['in_turn', 'in turn']])), lane),
-    imagingOptions(field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']]))), h('button', 'Search'));
+    imagingOptions(field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), field('Label', h('input', { name: 'label', maxlength: 64 }))), h('button', 'Search'));
   keepForm(request);
   const found = h('div.scroll', { id: 'opportunities' }), where = h('span.readout'), detail = h('section.panel.order', { hidden: true });
   const unanswered = h('div.outbox', { role: 'status' });
@@ -96,7 +96,7 @@ export function openDesk(root, parameters, signal, map) {
     watch(null);
     const answer = await outbox.send({
       satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...imagingOf(request),
-      acknowledge: inputs.acknowledge.value, if_short: inputs.if_short.value, note: inputs.note.value,
+      acknowledge: inputs.acknowledge.value, if_short: inputs.if_short.value, note: inputs.note.value, label: inputs.label.value,
     });
     if (answer) watch(answer.id);
     search();

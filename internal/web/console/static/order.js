@@ -64,7 +64,7 @@ export function followOrder(root, signal, onChange) {
     const { sensor, min_sun_deg, max_off_nadir_deg, prefer } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    complaint = await post('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer }).then(() => null, failure);
+    complaint = await post('orders', { ...request, label: order.label, sensor, min_sun_deg, max_off_nadir_deg, prefer }).then(() => null, failure);
     hurry();
   }
 
@@ -115,6 +115,8 @@ function describe(order) {
       limits(order) && fact('Limits', limits(order)),
       fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`, order.slew_s && `, ${order.slew_s} s to slew`),
       order.window && fact('Fencing', `mandate ${order.mandate}, epoch ${order.epochs?.map(stretch => stretch.epoch).join(', ') ?? 0}`),
+      fact('Sent by', order.desk),
+      order.label && fact('Label', h('bdi', order.label)),
       order.note && fact('Note', h('bdi.note', order.note))),
     h('ol.history', history.map(event => h('li', h('time', time(event.at)), h('b', spaced(event.state)),
       h('span', `by ${event.by}`, event.pass && `, pass over ${stationName(event.pass.station)}`, event.why !== order.advice && event.why && `. ${event.why}`)))),
