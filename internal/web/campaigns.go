@@ -138,7 +138,13 @@ func (s *server) listScenes(ctx context.Context, q *scenesQuery) (scenes client.
 		if round < 0 || round >= int(c.Plan.Rounds) {
 			return invalid.about("round", "give 0 to %d", c.Plan.Rounds-1)
 		}
-		scenes = footprints(archive.Area(c))
+		area := archive.Area(c)
+		if area.Centres == nil { // it has come back from the nation's copy
+			if area, err = cutArea(s.viewCampaign(c, area).Geometry, max(area.SceneKm, leastSceneKm)); len(area.GetCentres()) != 2*int(c.Plan.Scenes) {
+				return conflict.say("its scenes were lost with the nation's disks; list its orders")
+			}
+		}
+		scenes = footprints(area)
 		scenes.Round = round
 		for i, scene := range archive.Scenes(c, int32(round)) {
 			describeScene(&scenes.Features[i].Properties, c, int32(round)*c.Plan.Scenes+int32(i), scene)

@@ -108,13 +108,17 @@ func (set *Set) Start(s store.Store, start *Start, by string, now int64, life ui
 		Serial: max(readNumber(s, key(lastKind)), uint64(life)*serialsPerLife) + 1,
 		Id:     start.Id, Template: start.Template, Digest: start.digest(), Plan: plan, Progress: new(Progress), By: by, Created: now,
 	}
-	s.Set(key(lastKind), binary.AppendUvarint(nil, c.Serial))
-	s.Set(idKey(c.Id), binary.AppendUvarint(nil, c.Serial))
-	s.Set(key(areaKind, c.Serial), msg.Encode(start.Area))
-	s.Set(key(endedKind, 0, c.Serial), []byte{})
-	set.activate(c, start.Area)
-	set.save(s, c, now)
+	set.add(s, c, start.Area, now)
 	return c, nil
+}
+
+func (set *Set) add(s store.Store, c *Campaign, area *Area, now int64) {
+	s.Set(key(lastKind), binary.AppendUvarint(nil, max(c.Serial, readNumber(s, key(lastKind)))))
+	s.Set(idKey(c.Id), binary.AppendUvarint(nil, c.Serial))
+	s.Set(key(areaKind, c.Serial), msg.Encode(area))
+	s.Set(key(endedKind, 0, c.Serial), []byte{})
+	set.activate(c, area)
+	set.save(s, c, now)
 }
 
 // save saves a campaign, and ends it if it has no open order and none left to make.
@@ -153,10 +157,13 @@ func (set *Set) Cancel(s store.Store, serial uint64, now int64) (orders []string
 	return orders
 }
 
-// BeginLife cancels every campaign, since the entries that the ledger has lost may have ordered any of their scenes,
+// BeginLife cancels the former lives' campaigns, since the entries that the ledger has lost may have ordered any of their scenes,
 // or cancelled them. Their open orders are left to the satellites' word, as all of a former life's are.
-func (set *Set) BeginLife(s store.Store, now int64) {
+func (set *Set) BeginLife(s store.Store, life uint32, now int64) {
 	for _, c := range set.Active() {
+		if c.Serial > uint64(life)*serialsPerLife {
+			break
+		}
 		c = clone(c)
 		c.ByNewLife, c.Cancelled, c.Withdrawn = c.ByNewLife || !c.Cancelled, true, true
 		set.save(s, c, now)
@@ -170,7 +177,9 @@ func Forget(s store.Store, before int64) {
 		for _, kind := range [...]byte{campaignKind, areaKind, pendingKind, sceneKind} {
 			s.DeleteRange(key(kind, c.Serial), key(kind, c.Serial+1))
 		}
-		s.Delete(idKey(c.Id))
+		if readNumber(s, idKey(c.Id)) == c.Serial { // else a later one has come back from the copy
+			s.Delete(idKey(c.Id))
+		}
 		s.Delete(k)
 	}
 }

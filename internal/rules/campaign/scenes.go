@@ -55,8 +55,8 @@ type Order struct {
 // Work returns the first few orders that a campaign is due to send, and whether it needs a Tend.
 func (set *Set) Work(serial uint64, now int64, most int) (orders []Order, tend bool) {
 	a, ok := set.active.Get(serial)
-	if !ok || a.Cancelled {
-		return nil, ok && !a.Withdrawn
+	if !ok || a.Cancelled || a.centres == nil {
+		return nil, ok && a.Cancelled && !a.Withdrawn
 	}
 	for p := range a.pending.Scan {
 		if p.due > now || len(orders) == most {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -56,6 +57,7 @@ func (l *Ledger) startCampaign(start *campaign.Start, by string) Result {
 	if err == nil {
 		l.charge(cancelledBy+account(by), start.SizeVT(), likeRecords) // no quota bounds how often a token starts one and cancels it
 		l.note(by, "campaign", "started %s, of %d scenes", c.Id, c.Plan.Total())
+		l.copyCampaign(c)
 	}
 	return Result{Campaign: c, Err: err}
 }
@@ -73,6 +75,7 @@ func (l *Ledger) cancelCampaign(id, by string) Result {
 	}
 	if c.Ended == 0 && !c.Cancelled {
 		l.note(by, "cancel", "campaign %s", id)
+		l.copyCampaign(c)
 	}
 	for _, order := range l.campaigns.Cancel(l.store, c.Serial, l.Now()) {
 		l.cancel(order, campaign.Sender)
@@ -89,6 +92,29 @@ func (l *Ledger) tendCampaign(serial uint64) {
 	}
 }
 
+// copyCampaign gives a campaign an entry of its own in the log of changes, since a piece of the copy has room for few.
+func (l *Ledger) copyCampaign(c *Campaign) {
+	l.copier.changes().Campaigns = []uint64{c.Serial}
+	l.copier.flush(l.store, l.totals, nil)
+}
+
+// restoreCampaigns takes those of a piece of the copy, whose orders may have come before them.
+func (l *Ledger) restoreCampaigns(piece *Records) {
+	for _, kept := range piece.Campaigns {
+		c := kept.Campaign
+		if c.GetPlan().GetEnd()+l.totals.Policy.RetentionS < l.Settled() || new(Request).UnmarshalVT(c.Template) != nil || !l.campaigns.Restore(l.store, kept, l.Now()) {
+			continue
+		}
+		stem := byID(c.Id + "~")
+		for id := range l.store.Scan(stem, store.PrefixEnd(stem)) {
+			l.tellCampaign(l.archive().Find(string(id[1:])))
+		}
+		if !l.halted() {
+			l.campaigns.BeginLife(l.store, l.life.Mandate, l.Now())
+		}
+	}
+}
+
 // checkScene lets a campaign's request through only as the next try at a scene that is pending.
 func (l *Ledger) checkScene(r *Request) error {
 	if r.Scene != nil && !l.campaigns.Wants(l.store, r.Scene) {
@@ -99,7 +125,7 @@ func (l *Ledger) checkScene(r *Request) error {
 
 // tellCampaign follows every change to an order.
 func (l *Ledger) tellCampaign(o *Order) {
-	if r := o.Request; r.Scene != nil {
+	if r := o.GetRequest(); r.GetScene() != nil {
 		l.campaigns.Follow(l.store, r.Id, r.Scene, o.scene(l.horizon()), l.Now())
 	}
 }

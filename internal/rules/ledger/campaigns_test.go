@@ -265,7 +265,7 @@ func TestAShortSceneIsGrantedOnceQuotaComesFree(t *testing.T) {
 	c.want("a", "0 covered, 50 planned, 0 missing")
 }
 
-// The backup knows of no order. The copy brings them back, but not whether any more were made.
+// The backup knows of no order, nor of the second campaign. The copy brings them back, but not whether any more were made.
 func TestANewLifeCancelsItsCampaignsAndStillLearnsWhatRan(t *testing.T) {
 	c := newCampaigning(t)
 	s := c.draft("a", 2, 1, 241, 1)
@@ -291,8 +291,9 @@ func TestANewLifeCancelsItsCampaignsAndStillLearnsWhatRan(t *testing.T) {
 	if got := c.archive().Campaigns().Find("a"); !got.ByNewLife {
 		t.Errorf("it is %v", got)
 	}
-	again := c.begin(c.draft("lost", 1, 10, 20, 1))
-	if c.must(again.Err); c.archive().Find(c.next("lost").Id) != nil {
-		t.Error("a new campaign's order has the id of a lost campaign's")
+	c.want("lost", "1 covered, 0 planned, 0 missing, ended")
+	c.must(c.begin(c.draft("next", 1, 10, 20, 1)).Err)
+	if c.takePieces(0, kept); c.next("next") == nil {
+		t.Error("the new life's own campaign orders nothing")
 	}
 }
