@@ -38,6 +38,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [an-old-copy-keeps-quiet](an-old-copy-keeps-quiet.md): a restored nation publishes nothing that would halt its newer disks.
 - [a-stalled-replica](a-stalled-replica.md): its own pause is no sign that it is cut off; starvation still is.
 - [holes-in-a-store](holes-in-a-store.md): a store can open with writes missing, so each batch is tallied.
+- [resuming-a-watch](resuming-a-watch.md): each batch leaves the numbers of the orders that it changed, for a day.
 - [room-on-disk](room-on-disk.md): Pebble reserves no room, and a partner can fill only its own.
 - [a-month-of-history](a-month-of-history.md): lists over a month needed indexes by day, and a checkpoint is shown to be a snapshot.
 
@@ -60,6 +61,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [flight-notices](flight-notices.md): blackouts, outages and elements go by the authority log, and a revocation changes the pilot.
 - [replanning-contacts](replanning-contacts.md): a fresh orbit moves only the contacts that it must, in a layer over the timetable.
 - [true-orbits](true-orbits.md): simulated satellites drift and burn, and the ground doesn't know.
+- [urgent-orders](urgent-orders.md): passed orders are acknowledged again on the ground, and the satellite is told nothing.
+- [changing-orders](changing-orders.md): replacements, all-or-nothing batches and dry runs are searched for in a copy of the lane.
 - [how-far-segments-reach](how-far-segments-reach.md): a held order goes on board before it is acknowledged.
 - [sealing-in-a-flood](sealing-in-a-flood.md): orders that can't wait are sealed in every tick, however many are granted.
 - [sealing-a-plan](sealing-a-plan.md): each owner is sure of its share of a contact, and may have leftovers.

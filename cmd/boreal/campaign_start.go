@@ -42,6 +42,8 @@ func (f *campaignFlags) addTo(cmd *cobra.Command) {
 	flags.Int64Var(&f.request.StorageMB, "storage", 0, "`megabytes` for each scene (default 100 a second)")
 	flags.StringVar(&f.request.Note, "note", "", "free text, which stays within the nation")
 	flags.StringVar(&f.request.Label, "label", "", "a name by which to find, export or cancel orders together")
+	flags.StringVar((*string)(&f.request.Priority), "priority", "", "routine (the default), or urgent to let its orders go ahead in their lanes")
+	offerWords(cmd, "priority", "routine", "urgent")
 	addImageFlags(cmd, &f.request.Image)
 	cmd.MarkFlagsOneRequired("area", "box", "target")
 	cmd.MarkFlagsMutuallyExclusive("area", "box", "target")

@@ -133,7 +133,7 @@ func (d *desk) openOrders(ctx context.Context, f *filterFlags) (ids []string, _ 
 }
 
 func (d *desk) cancelAll(ctx context.Context, ids []string) error {
-	answers, err := inBatches(d, "cancelling", ids, func(id string) string { return id }, func(some []string) ([]client.Result, error) { return d.CancelBatch(ctx, some) })
+	answers, err := inBatches(d, "cancelling", ids, client.MaxBatch, func(id string) string { return id }, func(some []string) ([]client.Result, error) { return d.CancelBatch(ctx, some) })
 	if err != nil {
 		err = fmt.Errorf("after %d orders: %w; it is safe to repeat the command", len(answers), err)
 	}

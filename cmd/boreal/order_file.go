@@ -107,11 +107,13 @@ func badRows(rows []orderfile.Row) error {
 	return errors.New(strings.Join(lines, "\n"))
 }
 
-func (d *desk) submitAll(ctx context.Context, requests []client.Request) error {
+func (d *desk) submitAll(ctx context.Context, requests []client.Request, how sending) error {
 	d.findReplica(ctx)
-	answers, err := inBatches(d, "ordering", requests, func(r client.Request) string { return r.ID },
-		func(batch []client.Request) ([]client.Result, error) { return d.SubmitBatch(ctx, batch) })
-	if err != nil {
+	answers, err := inBatches(d, "ordering", requests, how.atOnce(requests), func(r client.Request) string { return r.ID },
+		func(batch []client.Request) ([]client.Result, error) { return how.send(ctx, d, batch) })
+	if how.failsWhole(err) {
+		return err
+	} else if err != nil {
 		err = fmt.Errorf("after %d orders: %w; it is safe to send the whole file again", len(answers), err)
 	}
 	return d.showAnswers(answers, err, "were not granted or queued", func(r client.Result) bool { return r.Status >= 300 })
@@ -124,10 +126,10 @@ type answered struct {
 }
 
 // inBatches returns the answers that it got before any error too.
-func inBatches[T any](d *desk, doing string, items []T, idOf func(T) string, send func([]T) ([]client.Result, error)) (answers []answered, _ error) {
+func inBatches[T any](d *desk, doing string, items []T, atOnce int, idOf func(T) string, send func([]T) ([]client.Result, error)) (answers []answered, _ error) {
 	bar := d.newProgress(doing, len(items))
 	defer bar.end()
-	for batch := range slices.Chunk(items, client.MaxBatch) {
+	for batch := range slices.Chunk(items, atOnce) {
 		results, err := send(batch)
 		if err != nil {
 			return answers, err

@@ -132,7 +132,7 @@ func TestATimeoutBoundsEachStepOfALongCommandAndNotTheWhole(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = d.submitAll(t.Context(), requests)
+	err = d.submitAll(t.Context(), requests, sending{})
 	if err == nil || !strings.Contains(err.Error(), "after 1 orders") || !strings.Contains(out.String(), "refused") {
 		t.Errorf("it ended with %v, and printed:\n%s", err, out.String())
 	}

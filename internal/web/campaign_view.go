@@ -46,6 +46,9 @@ func (s *server) viewCampaign(c *campaign.Campaign, a *campaign.Area) client.Cam
 	if r.OnSatellite {
 		view.Satellite = new(int(r.Satellite))
 	}
+	if r.Urgent {
+		view.Priority = client.Urgent
+	}
 	if c.ByNewLife {
 		view.Reason = "new_life"
 	}

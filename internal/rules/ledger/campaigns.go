@@ -70,7 +70,7 @@ func (l *Ledger) cancelCampaign(id, by string) Result {
 	case c == nil:
 		return Result{Err: fmt.Errorf("campaign %q: %w", id, ErrNotFound)}
 	}
-	if err := l.checkActsFor(c.By, by); err != nil {
+	if err := l.archive().checkActsFor(c.By, by); err != nil {
 		return Result{Err: err}
 	}
 	if c.Ended == 0 && !c.Cancelled {
@@ -141,7 +141,7 @@ func (o *Order) scene(horizon int64) *campaign.Scene {
 	case ran && o.Reason != msg.Reason_OFF_TIME:
 		s.Status = campaign.Scene_COVERED
 	case ran || o.Reason.MayHaveRun(): // so another order could do the work twice
-	case o.State == msg.State_CANCELLED:
+	case o.State == msg.State_CANCELLED && o.ReplacedBy == "": // one that only made way is still wanted
 		s.Reason = cmp.Or(s.Reason, "cancelled")
 	case (o.Reason == msg.Reason_NOT_VISIBLE || o.Reason == msg.Reason_NO_LIGHT) && o.Request.NotAfter <= horizon: // no later try could see more
 	default:

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
@@ -16,20 +17,31 @@ func (o *Order) Desk() string {
 	return o.History[0].By
 }
 
-// checkMayCancel takes a campaign's orders for those of the desk that started it.
-func (l *Ledger) checkMayCancel(o *Order, by string) error {
+// checkMayCancel takes a campaign's orders for those of the desk that started it. The order may be nil.
+func (a Archive) checkMayCancel(o *Order, by string) error {
+	if o == nil {
+		return nil
+	}
 	desk := o.Desk()
 	if try := o.Request.Scene; try != nil {
-		desk = l.archive().Campaigns().Campaign(try.Campaign).GetBy()
+		desk = a.Campaigns().Campaign(try.Campaign).GetBy()
 	}
-	return l.checkActsFor(desk, by)
+	return a.checkActsFor(desk, by)
 }
 
-func (l *Ledger) checkActsFor(desk, by string) error {
+// CheckMayReplace returns an error if a request replaces an order that its token may not cancel.
+func (a Archive) CheckMayReplace(r *Request, by string) (err error) {
+	for _, id := range r.Replaces {
+		err = cmp.Or(err, a.checkMayCancel(a.Find(id), Shown(by)))
+	}
+	return err
+}
+
+func (a Archive) checkActsFor(desk, by string) error {
 	if desk == by {
 		return nil
 	}
-	if value, _ := l.store.Get(nameKey(tokenPrefix, by)); decode(value, new(Token)).CancelsOnlyOwn {
+	if value, _ := a.Reader.Get(nameKey(tokenPrefix, by)); decode(value, new(Token)).CancelsOnlyOwn {
 		return fmt.Errorf("%w, and that came from %q; use a token that was made with cancel_any", ErrAnotherDesks, desk)
 	}
 	return nil

@@ -23,7 +23,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
       field('Repeat', select({ name: 'every_s' }, rhythms)), field('For', select({ name: 'span_s' }, spans, 3 * dayS)),
       field('Name', h('input', { name: 'name', maxlength: 96, pattern: '[A-Za-z0-9][A-Za-z0-9_.:\\-]*', title: 'Letters, digits and - _ . :', autocomplete: 'off' })),
       timeField('From, UTC (blank: now)', 'not_before', 'double'), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
-    imagingOptions(numberField('Scene, km', 'scene_km', { min: 1, max: 200, step: 'any', placeholder: 40 })),
+    imagingOptions(numberField('Scene, km', 'scene_km', { min: 1, max: 200, step: 'any', placeholder: 40 }), field('Priority', select({ name: 'priority' }, [['', 'routine'], ['urgent', 'urgent']]))),
     verdict, send);
   const section = panel('composer', 'New campaign', h('div.scroll', request));
   section.querySelector('.scroll').tabIndex = -1;
@@ -40,7 +40,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
     return {
       geometry: editor.geometry, not_before: notBefore, not_after: stamp(seconds(notBefore) + +inputs.span_s.value),
       every_s: +inputs.every_s.value || undefined, scene_km: +inputs.scene_km.value || undefined,
-      note: inputs.note.value, ...imagingOf(request),
+      note: inputs.note.value, priority: inputs.priority.value || undefined, ...imagingOf(request),
     };
   }
 

@@ -8,6 +8,7 @@ import { finder } from './map/finder.js';
 import { tidy } from './map/sphere.js';
 import { followOrder } from './order.js';
 import * as outbox from './outbox.js';
+import { openSet } from './set.js';
 import { badge, degrees, place, satelliteLink, sentence, spaced, time } from './words.js';
 
 const pageRows = 40;
@@ -20,8 +21,10 @@ const lacks = {
 };
 
 const lanes = {
-  now: 'It takes the next place in our lane, so our later orders on its satellite must run after it. For a window that is hours off, choose in turn.',
+  '': 'Now closes our lane on that satellite until the window, and in turn leaves it open. The policy is now, unless it was changed.',
+  now: 'It takes the next place in our lane, so later routine orders on its satellite must run after it. For a far window, choose in turn.',
   in_turn: 'It keeps its window, and joins our lane only when its turn comes. Later orders can still run before it.',
+  urgent: 'It may go ahead of our other orders on its satellite. They keep their windows.',
 };
 
 // openDesk returns the function that picks a place. It has map mark the place, go to it, and follow a satellite.
@@ -32,16 +35,20 @@ export function openDesk(root, parameters, signal, map) {
     h('div.fields',
       coordinate('Latitude', 'lat', 90), coordinate('Longitude', 'lon', 180), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
     h('div.fields.halves', timeField('From, UTC (blank: now)', 'not_before'), timeField('Until (blank: any time)', 'not_after')),
-    h('div.fields', field('Acknowledge', select({ name: 'acknowledge' }, [['now', 'now'], ['in_turn', 'in turn']])), lane),
+    h('div.fields', field('Acknowledge', select({ name: 'acknowledge' }, [['', 'by policy'], ['now', 'now'], ['in_turn', 'in turn']])),
+      field('Priority', select({ name: 'priority' }, [['', 'routine'], ['urgent', 'urgent']])),
+      field('Replaces', h('input', { name: 'replaces', placeholder: 'orders’ ids', autocomplete: 'off' }))), lane,
     imagingOptions(field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), field('Label', h('input', { name: 'label', maxlength: 64 }))), h('button', 'Search'));
   keepForm(request);
   const found = h('div.scroll', { id: 'opportunities' }), where = h('span.readout'), detail = h('section.panel.order', { hidden: true });
   const unanswered = h('div.outbox', { role: 'status' });
+  const set = h('div.outbox.set', { role: 'status' }), addToSet = openSet(set, () => search());
   tick(signal, 100, () => show(unanswered, outbox.describe()));
-  root.append(panel('desk', 'Task a place', [request, unanswered]), detail, panel('found', 'Opportunities', found, where));
+  root.append(panel('desk', 'Task a place', [request, h('p.hint', laneWords), unanswered, set]), detail, panel('found', 'Opportunities', found, where));
 
   let chosen, from, id = parameters.order, rows = pageRows;
   const inputs = request.elements;
+  const needs = () => ({ ...imagingOf(request), priority: inputs.priority.value || undefined });
   const keep = () => remember('map', { lon: chosen?.[0], lat: chosen?.[1], order: id });
   const watch = followOrder(detail, signal, order => {
     id = order?.id;
@@ -56,7 +63,7 @@ export function openDesk(root, parameters, signal, map) {
     if (!from || !found.matches(':hover, :focus-within')) from = now() + soonestS;
     const startS = Math.max(from, seconds(notBefore) || 0), endS = seconds(notAfter) || startS + yearS;
     if (endS <= startS) return show(found, h('p.empty.wrong', `Give an end after ${time(stamp(startS))}.`));
-    const wanted = { lon: target[0], lat: target[1], from: stamp(startS), to: stamp(endS), ...imagingOf(request) };
+    const wanted = { lon: target[0], lat: target[1], from: stamp(startS), to: stamp(endS), ...needs() };
     const asked = { rows, words: notBefore || notAfter ? 'in those times, as far as orders reach' : 'as far as orders reach' };
     const opportunities = await first('opportunities', { ...wanted, limit: asked.rows + 1 }).catch(refusal);
     if (opportunities instanceof Error) return show(found, h('p.empty.wrong', sentence(opportunities.message)));
@@ -66,7 +73,7 @@ export function openDesk(root, parameters, signal, map) {
     const longestS = briefer.reduce((most, o) => Math.max(most, seconds(o.end) - seconds(o.start)), 0);
     const none = longestS ? `Imagers see this place for at most ${longestS} s at a time ${asked.words}. Ask for fewer seconds.`
       : `No imager sees this place ${asked.words}.${wanted.sensor === 'optical' ? ' An optical one needs the sun, and radar doesn’t.' : ''}`;
-    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
+    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', '', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
       h('p.empty.more', hasMore ? `These are the first ${asked.rows}. ` : opportunities.length > 0 && `There are no more ${asked.words}. `,
         hasMore && h('button', { onclick: lookFurther }, 'Look further'),
         mayTask() && h('a', { href: address('campaigns', { lon: target[0], lat: target[1] }) }, 'Order it further ahead, or again and again')));
@@ -88,16 +95,29 @@ export function openDesk(root, parameters, signal, map) {
       h('td', badge(o.availability, o.availability === 'none' && lack ? lack : availabilities[o.availability])),
       h('td.number', mayTask() && h('button', {
         onclick: () => order(o, target), 'aria-label': `Order at ${time(o.start)}, ${availabilities[o.availability]}`,
-      }, o.availability === 'none' ? 'Try' : 'Order')));
+      }, o.availability === 'none' ? 'Try' : 'Order')),
+      h('td.add', mayTask() && h('button', {
+        onclick: () => add(o, target),
+        title: 'Add to a set, for a dry run or to order all or none', 'aria-label': `Add ${time(o.start)} to the set`,
+      }, '+')));
+  }
+
+  const requestFor = (o, target) => ({
+    satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(), replaces: inputs.replaces.value.match(/[^\s,]+/g) ?? undefined,
+    acknowledge: inputs.acknowledge.value || undefined, if_short: inputs.if_short.value, note: inputs.note.value, label: inputs.label.value,
+  });
+
+  function add(o, target) {
+    if (!request.reportValidity()) return;
+    watch(null);
+    addToSet(requestFor(o, target));
   }
 
   async function order(o, target) {
     if (!request.reportValidity()) return;
     watch(null);
-    const answer = await outbox.send({
-      satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...imagingOf(request),
-      acknowledge: inputs.acknowledge.value, if_short: inputs.if_short.value, note: inputs.note.value, label: inputs.label.value,
-    });
+    const answer = await outbox.send(requestFor(o, target));
+    if (answer?.window) inputs.replaces.value = '';
     if (answer) watch(answer.id);
     search();
   }
@@ -121,13 +141,13 @@ export function openDesk(root, parameters, signal, map) {
 
   // Each row orders the place that it was found for, so none may outlast a change of the place.
   request.addEventListener('change', () => {
-    show(lane, lanes[inputs.acknowledge.value]);
+    show(lane, lanes[inputs.priority.value || inputs.acknowledge.value]);
     const typed = [+inputs.lon.value, +inputs.lat.value];
     if (request.checkValidity() && `${typed}` !== `${chosen}`) pick(typed);
     else search();
   });
   show(found, h('p.empty', 'Click the map, or give a place above, to see when it can be imaged and on whose quota.'));
-  show(lane, lanes[inputs.acknowledge.value]);
+  show(lane, lanes[inputs.priority.value || inputs.acknowledge.value]);
   if (request.checkValidity()) pick([+inputs.lon.value, +inputs.lat.value]);
   watch(id);
   return pick;

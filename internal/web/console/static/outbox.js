@@ -7,10 +7,12 @@ import { satelliteName, sentence, time } from './words.js';
 
 const entries = new Set();
 
+export const newID = () => freshID('console');
+
 // send returns the order as it was saved. Without one it returns nothing, and describe says why until the next is sent.
 export async function send(request) {
   for (const entry of entries) if (entry.over) entries.delete(entry);
-  const entry = { body: { id: freshID('console'), ...request }, secret: token.get(), trouble: null, over: false };
+  const entry = { body: { id: newID(), ...request }, secret: token.get(), trouble: null, over: false };
   entries.add(entry);
   const order = await deliver(entry);
   entry.over = true;
