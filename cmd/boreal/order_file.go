@@ -14,6 +14,7 @@ import (
 
 const (
 	maxOrderFileBytes = 256 << 20
+	maxFileOrders     = 1_000_000
 	// badRowsShown keeps a mistake that is in every row from filling the screen.
 	badRowsShown = 20
 )
@@ -29,9 +30,9 @@ func (d *desk) readOrders(ctx context.Context, f submitFlags, given func(flag st
 		return nil, err
 	}
 	file := client.OrderFile{Text: string(text), Defaults: &defaults, Ignore: f.ignore}
-	rows, err := orderfile.Read(file)
+	rows, err := orderfile.Read(file, maxFileOrders)
 	if err == nil && d.keepFileTimes(ctx, f, &defaults, rows) {
-		rows, err = orderfile.Read(file)
+		rows, err = orderfile.Read(file, maxFileOrders)
 	}
 	if err == nil {
 		err = d.checkRows(ctx, rows)

@@ -29,7 +29,16 @@ func (s *server) dryRun(w http.ResponseWriter, r *http.Request) {
 	s.serveBatch(w, r, func(ctx context.Context, requests []*ledger.Request, allOrNothing bool) (orders []*ledger.Order, errs []error, _ error) {
 		results, err := s.node.DryRun(ctx, requests, allOrNothing)
 		if err == nil {
-			err = s.stillLive(ctx)
+			err = s.browse(ctx, func(archive ledger.Archive) error {
+				for i, request := range requests {
+					if err := archive.CheckMayReplace(request, callerOf(ctx).Name); err != nil && allOrNothing {
+						return err
+					} else if err != nil {
+						results[i] = ledger.Result{Err: err}
+					}
+				}
+				return nil
+			})
 		}
 		for _, result := range results {
 			if orders, errs = append(orders, result.Order), append(errs, result.Err); err == nil && !ledger.ConcernsOneRequest(result.Err) {

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strings"
+
+	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/rules/ledger"
@@ -15,8 +16,8 @@ import (
 const (
 	// cancelsPerCommit lets other desks' orders get in between.
 	cancelsPerCommit = 128
-	// maxFileLines bounds the memory that a file of very short rows can take.
-	maxFileLines = 100_000
+	// These bound the memory that a file of very short rows can take, since each row gets the defaults.
+	maxFileRows, maxFileOptionsBytes = 20_000, 2 << 10
 )
 
 func (s *server) mountBulk(r *router) {
@@ -33,14 +34,14 @@ func (s *server) mountBulk(r *router) {
 func (s *server) checkFile(w http.ResponseWriter, r *http.Request) {
 	var file client.OrderFile
 	wrong := readJSON(w, r, maxBodyBytes, &file)
-	if wrong == nil && max(strings.Count(file.Text, "\n"), strings.Count(file.Text, "\r"), strings.Count(file.Text, "{")) > maxFileLines {
-		wrong = tooLarge.about("text", "give at most %d lines at a time", maxFileLines)
+	if options, _ := json.Marshal(client.OrderFile{Defaults: file.Defaults, Ignore: file.Ignore}); wrong == nil && len(options) > maxFileOptionsBytes {
+		wrong = tooLarge.say("defaults and ignore may have %d bytes together", maxFileOptionsBytes)
 	}
 	if wrong != nil {
 		writeProblem(w, wrong)
 		return
 	}
-	rows, err := orderfile.Read(file)
+	rows, err := orderfile.Read(file, maxFileRows)
 	if err != nil {
 		writeProblem(w, invalid.say("%v", err))
 		return

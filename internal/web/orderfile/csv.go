@@ -12,7 +12,7 @@ import (
 // headerWithin is how many rows may come before the header, such as a title.
 const headerWithin = 20
 
-func readCSV(text string, ignore []string) (rows []Row, _ error) {
+func readCSV(text string, ignore []string, mostRows int) (rows []Row, _ error) {
 	reader, names := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text))
 	if reader == nil {
 		return nil, errors.New("it has no header: one of its first rows must name the columns, with satellite, or latitude and longitude, among them")
@@ -23,7 +23,7 @@ func readCSV(text string, ignore []string) (rows []Row, _ error) {
 	}
 	for {
 		cells, err := reader.Read()
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) || len(rows) > mostRows {
 			return rows, nil
 		} else if err != nil {
 			return nil, err

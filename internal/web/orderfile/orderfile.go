@@ -36,18 +36,20 @@ type fields map[string]jsontext.Value
 
 // Read returns an error only if the file as a whole can't be read. An order without an id gets one that is
 // made from all the file's orders and the default label, so sending the file again orders nothing twice.
-func Read(file client.OrderFile) (rows []Row, err error) {
+func Read(file client.OrderFile, mostRows int) (rows []Row, err error) {
 	text := strings.TrimPrefix(file.Text, "\ufeff")
 	switch start := strings.TrimSpace(text); {
 	case strings.HasPrefix(start, "{"), strings.HasPrefix(start, "["):
-		rows, err = readJSON([]byte(text), file.Ignore)
+		rows, err = readJSON([]byte(text), file.Ignore, mostRows)
 	case start != "":
-		rows, err = readCSV(text, file.Ignore)
+		rows, err = readCSV(text, file.Ignore, mostRows)
 	}
 	if err != nil {
 		return nil, err
 	} else if len(rows) == 0 {
 		return nil, errors.New("it holds no order")
+	} else if len(rows) > mostRows {
+		return nil, fmt.Errorf("it holds over %d orders, which is the limit here; split it", mostRows)
 	}
 	defaults := fields{}
 	if file.Defaults != nil {
@@ -93,7 +95,7 @@ func encode(value any) jsontext.Value {
 	return text
 }
 
-func readJSON(text []byte, ignore []string) (rows []Row, _ error) {
+func readJSON(text []byte, ignore []string, mostRows int) (rows []Row, _ error) {
 	decoder, line, counted := jsontext.NewDecoder(bytes.NewBuffer(text)), 1, int64(0)
 	lineAt := func(offset int64) string {
 		line, counted = line+bytes.Count(text[counted:offset], []byte("\n")), offset
@@ -103,7 +105,7 @@ func readJSON(text []byte, ignore []string) (rows []Row, _ error) {
 		value, err := decoder.ReadValue()
 		if wrong, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 			return nil, fmt.Errorf("%s is not valid JSON (%v)", lineAt(wrong.ByteOffset), wrong.Err)
-		} else if errors.Is(err, io.EOF) {
+		} else if errors.Is(err, io.EOF) || len(rows) > mostRows {
 			return rows, nil
 		} else if err != nil {
 			return nil, err
@@ -114,7 +116,7 @@ func readJSON(text []byte, ignore []string) (rows []Row, _ error) {
 		}
 		if row.fields["type"] == nil {
 			rows = append(rows, row)
-		} else if rows, err = appendFeatures(rows, value, ignore); err != nil {
+		} else if rows, err = appendFeatures(rows, value, ignore, mostRows); err != nil {
 			return nil, err
 		}
 	}
@@ -128,7 +130,7 @@ type feature struct {
 }
 
 // appendFeatures reads a feature's properties as it would a spreadsheet's cells.
-func appendFeatures(rows []Row, text []byte, ignore []string) ([]Row, error) {
+func appendFeatures(rows []Row, text []byte, ignore []string, mostRows int) ([]Row, error) {
 	var whole feature
 	if json.Unmarshal(text, &whole) != nil || whole.Type != "Feature" && whole.Type != "FeatureCollection" {
 		return nil, errors.New("GeoJSON must be a Feature or a FeatureCollection, of points")
@@ -136,7 +138,7 @@ func appendFeatures(rows []Row, text []byte, ignore []string) ([]Row, error) {
 	if whole.Type == "Feature" {
 		whole.Features = []feature{whole}
 	}
-	for _, f := range whole.Features {
+	for _, f := range whole.Features[:min(len(whole.Features), mostRows+1)] {
 		row := Row{Where: fmt.Sprint("feature ", len(rows)+1)}
 		row.fields, row.Err = f.read(ignore)
 		rows = append(rows, row)

@@ -10,7 +10,7 @@ import (
 
 // read returns a file's orders as JSON, or its errors.
 func read(file client.OrderFile) (said string) {
-	rows, err := Read(file)
+	rows, err := Read(file, 3)
 	if err != nil {
 		return err.Error()
 	}
@@ -59,6 +59,7 @@ func TestWhatIsWrongIsNamedByItsLine(t *testing.T) {
 		"lat,lon\n1":                         "line 2: give both", "lat,lon\nNaN,1": `line 2: lat: "NaN" is not a number`,
 		"satellite,note,not_before\n1,\"a\nb\",\n1,,01/02/2027": `line 4: not_before: "01/02/2027" must have its year first`,
 		"satellite;energy\n1;1.000":                             `line 2: energy_j: "1.000" is ambiguous`,
+		"satellite\n1\n2\n3\n4":                                 "over 3 orders",
 		"satellite\n1.5":                                        "line 2: satellite: give a whole number",
 		"id,satellite\na,1\na,2":                                `line 3: id: line 2 has "a" too`,
 		"satellite,note\n1,\"open\n2,b":                         "line 2",

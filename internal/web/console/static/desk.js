@@ -44,7 +44,7 @@ export function openDesk(root, parameters, signal, map) {
   const unanswered = h('div.outbox', { role: 'status' });
   const set = h('div.outbox.set', { role: 'status' }), addToSet = openSet(set, () => search());
   tick(signal, 100, () => show(unanswered, outbox.describe()));
-  root.append(panel('desk', 'Task a place', [request, h('p.hint', laneWords), unanswered, set]), detail, panel('found', 'Opportunities', found, where));
+  root.append(panel('desk', 'Task a place', [request, unanswered, set]), detail, panel('found', 'Opportunities', found, where));
 
   let chosen, from, id = parameters.order, rows = pageRows;
   const inputs = request.elements;
@@ -118,6 +118,7 @@ export function openDesk(root, parameters, signal, map) {
     watch(null);
     const answer = await outbox.send(requestFor(o, target));
     if (answer?.window) inputs.replaces.value = '';
+    request.dispatchEvent(new Event('input'));
     if (answer) watch(answer.id);
     search();
   }

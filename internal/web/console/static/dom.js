@@ -107,5 +107,5 @@ export function keepForm(element) {
     element.elements[name].value = value;
     element.elements[name].dispatchEvent(new Event('change', { bubbles: true }));
   }
-  for (const type of ['input', 'change']) element.addEventListener(type, () => keep({ form: [...new FormData(element)] }));
+  for (const type of ['input', 'change']) element.addEventListener(type, () => element.isConnected && keep({ form: [...new FormData(element)] }));
 }
