@@ -679,6 +679,59 @@ func (x *Try) GetNumber() int32 {
 	return 0
 }
 
+// A Copy is what the nation keeps of a campaign elsewhere.
+type Copy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Campaign      *Campaign              `protobuf:"bytes,1,opt,name=campaign,proto3" json:"campaign,omitempty"`
+	Area          *Area                  `protobuf:"bytes,2,opt,name=area,proto3" json:"area,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_internal_rules_campaign_campaign_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_campaign_campaign_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_internal_rules_campaign_campaign_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Copy) GetCampaign() *Campaign {
+	if x != nil {
+		return x.Campaign
+	}
+	return nil
+}
+
+func (x *Copy) GetArea() *Area {
+	if x != nil {
+		return x.Area
+	}
+	return nil
+}
+
 var File_internal_rules_campaign_campaign_proto protoreflect.FileDescriptor
 
 const file_internal_rules_campaign_campaign_proto_rawDesc = "" +
@@ -742,7 +795,10 @@ const file_internal_rules_campaign_campaign_proto_rawDesc = "" +
 	"\x03Try\x12\x1a\n" +
 	"\bcampaign\x18\x01 \x01(\x04R\bcampaign\x12\x14\n" +
 	"\x05scene\x18\x02 \x01(\x05R\x05scene\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x05R\x06numberB/Z-accord.example/boreal/internal/rules/campaignb\x06proto3"
+	"\x06number\x18\x03 \x01(\x05R\x06number\"h\n" +
+	"\x04Copy\x125\n" +
+	"\bcampaign\x18\x01 \x01(\v2\x19.boreal.campaign.CampaignR\bcampaign\x12)\n" +
+	"\x04area\x18\x02 \x01(\v2\x15.boreal.campaign.AreaR\x04areaB/Z-accord.example/boreal/internal/rules/campaignb\x06proto3"
 
 var (
 	file_internal_rules_campaign_campaign_proto_rawDescOnce sync.Once
@@ -757,7 +813,7 @@ func file_internal_rules_campaign_campaign_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rules_campaign_campaign_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rules_campaign_campaign_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_rules_campaign_campaign_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_rules_campaign_campaign_proto_goTypes = []any{
 	(Scene_Status)(0), // 0: boreal.campaign.Scene.Status
 	(*Start)(nil),     // 1: boreal.campaign.Start
@@ -767,17 +823,20 @@ var file_internal_rules_campaign_campaign_proto_goTypes = []any{
 	(*Progress)(nil),  // 5: boreal.campaign.Progress
 	(*Scene)(nil),     // 6: boreal.campaign.Scene
 	(*Try)(nil),       // 7: boreal.campaign.Try
+	(*Copy)(nil),      // 8: boreal.campaign.Copy
 }
 var file_internal_rules_campaign_campaign_proto_depIdxs = []int32{
 	2, // 0: boreal.campaign.Start.area:type_name -> boreal.campaign.Area
 	4, // 1: boreal.campaign.Campaign.plan:type_name -> boreal.campaign.Plan
 	5, // 2: boreal.campaign.Campaign.progress:type_name -> boreal.campaign.Progress
 	0, // 3: boreal.campaign.Scene.status:type_name -> boreal.campaign.Scene.Status
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 4: boreal.campaign.Copy.campaign:type_name -> boreal.campaign.Campaign
+	2, // 5: boreal.campaign.Copy.area:type_name -> boreal.campaign.Area
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_campaign_campaign_proto_init() }
@@ -791,7 +850,7 @@ func file_internal_rules_campaign_campaign_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_campaign_campaign_proto_rawDesc), len(file_internal_rules_campaign_campaign_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -83,7 +83,9 @@ type Policy struct {
 	// In a command, 0 leaves it as it is.
 	RetentionS int64 `protobuf:"varint,4,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
 	// Rises with each change. A command that gives one replaces only that revision.
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Whether an order that doesn't say is acknowledged in its turn. In a command, none leaves it as it is.
+	InTurn        *bool `protobuf:"varint,780,opt,name=in_turn,json=inTurn,proto3,oneof" json:"in_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *Policy) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Policy) GetInTurn() bool {
+	if x != nil && x.InTurn != nil {
+		return *x.InTurn
+	}
+	return false
 }
 
 type Token struct {
@@ -326,14 +335,17 @@ var File_internal_rules_ledger_admin_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xc8\x01\n" +
+	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xf3\x01\n" +
 	"\x06Policy\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
 	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\x12\x1f\n" +
 	"\vretention_s\x18\x04 \x01(\x03R\n" +
 	"retentionS\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\xe9\x01\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1d\n" +
+	"\ain_turn\x18\x8c\x06 \x01(\bH\x00R\x06inTurn\x88\x01\x01B\n" +
+	"\n" +
+	"\b_in_turn\"\xe9\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +
@@ -389,6 +401,7 @@ func file_internal_rules_ledger_admin_proto_init() {
 	if File_internal_rules_ledger_admin_proto != nil {
 		return
 	}
+	file_internal_rules_ledger_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -206,6 +206,7 @@ type Command struct {
 	//	*Command_Admit
 	//	*Command_Decide
 	//	*Command_Restate
+	//	*Command_Together
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -624,6 +625,15 @@ func (x *Command) GetRestate() *Restate {
 	return nil
 }
 
+func (x *Command) GetTogether() *Together {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Together); ok {
+			return x.Together
+		}
+	}
+	return nil
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -794,6 +804,10 @@ type Command_Restate struct {
 	Restate *Restate `protobuf:"bytes,312,opt,name=restate,proto3,oneof"`
 }
 
+type Command_Together struct {
+	Together *Together `protobuf:"bytes,780,opt,name=together,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -875,6 +889,8 @@ func (*Command_Admit) isCommand_Does() {}
 func (*Command_Decide) isCommand_Does() {}
 
 func (*Command_Restate) isCommand_Does() {}
+
+func (*Command_Together) isCommand_Does() {}
 
 // A Say is the heads of the nation's logs that a partner's replica held when it first called after a change of voice.
 type Say struct {
@@ -1372,7 +1388,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
 	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\x80\x10\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xb8\x10\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1418,7 +1434,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
 	"\x05admit\x18\xb6\x02 \x01(\v2\x14.boreal.ledger.AdmitH\x00R\x05admit\x120\n" +
 	"\x06decide\x18\xb7\x02 \x01(\v2\x15.boreal.ledger.DecideH\x00R\x06decide\x123\n" +
-	"\arestate\x18\xb8\x02 \x01(\v2\x16.boreal.ledger.RestateH\x00R\arestateB\x06\n" +
+	"\arestate\x18\xb8\x02 \x01(\v2\x16.boreal.ledger.RestateH\x00R\arestate\x126\n" +
+	"\btogether\x18\x8c\x06 \x01(\v2\x17.boreal.ledger.TogetherH\x00R\btogetherB\x06\n" +
 	"\x04doesJ\x04\b\x0f\x10\x10\"]\n" +
 	"\x03Say\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
@@ -1514,11 +1531,12 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Admit)(nil),                  // 34: boreal.ledger.Admit
 	(*Decide)(nil),                 // 35: boreal.ledger.Decide
 	(*Restate)(nil),                // 36: boreal.ledger.Restate
-	(*PassOutcome)(nil),            // 37: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 38: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 39: boreal.Report
-	(*Pass)(nil),                   // 40: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 41: boreal.Chunk
+	(*Together)(nil),               // 37: boreal.ledger.Together
+	(*PassOutcome)(nil),            // 38: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 39: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 40: boreal.Report
+	(*Pass)(nil),                   // 41: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 42: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1560,18 +1578,19 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	34, // 36: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
 	35, // 37: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
 	36, // 38: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 39: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 40: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	37, // 41: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	38, // 42: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	39, // 43: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	40, // 44: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	41, // 45: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	37, // 39: boreal.ledger.Command.together:type_name -> boreal.ledger.Together
+	14, // 40: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 41: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	38, // 42: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	39, // 43: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	40, // 44: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	41, // 45: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	42, // 46: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1629,6 +1648,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Admit)(nil),
 		(*Command_Decide)(nil),
 		(*Command_Restate)(nil),
+		(*Command_Together)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

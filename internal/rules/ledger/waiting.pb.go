@@ -598,9 +598,6 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05short\x18\x06 \x01(\bR\x05short\x12$\n" +
-<<<<<<< HEAD
-	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\xfb\x02\n" +
-=======
 	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\x12+\n" +
 	"\x05freed\x18\x8c\x06 \x03(\v2\x14.boreal.ledger.FreedR\x05freed\x124\n" +
 	"\btogether\x18\x8d\x06 \x01(\v2\x17.boreal.ledger.TogetherR\btogether\"S\n" +
@@ -612,8 +609,7 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.AdmitR\x06orders\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\x04R\x04turn\x121\n" +
 	"\awindows\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\awindows\x12\x16\n" +
-	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"\xd6\x02\n" +
->>>>>>> 8bc8eac4 (Add replacements, all-or-nothing batches and dry runs)
+	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"\xfb\x02\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
@@ -648,38 +644,6 @@ var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.Message
 var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Admit)(nil),    // 0: boreal.ledger.Admit
 	(*Waiting)(nil),  // 1: boreal.ledger.Waiting
-<<<<<<< HEAD
-	(*Decide)(nil),   // 2: boreal.ledger.Decide
-	(*Darkness)(nil), // 3: boreal.ledger.Darkness
-	(*Restate)(nil),  // 4: boreal.ledger.Restate
-	(*Request)(nil),  // 5: boreal.ledger.Request
-	(*Sighting)(nil), // 6: boreal.ledger.Sighting
-	(*Bounds)(nil),   // 7: boreal.ledger.Bounds
-	(*Promised)(nil), // 8: boreal.ledger.Promised
-	(*Missing)(nil),  // 9: boreal.ledger.Missing
-	(msg.Reason)(0),  // 10: boreal.Reason
-}
-var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
-	5,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
-	6,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
-	7,  // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
-	3,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
-	5,  // 4: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
-	6,  // 5: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 6: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	8,  // 7: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
-	6,  // 8: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 9: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	3,  // 10: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	10, // 11: boreal.ledger.Decide.lack:type_name -> boreal.Reason
-	9,  // 12: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	10, // 13: boreal.ledger.Restate.lack:type_name -> boreal.Reason
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
-=======
 	(*Freed)(nil),    // 2: boreal.ledger.Freed
 	(*Together)(nil), // 3: boreal.ledger.Together
 	(*Decide)(nil),   // 4: boreal.ledger.Decide
@@ -690,6 +654,7 @@ var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	(*Bounds)(nil),   // 9: boreal.ledger.Bounds
 	(*Promised)(nil), // 10: boreal.ledger.Promised
 	(*Missing)(nil),  // 11: boreal.ledger.Missing
+	(msg.Reason)(0),  // 12: boreal.Reason
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	7,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
@@ -707,13 +672,14 @@ var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	8,  // 12: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
 	11, // 13: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
 	5,  // 14: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	11, // 15: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
->>>>>>> 8bc8eac4 (Add replacements, all-or-nothing batches and dry runs)
+	12, // 15: boreal.ledger.Decide.lack:type_name -> boreal.Reason
+	11, // 16: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	12, // 17: boreal.ledger.Restate.lack:type_name -> boreal.Reason
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
