@@ -14,7 +14,7 @@ func TestTheDeskHurriesChangesAndPairsOrders(t *testing.T) {
 	set := func(name, value string) {
 		b.eval(t, fmt.Sprintf(`(e => { e.value = %q; e.dispatchEvent(new Event('change', { bubbles: true })); })(document.querySelector('[name=%s]'))`, value, name))
 	}
-	b.eval(t, "[...document.querySelectorAll('tr.own')].at(-1).querySelector('button').click()")
+	b.eval(t, "[...document.querySelectorAll('tr.own')].findLast((row, _, [first]) => row.querySelector('a').text === first.querySelector('a').text).querySelector('button').click()")
 	b.see(t, ".facts", "closed to routine orders until")
 	far, satellite := b.eval(t, "document.querySelector('.readout.id').textContent"), b.eval(t, "document.querySelector('.facts a').textContent")
 	b.see(t, "tr.none", "behind the lane")
