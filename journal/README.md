@@ -91,6 +91,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
 - [Campaigns](campaigns.md): the leader orders an area's scenes, and the ledger refuses a second order.
+- [Trying to break urgent orders](breaking-urgent-orders.md), replacements and all-or-nothing batches, on real processes.
 - [Bulk work](bulk-work.md): a file of orders is checked whole, and nothing in it is guessed.
 - [A map to work on](a-map-to-work-on.md): the console's map zooms and draws.
 
