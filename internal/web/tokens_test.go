@@ -29,7 +29,7 @@ func leastRole(method, path string) client.Role {
 		return client.Administer
 	case method == "GET" || path == "/v1/campaigns/preview" || path == "/v1/order-files": // those two save nothing
 		return client.Read
-	case strings.HasPrefix(path, "/v1/orders") || strings.HasPrefix(path, "/v1/campaigns") || path == "/v1/batches" || path == "/v1/cancellations":
+	case strings.HasPrefix(path, "/v1/orders") || strings.HasPrefix(path, "/v1/campaigns") || path == "/v1/batches" || path == "/v1/cancellations" || path == "/v1/dry-runs":
 		return client.Task
 	}
 	return client.Administer

@@ -46,6 +46,7 @@ type lane struct {
 	// and exposedTo the latest start of such an order. They bear only on when segments are sent.
 	exposedIn uint64
 	exposedTo int64
+	rest      rest
 }
 
 // A booking is the part of a granted order that stays in memory. It has no pointers, so that a
@@ -167,7 +168,7 @@ func (ln *lane) put(o *Order) {
 	if b.unconfirmed() {
 		ln.unconfirmed++
 	}
-	ln.bookedFrom = min(ln.bookedFrom, b.Start)
+	ln.bookedFrom, ln.rest = min(ln.bookedFrom, b.Start), rest{}
 	if b.mayHaveRun() {
 		ln.ranTo = max(ln.ranTo, b.End)
 	}
