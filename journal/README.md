@@ -52,6 +52,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-damaged-mirror](a-damaged-mirror.md): a damaged mirror is replaced while the replica runs.
 - [catching-up](catching-up.md): a backlog is spread out, so that live orders keep their processors.
 - [claims-before-deeds](claims-before-deeds.md): after a long cut, partners' orders come first, and certificates overtake.
+- [a-quicker-return](a-quicker-return.md): busy keys get tables, and one replica fetching for its siblings is left out.
 
 ## Stations and satellites
 - [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.
@@ -88,6 +89,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [replacing-a-leader](replacing-a-leader.md): a lost leader is replaced in milliseconds, and partners are told at once.
 - [admitting-orders](admitting-orders.md): a line for each token, an early 429, and why overload still misses its target.
 - [waiting-on-partners](waiting-on-partners.md): what a split, the start of a cut and a far partner cost.
+- [Distance](distance.md): the nearest lenders, named witnesses, and why a far partner still holds up its lane.
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
 - [Campaigns](campaigns.md): the leader orders an area's scenes, and the ledger refuses a second order.
