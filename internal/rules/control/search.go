@@ -211,9 +211,10 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	prospect := min(room(placed), s.ideal())
 	// It takes a while to tell whether anyone could lend, so that is done only where it matters.
 	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
-		prospect = p.loanProspect(s.waiter, hoped, placed, s.best < silentLender)
+		prospect = p.loanProspect(s.waiter, hoped, placed, s.best)
 	}
-	if max(prospect, s.best) == hopeless && len(s.doubtful) < ledger.FewSightings && p.Ledger.MissingFor(s.request, one) != nil {
+	// Nobody's answer would open a lane.
+	if max(prospect, s.best) == hopeless && placed.Reason != msg.Reason_BEHIND_LANE && len(s.doubtful) < ledger.FewSightings && p.Ledger.MissingFor(s.request, one) != nil {
 		s.doubtful = append(s.doubtful, sighting)
 	}
 	switch same := prospect == s.best; {
@@ -227,18 +228,24 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	}
 }
 
-// loanProspect judges a placement that lacks only quota. It looks for silent lenders only if asked to.
-func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Placement, withSilent bool) prospect {
-	chances, lenders := placed.Shortfalls(w.request), expected
+// loanProspect judges a placement that lacks only quota, as closely as matters beside the best prospect so far. Once one
+// sighting is sure to be lendable, the rest are only to fall back on, and a screen will do.
+func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Placement, best prospect) prospect {
+	chances, lenders, ok := placed.Shortfalls(w.request), expected, false
 	if w.request.Queue {
 		lenders = askable
 	}
-	if _, ok := p.find(hoped, w, chances, lenders); ok && !w.request.OnSatellite && p.Ledger.Silent(placed.Satellite) {
+	if best >= lendable {
+		ok = slices.ContainsFunc(chances, func(d ledger.Demand) bool { return hoped.MayFind(d, p.lenders(w, lenders)) })
+	} else {
+		_, ok = p.find(hoped, w, chances, lenders)
+	}
+	if ok && !w.request.OnSatellite && p.Ledger.Silent(placed.Satellite) {
 		return lendableButSilent
 	} else if ok {
 		return lendable
 	}
-	if withSilent {
+	if best < silentLender {
 		if _, ok := p.find(hoped, w, chances, anybody); ok {
 			return silentLender
 		}

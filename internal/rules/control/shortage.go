@@ -125,7 +125,13 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 			firm[from] = quote
 		}
 	}
-	return p.supply.Market(firm)
+	if len(firm) > 0 {
+		return p.supply.Market(firm)
+	}
+	if p.unquoted == nil {
+		p.unquoted = p.supply.Market(nil)
+	}
+	return p.unquoted
 }
 
 // isFirm judges a source's quote once in a pass, since each order for a place asks after every quote.

@@ -227,8 +227,9 @@ func (ln *lane) used(hour int64) charter.Budget {
 }
 
 // claimed is the seconds that the bookings take of an hour.
-func (ln *lane) claimed(hour int64) (claimed escrow.Runs) {
-	bounds := escrow.Hour(hour)
+func (ln *lane) claimed(hour int64) escrow.Runs { return ln.claimedWithin(escrow.Hour(hour)) }
+
+func (ln *lane) claimedWithin(bounds escrow.Run) (claimed escrow.Runs) {
 	for b := range ln.before(bounds.Start) {
 		claimed.Add(b.Clip(bounds))
 		break

@@ -89,14 +89,23 @@ func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 	if nation == v.Ledger.Nation() {
 		return v.Ledger.Free(slot.Satellite, slot.Hour).Time
 	}
-	held := v.Ledger.Book().Held(slot.Satellite, slot.Hour, nation)
-	if v.mirrors(nation) {
-		held = held.Minus(v.Mirror.Claimed(nation, slot.Satellite, slot.Hour))
+	return v.unclaimed(nation, slot, v.Ledger.Book().Held(slot.Satellite, slot.Hour, nation))
+}
+
+// unclaimed returns the free part of the seconds that a partner holds.
+func (v View) unclaimed(partner int, slot escrow.Slot, held escrow.Runs) escrow.Runs {
+	if len(held) > 0 && v.mirrors(partner) {
+		if claimed := v.Mirror.Claimed(partner, slot.Satellite, slot.Hour); len(claimed) > 0 {
+			held = held.Minus(claimed)
+		}
 	}
 	if closed := v.Ledger.Closed(slot.Satellite); closed != nil {
 		held = held.Minus(closed)
 	}
-	return held.Within(escrow.Run{Start: v.Ledger.Now(), End: escrow.Hour(slot.Hour).End})
+	if hour := escrow.Hour(slot.Hour); hour.Start < v.Ledger.Now() {
+		return held.Within(escrow.Run{Start: v.Ledger.Now(), End: hour.End})
+	}
+	return held
 }
 
 func (v View) capacity(satellite int) charter.Budget {
@@ -126,7 +135,11 @@ func (v View) lendableBudget(nation int, slot escrow.Slot) charter.Budget {
 // hour, because its lane is least likely to have passed those. Lender and borrower both work it out
 // this way.
 func (v View) spareTime(nation int, slot escrow.Slot) escrow.Runs {
-	free, percent := v.freeTime(nation, slot), v.Ledger.Terms(nation).ReservePercent
+	return v.lessReserve(nation, slot, v.freeTime(nation, slot))
+}
+
+func (v View) lessReserve(nation int, slot escrow.Slot, free escrow.Runs) escrow.Runs {
+	percent := v.Ledger.Terms(nation).ReservePercent
 	if percent == 0 {
 		return free
 	}
