@@ -111,7 +111,7 @@ func (s *search) nextLimit() int { return max(3*s.limit, pickedSightings) }
 // tick advances the searches in turn, and returns the orders that have their sightings now. A tick waits for the ledger and
 // reads the mirror afresh, so one that served only one search could not keep up with a crisis.
 func (ss *searches) tick(p *pass) (done []*waiter) {
-	for left := sightingsAtATick; left > 0; {
+	for left, inTime := sightingsAtATick, p.allowance(); left > 0 && inTime(); {
 		ss.begin(p)
 		i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
 		if i < 0 {
