@@ -70,6 +70,7 @@ type search struct {
 	within escrow.Run
 	sight  ID // under way, if any
 	limit  int
+	enough int // to pick
 	found  []*ledger.Sighting
 	judged int // of those
 
@@ -106,7 +107,7 @@ func (ss *searches) failed(id ID) {
 }
 
 // nextLimit grows fast, since each look at the sky begins again from the start.
-func (s *search) nextLimit() int { return max(3*s.limit, pickedSightings) }
+func (s *search) nextLimit() int { return max(3*s.limit, s.enough) }
 
 // tick advances the searches in turn, and returns the orders that have their sightings now. A tick waits for the ledger and
 // reads the mirror afresh, so one that served only one search could not keep up with a crisis.
@@ -133,7 +134,7 @@ func (ss *searches) tick(p *pass) (done []*waiter) {
 func (ss *searches) begin(p *pass) {
 	start := func(list *[]*waiter) {
 		w := (*list)[0]
-		s := &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
+		s := &search{waiter: w, began: p.now, enough: w.wanted(), within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
 		if w.all != nil && p.Ledger.Place(w.request, w.all).Satellite >= 0 { // or else only the sky can say if it is dark
 			s.found, s.limit, w.all = w.all, ledger.FewSightings, nil
 		}
@@ -187,11 +188,11 @@ func (s *search) advance(p *pass) bool {
 	}
 	s.judged += len(some)
 	switch {
-	case s.best == s.ideal() && len(s.picked) == pickedSightings:
+	case s.best == s.ideal() && len(s.picked) == s.enough:
 		return true
 	case s.judged < len(s.found):
 		return false
-	case s.best == s.ideal() || len(s.found) < s.limit:
+	case s.best == s.ideal() && len(s.picked) > s.enough-pickedSightings || len(s.found) < s.limit:
 		return true
 	}
 	s.sight = p.newID()
@@ -210,7 +211,7 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	}
 	prospect := min(room(placed), s.ideal())
 	// It takes a while to tell whether anyone could lend, so that is done only where it matters.
-	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
+	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < s.enough) {
 		prospect = p.loanProspect(s.waiter, hoped, placed, s.best)
 	}
 	// Nobody's answer would open a lane.
@@ -223,7 +224,7 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 			s.passed = append(s.passed, s.picked[:min(len(s.picked), ledger.FewSightings)]...)
 		}
 		s.best, s.nearest, s.picked = prospect, placed, one
-	case same && prospect >= lendable && len(s.picked) < pickedSightings, same && len(s.picked) < ledger.FewSightings && !s.nearest.Beats(placed):
+	case same && prospect >= lendable && len(s.picked) < s.enough, same && len(s.picked) < ledger.FewSightings && !s.nearest.Beats(placed):
 		s.picked = append(s.picked, sighting)
 	}
 }

@@ -1,0 +1,44 @@
+package control
+
+// A desk may order one place a thousand times in a batch. If each order searched, it would pass all the sightings that those
+// before it had filled. So an order that repeats the one before it goes on with that one's sightings, and searches only once they are full.
+
+import (
+	"bytes"
+
+	"accord.example/boreal/internal/world/msg"
+)
+
+// mostPicked bounds the sightings that one search picks for an order and its repeats.
+const mostPicked = 512
+
+// repeats reports whether an order for a place asks for just what the one before it in its batch does.
+func (w *waiter) repeats() bool {
+	if w.before == nil || w.request.Target == nil || w.request.Target.LonDeg != w.before.request.Target.GetLonDeg() {
+		return false
+	}
+	renamed := w.request.From(0)
+	renamed.Id = w.before.request.Id
+	return bytes.Equal(msg.Encode(renamed), msg.Encode(w.before.request))
+}
+
+// inherit gives a repeat what has been found out for the order before it. Both came in one commit, so none of that is older than the repeat.
+func (w *waiter) inherit() {
+	from := w.before
+	if from == nil || from.prospect == unsearched || !w.repeats() {
+		return
+	}
+	w.sightings, w.ranked, w.prospect, w.darkness = from.sightings, from.untried, from.prospect, from.darkness
+	if w.delayedFrom = min(w.delayedFrom, from.delayedFrom); from.state == refused {
+		w.came, w.retryable = from.came, from.retryable
+	}
+}
+
+// wanted is how many sightings an order's search should pick. A steep part of a pass has room for about one order, and a whole pass for many.
+func (w *waiter) wanted() int {
+	wanted := pickedSightings
+	for ; w.request.Image.GetBestAngle() && wanted < mostPicked && len(w.after) > 0 && w.after[0].repeats(); w = w.after[0] {
+		wanted += 4
+	}
+	return wanted
+}
