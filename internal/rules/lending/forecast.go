@@ -1,6 +1,7 @@
 package lending
 
 import (
+	"cmp"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -34,7 +35,7 @@ const (
 // simply that the latest orders will come again, at the rate at which they have been coming.
 func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expected []seen) {
 	recent, perS := m.recent[satellite], m.rate(satellite, l.Now())
-	count := int(min(float64(withinS)*perS, mostExpected))
+	count := int(min(max(float64(withinS)*lasted(recent, perS, l.Now()), float64(min(withinS, imminentS)))*perS, mostExpected))
 	if count == 0 {
 		return nil
 	}
@@ -65,6 +66,13 @@ func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expecte
 		}
 	}
 	return expected
+}
+
+// lasted returns the part of a forecast's span that a rate has earned, by how long it has held. A burst would otherwise borrow for a quarter
+// of an hour. All that would be lent on or given back, and each such deed lengthens the proofs of the hour.
+func lasted(recent []seen, perS float64, now int64) float64 {
+	older, _ := slices.BinarySearchFunc(recent, now-aheadS, func(s seen, at int64) int { return cmp.Compare(s.at, at) })
+	return min(K("L", 1)*float64(len(recent)-older)/max(perS*aheadS, 1), 1)
 }
 
 // Busy returns the satellites for which AskAhead could ask anything. An ask has room for
