@@ -99,7 +99,7 @@ func (g *background) lookAhead(s *step, b *broker) {
 			g.give(s, b, g.topUps)
 			if g.topUps = nil; g.short { // the asks go anyway, so they may as well speak for every satellite that is busy
 				g.short, g.busy, g.guesses = false, s.rules.Memory.Busy(s.Ledger.Now()), lending.Wants{}
-				g.busy = slices.DeleteFunc(g.busy, func(satellite int) bool { return !g.unguessed[satellite] && lending.K("U", 1) > 0 })
+				g.busy = slices.DeleteFunc(g.busy, func(satellite int) bool { return !g.unguessed[satellite] })
 			}
 		}
 	case len(g.busy) > 0:

@@ -22,10 +22,10 @@ func (w *waiter) repeats() bool {
 	return bytes.Equal(msg.Encode(renamed), msg.Encode(w.before.request))
 }
 
-// inherit gives a repeat what has been found out for the order before it. Both came in one commit, so none of that is older than the repeat.
+// inherit gives a repeat what has been found out for the order before it. No refusal may rest on what is older than its order, so both must have come together.
 func (w *waiter) inherit() {
 	from := w.before
-	if from == nil || from.prospect == unsearched || !w.repeats() {
+	if from == nil || from.readWith < w.turn || from.prospect == unsearched || !w.repeats() {
 		return
 	}
 	w.sightings, w.ranked, w.prospect, w.darkness = from.sightings, from.untried, from.prospect, from.darkness

@@ -8,10 +8,13 @@ import (
 	"accord.example/boreal/internal/rules/lending"
 )
 
+// A surge is surgeOrders that wait for loans on one satellite. Each of those guesses at passesAhead more.
+const surgeOrders, passesAhead = 3, 2
+
 // stockUp follows the booking of an order that needs a loan. In a surge it guesses at the next of the order's other chances.
 func (p *pass) stockUp(w *waiter, chances []ledger.Demand) {
-	b, left := p.broker, int(lending.K("K", 2))
-	if !w.booking.Sighted || w.turn == 0 || len(b.line)+len(p.lined) < int(lending.K("N", 8)) {
+	b, left := p.broker, passesAhead
+	if !w.booking.Sighted || w.turn == 0 || p.awaitingLoans(w.booking.Satellite) < surgeOrders {
 		return
 	}
 	for _, d := range p.behindBookings(chances) {
@@ -23,4 +26,16 @@ func (p *pass) stockUp(w *waiter, chances []ledger.Demand) {
 			left--
 		}
 	}
+}
+
+// awaitingLoans counts the orders for places that are booked on a satellite, and still lack some of that.
+func (p *pass) awaitingLoans(satellite int) (orders int) {
+	for _, some := range [...][]*waiter{p.bookings[satellite], p.lined} {
+		for _, w := range some {
+			if w.state == booked && !w.ready && w.booking.Sighted && w.booking.Satellite == satellite {
+				orders++
+			}
+		}
+	}
+	return orders
 }
