@@ -47,6 +47,20 @@ func TestTwoNationsFoundAnAccordWithoutSharingKeys(t *testing.T) {
 	}
 }
 
+func TestADraftWhoseSharesAreEditedToBeSmallGetsPieces(t *testing.T) {
+	t.Chdir(t.TempDir())
+	expectOfCharter(t, "charter new small.yaml --shares 399,1 --stations 2 --satellites 1", "small_shares: pieces")
+	expectOfCharter(t, "charter new a.yaml --shares 2,1 --stations 2 --satellites 1", "Drafted")
+	text, _ := os.ReadFile("a.yaml")
+	if err := os.WriteFile("a.yaml", []byte(strings.Replace(string(text), "share: 2", "share: 399", 1)), 0o600); err != nil || strings.Contains(string(text), "small_shares") {
+		t.Fatalf("%v, with the draft:\n%s", err, text)
+	}
+	expectOfCharter(t, "keys new fleet --charter a.yaml --satellites all", "small_shares: pieces")
+	if text, _ = os.ReadFile("a.yaml"); !strings.Contains(string(text), "small_shares: pieces") {
+		t.Errorf("the draft has become:\n%s", text)
+	}
+}
+
 func expectOfCharter(t *testing.T, line, want string) {
 	t.Helper()
 	// Fresh commands, because a command keeps its flags' values.
