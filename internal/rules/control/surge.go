@@ -5,16 +5,15 @@ package control
 
 import (
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/rules/lending"
 )
 
-// A surge is surgeOrders that wait for loans on one satellite. Each of those guesses at passesAhead more.
-const surgeOrders, passesAhead = 3, 2
+// A surge is surgeOrders for places that wait for loans. Each of those guesses at passesAhead more.
+const surgeOrders, passesAhead = 8, 2
 
 // stockUp follows the booking of an order that needs a loan. In a surge it guesses at the next of the order's other chances.
 func (p *pass) stockUp(w *waiter, chances []ledger.Demand) {
 	b, left := p.broker, passesAhead
-	if !w.booking.Sighted || w.turn == 0 || p.awaitingLoans(w.booking.Satellite) < surgeOrders {
+	if !w.booking.Sighted || w.turn == 0 || p.awaitingLoans() < surgeOrders {
 		return
 	}
 	for _, d := range p.behindBookings(chances) {
@@ -28,11 +27,11 @@ func (p *pass) stockUp(w *waiter, chances []ledger.Demand) {
 	}
 }
 
-// awaitingLoans counts the orders for places that are booked on a satellite, and still lack some of that.
-func (p *pass) awaitingLoans(satellite int) (orders int) {
-	for _, some := range [...][]*waiter{p.bookings[satellite], p.lined} {
+// awaitingLoans counts the orders for places that are booked, and still lack some quota.
+func (p *pass) awaitingLoans() (orders int) {
+	for _, some := range [...][]*waiter{p.broker.line, p.lined} {
 		for _, w := range some {
-			if w.state == booked && !w.ready && w.booking.Sighted && w.booking.Satellite == satellite {
+			if w.state == booked && !w.ready && w.booking.Sighted {
 				orders++
 			}
 		}
