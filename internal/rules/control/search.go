@@ -14,9 +14,7 @@ const (
 	// A place may be seen thousands of times within the horizon. A search picks up to pickedSightings of those,
 	// since other orders may get to the first ones first.
 	pickedSightings = 64
-	// sightingsAtATick bounds those that one tick judges.
-	sightingsAtATick = 512
-	searchesAtOnce   = 32
+	searchesAtOnce  = 32
 )
 
 // A prospect is what a sighting offers an order. A higher one is nearer to a grant.
@@ -112,7 +110,7 @@ func (s *search) nextLimit() int { return max(3*s.limit, s.enough) }
 // tick advances the searches in turn, and returns the orders that have their sightings now. A tick waits for the ledger and
 // reads the mirror afresh, so one that served only one search could not keep up with a crisis.
 func (ss *searches) tick(p *pass) (done []*waiter) {
-	for left, inTime := sightingsAtATick, p.allowance(); left > 0 && inTime(); {
+	for inTime := p.allowance(); inTime(); {
 		ss.begin(p)
 		i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
 		if i < 0 {
@@ -120,7 +118,7 @@ func (ss *searches) tick(p *pass) (done []*waiter) {
 		}
 		s := ss.active[i]
 		p.again()
-		left -= 1 + min(max(len(s.found)-s.judged, 0), pickedSightings)
+		p.placings += 1 + min(max(len(s.found)-s.judged, 0), pickedSightings)
 		if ss.active = slices.Delete(ss.active, i, i+1); s.advance(p) {
 			done = append(done, ss.finish(p, s))
 		} else {
