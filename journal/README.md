@@ -56,6 +56,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.
 - [light-and-angle](light-and-angle.md): sightings are cut down and ranked outside the ledger, and the leader serves many searches in a tick.
+- [searching-in-a-crisis](searching-in-a-crisis.md): a sighting is screened by its own blocks, and a surge guesses at the next passes.
 - [what-slew-costs](what-slew-costs.md): every order claims the worst slew, and blocks grow by as much.
 - [antenna-scheduling](antenna-scheduling.md): antennas are planned by the hour, the longest unseen satellite first.
 - [flight-notices](flight-notices.md): blackouts, outages and elements go by the authority log, and a revocation changes the pilot.
