@@ -17,6 +17,9 @@ func (w *waiter) repeats() bool {
 	if w.before == nil || w.request.Target == nil || w.request.Target.LonDeg != w.before.request.Target.GetLonDeg() {
 		return false
 	}
+	if r := w.request; r.Urgent || len(r.Replaces) > 0 || r.Batch != 0 { // such an order finds other quota free than the one before it did
+		return false
+	}
 	renamed := w.request.From(0)
 	renamed.Id = w.before.request.Id
 	return bytes.Equal(msg.Encode(renamed), msg.Encode(w.before.request))

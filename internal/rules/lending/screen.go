@@ -12,7 +12,7 @@ import (
 // of all seconds but those that some lenders have not claimed.
 func (s *Supply) mayHaveSeconds(d ledger.Demand, lenders Nations) bool {
 	l, claims := s.view.Ledger, escrow.Run{Start: d.Range.Start - d.SlewS, End: d.Range.End}
-	if claims.Len() > narrowS || s.ahead {
+	if claims.Len() > narrowS || s.ahead || d.Supposed != nil {
 		return true
 	}
 	for hour := range claims.Hours() {
