@@ -59,6 +59,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.
 - [light-and-angle](light-and-angle.md): sightings are cut down and ranked outside the ledger, and the leader serves many searches in a tick.
+- [searching-in-a-crisis](searching-in-a-crisis.md): a sighting is screened by its own blocks, and a surge guesses at the next passes.
 - [what-slew-costs](what-slew-costs.md): every order claims the worst slew, and blocks grow by as much.
 - [antenna-scheduling](antenna-scheduling.md): antennas are planned by the hour, the longest unseen satellite first.
 - [flight-notices](flight-notices.md): blackouts, outages and elements go by the authority log, and a revocation changes the pilot.
@@ -93,6 +94,10 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [Distance](distance.md): the nearest lenders, named witnesses, and why a far partner still holds up its lane.
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
+- [Campaigns](campaigns.md): the leader orders an area's scenes, and the ledger refuses a second order.
+- [Trying to break urgent orders](breaking-urgent-orders.md), replacements and all-or-nothing batches, on real processes.
+- [Bulk work](bulk-work.md): a file of orders is checked whole, and nothing in it is guessed.
+- [A map to work on](a-map-to-work-on.md): the console's map zooms and draws.
 
 ## Speed and size
 - [Remembering good signatures](remembering-signatures.md): a third of the simulator's time, by checking each once.

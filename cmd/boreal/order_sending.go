@@ -18,8 +18,6 @@ func (how *sending) addTo(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&how.allOrNothing, "all-or-nothing", false, fmt.Sprintf("grant all of the file's orders or none; it may have %d", client.MaxAllOrNothing))
 	cmd.Flags().BoolVar(&how.dryRun, "dry-run", false, fmt.Sprintf("show what would happen, and change nothing; a file may have %d orders", client.MaxBatch))
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
-	cmd.MarkFlagsMutuallyExclusive("all-or-nothing", "satellite")
-	cmd.MarkFlagsMutuallyExclusive("all-or-nothing", "target")
 }
 
 // atOnce is how many of some requests go into one batch. Those that must be judged together are never split.

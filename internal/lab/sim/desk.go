@@ -133,13 +133,16 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 	// The ledger takes the proposer's word for sightings, and so few imagers would
 	// seldom have a true one.
 	r.Satellite, r.Target = 0, &msg.Point{LonDeg: float64(n.number(-180, 180)), LatDeg: float64(n.number(-90, 90))}
-	var sightings []*ledger.Sighting
-	for start := r.NotBefore; start < r.NotAfter; start += n.number(300, 2400) {
+	return r, n.inventSightings(r.NotBefore, r.NotAfter)
+}
+
+func (n *nation) inventSightings(from, to int64) (sightings []*ledger.Sighting) {
+	for start := from; start < to; start += n.number(300, 2400) {
 		if imager := n.random.IntN(len(n.known())); n.charter.Satellites[imager].Kind == charter.Imaging {
 			sightings = append(sightings, &ledger.Sighting{Satellite: int32(imager), Start: start, End: start + n.number(60, 600)})
 		}
 	}
-	return r, sightings
+	return sightings
 }
 
 // submit answers an order at once, or when the leader has decided it.

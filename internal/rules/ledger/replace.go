@@ -51,6 +51,9 @@ func (l *Ledger) refuseReplacement(r *Request, by string) (_ Result, refused boo
 	if r.Batch != 0 {
 		return Result{}, false
 	}
+	if err := l.archive().CheckMayReplace(r, by); err != nil {
+		return Result{Err: err}, true
+	}
 	id, err := l.unreplaceable(r)
 	if id == "" {
 		return Result{Err: err}, err != nil

@@ -102,7 +102,7 @@ func (l *Ledger) screenTogether(t *Together) (saved []*Order, waits *Waiting, er
 			}
 			waits = w
 		}
-		untimely = cmp.Or(untimely, l.checkTimely(r), l.checkSightings(a))
+		untimely = cmp.Or(untimely, r.CheckTimely(l.Now(), l.charter.HorizonS), l.checkSightings(a))
 	}
 	switch {
 	case saved != nil && len(saved) < len(t.Orders):
@@ -116,6 +116,9 @@ func (l *Ledger) screenTogether(t *Together) (saved []*Order, waits *Waiting, er
 // tryTogether rehearses a batch. It then grants it, refuses it, or has one of its orders wait.
 func (l *Ledger) tryTogether(t *Together, by string) Result {
 	freed, refusal, err := l.freedByAll(t)
+	for _, a := range t.Orders {
+		err = cmp.Or(err, l.archive().CheckMayReplace(a.Request, by))
+	}
 	if err != nil {
 		return Result{Err: err}
 	} else if refusal != nil {
