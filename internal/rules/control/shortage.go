@@ -24,6 +24,8 @@ type borrowing struct {
 	surveyed bool
 	// unwitnessed has the lenders that said that they hear too few witnesses to lend anything.
 	unwitnessed lending.Nations
+	// fallback is another window, whose seconds have been asked for too.
+	fallback *lending.Booking
 }
 
 // A tier is a set of lenders, as one order sees them. Each includes those before it.
@@ -121,7 +123,13 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 			firm[from] = quote
 		}
 	}
-	return p.supply.Market(firm)
+	if len(firm) > 0 {
+		return p.supply.Market(firm)
+	}
+	if p.unquoted == nil {
+		p.unquoted = p.supply.Market(nil)
+	}
+	return p.unquoted
 }
 
 // isFirm judges a source's quote once in a pass, since each order for a place asks after every quote.

@@ -73,7 +73,7 @@ func (run dryRun) alone(a *Admit) (*Order, error) {
 		return earlier, err
 	}
 	id, err := l.unreplaceable(r)
-	if err := cmp.Or(l.checkTimely(r), l.checkSightings(a), err); err != nil {
+	if err := cmp.Or(r.CheckTimely(l.Now(), l.charter.HorizonS), l.checkSightings(a), err); err != nil {
 		return nil, err
 	}
 	o := refusedFor(r, msg.Reason_NOT_REPLACEABLE, id)
