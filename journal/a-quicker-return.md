@@ -31,7 +31,10 @@ We meant to have the deeds of the coming hours overtake the rest, and wrote the 
 In virtual time, behind 3,600 deeds on links of 0.5 Mbit/s, the first loan was granted 0.8 s after the return.
 
 The test passed 15 times without the race detector. With it, in 4 of 11 runs, each order waited undecided until its caller gave up, for 20 s and more. One other run took 2.1 s.
-Those first orders were sent 0.2 s after the return, as the partners were first heard. **We have not found the cause,** and can't yet make it happen at will, so the test is not in the suite.
+Those first orders were sent 0.2 s after the return, as the partners were first heard. That is bug 370, and we can't yet make it happen at will.
+
+In a trace of one such run, the asks reached their lenders, and witnesses' deliveries came at once. But every reply on the borrower's own connections to its partners' leaders timed out.
+Until an owner is heard directly, its authority is also followed on that connection. So the probable cause is that the backlog sets out there too, and replies wait behind it. That detour should have a connection of its own.
 
 ## Built, and left out: one replica fetches for its siblings
 A nation's replicas share a link, and each fetches a backlog of claims across it. In commit `14e4141c`, once the link has held a backlog up for 3 s, all but one hang up and read that one's mirror. They turn to the next sibling if it is silent, or slower than their own streams were.
