@@ -67,6 +67,8 @@ After a power loss, the same command rejoins the drill.`,
 	f.addTo(cmd)
 	cmd.Flags().StringVar(&f.Self, "self", "", "the `NAME` of this machine among the hosts")
 	cmd.Flags().StringVar(&options.DataDir, "data", "", "an empty `DIR` for the keys, disks and logs")
+	// drill.Options says what this gains, and why it is off.
+	cmd.Flags().DurationVar(&options.ElectionTimeout, "election-timeout", 0, "that of this machine's replicas, if theirs is too short for so busy a machine")
 	needFlags(cmd, "hosts", "self", "data")
 	return cmd
 }

@@ -48,6 +48,7 @@ func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 	if err != nil {
 		return err
 	}
+	config.ElectionTimeout = options.ElectionTimeout
 	listener, err := net.Listen("tcp", net.JoinHostPort(spread.Self, strconv.Itoa(spread.Port)))
 	if err != nil {
 		return err

@@ -40,6 +40,11 @@ type Options struct {
 	// Turn it on to measure a burst. See journal/a-backlog-waits-in-the-client.md.
 	PinCores int
 
+	// For Host. ElectionTimeout, if set, replaces the replicas' own. It keeps them from one election after another
+	// on machines that the Accord's start fills. It is off because a frozen leader is then replaced later than
+	// in service. Set it if "the leader changed" fills their logs. See journal/the-worldwide-accord.md.
+	ElectionTimeout time.Duration
+
 	// For Running.
 	FaultCommand string // a shell command that injects and undoes faults
 }
