@@ -19,6 +19,17 @@ In the model of `physical`, judging sightings took 15 s of the controller's 38, 
 
 We have no time for each of these alone.
 
+## Batches of 1,000
+`BenchmarkABatchForPlaces` gave these, with all seven nations on two cores of a busy host. The client sends a batch again after a 503, which comes at 5 s.
+
+| | one place | many places |
+|---|---|---|
+| earliest | 1.6 s | 6.6 s |
+| best angle of three days | 23 s | 31 s |
+
+So only the first is mended. A best angle still took 4 ms of the door's time, nearly half of it in scanning every imager's direction at every step, and a batch searches for one order at a time.
+The next steps are to search for several at once, and only once for repeats.
+
 ## Guessing at the next passes
 Most slow grants of `physical` waited for the pace of asks. The forecast goes by satellite, but orders for a region move on from one satellite's pass to the next.
 So in a surge an order's ask also guesses at its next two sightings (`control/surge.go`). These are the first 3,000 s of seed 9406, in the model:
