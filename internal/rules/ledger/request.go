@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // Limits on a request.
@@ -59,7 +60,7 @@ func (r *Request) Check(c *charter.Charter) error {
 	case r.Acknowledge < Request_UNSTATED || r.Acknowledge > Request_IN_TURN:
 		return invalid("acknowledge", "give now or in_turn")
 	}
-	return cmp.Or(r.checkImage(), r.checkFleet(c))
+	return cmp.Or(r.checkImage(), r.checkFleet(c), r.checkReplaces())
 }
 
 func checkName(field, name string) error {
@@ -88,6 +89,8 @@ func (r *Request) Range(now, horizonS int64) escrow.Run {
 	}
 	return allowed
 }
+
+func (r *Request) clone() *Request { return decode(msg.Encode(r), new(Request)) }
 
 // Budget is the energy and storage that a request needs.
 func (r *Request) Budget() charter.Budget {
