@@ -96,6 +96,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [baseline](baseline.md): the first commit that kept every promise, which later ones are measured against.
 - [earlier-figures](earlier-figures.md): what was measured up to `164d889`, with every target and miss.
 - [flat-out](flat-out.md): one thread decides, and everything else is moved off it.
+- [work-follows-change](work-follows-change.md): lanes rest between ticks, and floors are recounted only where a share is not whole.
 - [waking-less](waking-less.md): on few cores we paid mostly for waking up, so a calm replica wakes less.
 - [a-leaner-accord](a-leaner-accord.md): fewer wake-ups, messages and megabytes, and what staying in touch still costs.
 - [bystanders-hear-with-the-tick](bystanders-hear-with-the-tick.md): deeds between other nations take no commit of their own.
