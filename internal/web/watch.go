@@ -126,7 +126,7 @@ func (s *watch) follow(ctx context.Context, w http.ResponseWriter) error {
 	if err = cmp.Or(err, s.stillLive(ctx)); err != nil {
 		return err
 	} else if s.id != "" && order == nil {
-		return s.noSuchOrder(s.id)
+		return s.noSuch("order", s.id)
 	}
 	if !s.opened {
 		w.Header().Set("Content-Type", "text/event-stream")

@@ -9,6 +9,7 @@
 package ledger
 
 import (
+	campaign "accord.example/boreal/internal/rules/campaign"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -151,6 +152,8 @@ type Request struct {
 	Acknowledge   Request_Acknowledge    `protobuf:"varint,9,opt,name=acknowledge,proto3,enum=boreal.ledger.Request_Acknowledge" json:"acknowledge,omitempty"`
 	Queue         bool                   `protobuf:"varint,10,opt,name=queue,proto3" json:"queue,omitempty"` // if short of quota, or of an answer
 	Note          string                 `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	Label         string                 `protobuf:"bytes,801,opt,name=label,proto3" json:"label,omitempty"`
+	Scene         *campaign.Try          `protobuf:"bytes,800,opt,name=scene,proto3" json:"scene,omitempty"`                                // if a campaign made it
 	Attempt       uint32                 `protobuf:"varint,12,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // a higher one takes the place of a refusal that is worth trying again
 	OnSatellite   bool                   `protobuf:"varint,13,opt,name=on_satellite,json=onSatellite,proto3" json:"on_satellite,omitempty"` // with a target: only the named satellite may take it
 	Image         *Image                 `protobuf:"bytes,600,opt,name=image,proto3" json:"image,omitempty"`                                // only with a target, and nil if it would say nothing
@@ -267,6 +270,20 @@ func (x *Request) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *Request) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Request) GetScene() *campaign.Try {
+	if x != nil {
+		return x.Scene
+	}
+	return nil
 }
 
 func (x *Request) GetAttempt() uint32 {
@@ -1315,7 +1332,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xeb\x04\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xaf\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1331,7 +1348,9 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\vacknowledge\x18\t \x01(\x0e2\".boreal.ledger.Request.AcknowledgeR\vacknowledge\x12\x14\n" +
 	"\x05queue\x18\n" +
 	" \x01(\bR\x05queue\x12\x12\n" +
-	"\x04note\x18\v \x01(\tR\x04note\x12\x18\n" +
+	"\x04note\x18\v \x01(\tR\x04note\x12\x15\n" +
+	"\x05label\x18\xa1\x06 \x01(\tR\x05label\x12+\n" +
+	"\x05scene\x18\xa0\x06 \x01(\v2\x14.boreal.campaign.TryR\x05scene\x12\x18\n" +
 	"\aattempt\x18\f \x01(\rR\aattempt\x12!\n" +
 	"\fon_satellite\x18\r \x01(\bR\vonSatellite\x12+\n" +
 	"\x05image\x18\xd8\x04 \x01(\v2\x14.boreal.ledger.ImageR\x05image\x12\x17\n" +
@@ -1486,42 +1505,44 @@ var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(*Event)(nil),            // 12: boreal.ledger.Event
 	(*Pass)(nil),             // 13: boreal.ledger.Pass
 	(*msg.Point)(nil),        // 14: boreal.Point
-	(msg.State)(0),           // 15: boreal.State
-	(msg.Reason)(0),          // 16: boreal.Reason
-	(*msg.Stretch)(nil),      // 17: boreal.Stretch
-	(*Awaited)(nil),          // 18: boreal.ledger.Awaited
-	(*msg.Data)(nil),         // 19: boreal.Data
+	(*campaign.Try)(nil),     // 15: boreal.campaign.Try
+	(msg.State)(0),           // 16: boreal.State
+	(msg.Reason)(0),          // 17: boreal.Reason
+	(*msg.Stretch)(nil),      // 18: boreal.Stretch
+	(*Awaited)(nil),          // 19: boreal.ledger.Awaited
+	(*msg.Data)(nil),         // 20: boreal.Data
 }
 var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	14, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
 	0,  // 1: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	3,  // 2: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
-	2,  // 3: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	6,  // 4: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 5: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	2,  // 6: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	15, // 7: boreal.ledger.Order.state:type_name -> boreal.State
-	16, // 8: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	17, // 9: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	12, // 10: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	16, // 11: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
-	11, // 12: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	6,  // 13: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	18, // 14: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
-	19, // 15: boreal.ledger.Order.data:type_name -> boreal.Data
-	10, // 16: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
-	9,  // 17: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	16, // 18: boreal.ledger.Order.lack:type_name -> boreal.Reason
-	8,  // 19: boreal.ledger.Order.passed:type_name -> boreal.ledger.Passed
-	11, // 20: boreal.ledger.Order.delayed:type_name -> boreal.ledger.Advice
-	1,  // 21: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	15, // 22: boreal.ledger.Event.state:type_name -> boreal.State
-	13, // 23: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 2: boreal.ledger.Request.scene:type_name -> boreal.campaign.Try
+	3,  // 3: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
+	2,  // 4: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	6,  // 5: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	6,  // 6: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	2,  // 7: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	16, // 8: boreal.ledger.Order.state:type_name -> boreal.State
+	17, // 9: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	18, // 10: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	12, // 11: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	17, // 12: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
+	11, // 13: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	6,  // 14: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	19, // 15: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
+	20, // 16: boreal.ledger.Order.data:type_name -> boreal.Data
+	10, // 17: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
+	9,  // 18: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
+	17, // 19: boreal.ledger.Order.lack:type_name -> boreal.Reason
+	8,  // 20: boreal.ledger.Order.passed:type_name -> boreal.ledger.Passed
+	11, // 21: boreal.ledger.Order.delayed:type_name -> boreal.ledger.Advice
+	1,  // 22: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	16, // 23: boreal.ledger.Event.state:type_name -> boreal.State
+	13, // 24: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }
