@@ -66,6 +66,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [true-orbits](true-orbits.md): simulated satellites drift and burn, and the ground doesn't know.
 - [urgent-orders](urgent-orders.md): passed orders are acknowledged again on the ground, and the satellite is told nothing.
 - [changing-orders](changing-orders.md): replacements, all-or-nothing batches and dry runs are searched for in a copy of the lane.
+- [breaking-campaigns](breaking-campaigns.md): campaigns under faults, races and a restore.
 - [how-far-segments-reach](how-far-segments-reach.md): a held order goes on board before it is acknowledged.
 - [sealing-in-a-flood](sealing-in-a-flood.md): orders that can't wait are sealed in every tick, however many are granted.
 - [sealing-a-plan](sealing-a-plan.md): each owner is sure of its share of a contact, and may have leftovers.
