@@ -67,6 +67,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [true-orbits](true-orbits.md): simulated satellites drift and burn, and the ground doesn't know.
 - [urgent-orders](urgent-orders.md): passed orders are acknowledged again on the ground, and the satellite is told nothing.
 - [changing-orders](changing-orders.md): replacements, all-or-nothing batches and dry runs are searched for in a copy of the lane.
+- [breaking-campaigns](breaking-campaigns.md): campaigns under faults, races and a restore.
 - [how-far-segments-reach](how-far-segments-reach.md): a held order goes on board before it is acknowledged.
 - [sealing-in-a-flood](sealing-in-a-flood.md): orders that can't wait are sealed in every tick, however many are granted.
 - [sealing-a-plan](sealing-a-plan.md): each owner is sure of its share of a contact, and may have leftovers.
@@ -104,6 +105,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [baseline](baseline.md): the first commit that kept every promise, which later ones are measured against.
 - [earlier-figures](earlier-figures.md): what was measured up to `164d889`, with every target and miss.
 - [flat-out](flat-out.md): one thread decides, and everything else is moved off it.
+- [work-follows-change](work-follows-change.md): lanes rest between ticks, and floors are recounted only where a share is not whole.
 - [waking-less](waking-less.md): on few cores we paid mostly for waking up, so a calm replica wakes less.
 - [a-leaner-accord](a-leaner-accord.md): fewer wake-ups, messages and megabytes, and what staying in touch still costs.
 - [bystanders-hear-with-the-tick](bystanders-hear-with-the-tick.md): deeds between other nations take no commit of their own.
