@@ -58,3 +58,6 @@ Two more changes gained nothing that these profiles could show: wants are merged
 ## A batch
 A batch is committed in parts of 16 to 512 orders, and each part waited for the loans of the one before. Now an `Admit` names the last order of its batch that still waited, and the ledger keeps them in turn (`node/parts.go`).
 612 orders take one round trip in virtual time. It was not timed on real processes.
+
+## Not done
+`crisis-10x` was not run again, and nothing here should lower its asks. The earmark that once stood for 2.4 s was not traced. By the code, one stands for as long as its borrower goes on asking in that slot.

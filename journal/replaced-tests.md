@@ -300,3 +300,9 @@ An order for a place still stands for every satellite, since the record doesn't 
 `TestOnlyAnOrderThatAwaitsItsLoanToTheEndMayRestOnAPendingDeed` cut off one witness to explain its expiry, and now cuts off the lender.
 ## With the worldwide Accord
 `TestAnAccordSpreadOverMachinesIsCutOnScheduleAndAudited` had not failed. It keeps its workload and its checks, and adds a history, a killed leader and a paused station. Its clock starts 15 s later, for the loading. Not yet checked by anyone else.
+
+## With bug 303, and hitchers
+Neither has been reviewed yet.
+
+- The simulator's lying lender now drops a fetched rival of its own making. It would otherwise halt on that, and stop lying.
+- `TestANationSpendsNoCommitOnHearingOfOthersDeeds` demanded that such news share a tick's batch. It may now share any batch that ends in something else than a partner's log. No fault test.
