@@ -306,3 +306,6 @@ Neither has been reviewed yet.
 
 - The simulator's lying lender now drops a fetched rival of its own making. It would otherwise halt on that, and stop lying.
 - `TestANationSpendsNoCommitOnHearingOfOthersDeeds` demanded that such news share a tick's batch. It may now share any batch that ends in something else than a partner's log. No fault test.
+## Late timetables in the simulator
+Seed 345000245 broke `grants_run`: the simulator repeated a timetable 35 s late, after its replan, and the station dropped the new contact for good.
+A real station hears one ordered stream of a nation's at a time, and each new stream brings every timetable again. So the simulator now drops a timetable that a replan has overtaken. No check changed.
