@@ -40,7 +40,9 @@ const (
 )
 
 // Ended reports whether a campaign in this state has no open order, and will make none.
-func (s CampaignState) Ended() bool { return s != CampaignActive && s != CampaignCancelling }
+func (s CampaignState) Ended() bool {
+	return s == CampaignComplete || s == CampaignIncomplete || s == CampaignCancelled
+}
 
 // A Campaign is a saved CampaignRequest and what has become of it. Its times, sizes and amounts are those in force.
 type Campaign struct {
