@@ -49,3 +49,9 @@ The case that began this, on 240 satellites of the physical fleet: 20 of 20 were
 - A request that leaves `acknowledge` out stays the same order if the policy changes before its retry. So the ledger notes that the policy filled it in.
 - The auditor and the check of promises walk each lane twice: all orders by the acknowledgments that stand, and the routine ones by their first. Otherwise one passing would hide any earlier disorder.
 - Only seeds from 3,000,000 on draw urgent orders, one in three. So the seeds that tests name play the runs that they did.
+
+## What the check of promises saw
+
+The scenarios `urgent` and `changes` held with seed 1, once the checks of refusals knew of batches. Between them 1,199 orders were passed, at least 321 while on board.
+With seed 2, on a saturated machine, `names_missing` blamed one `cutoff_too_close` in each, with no fault on record. Those two answers took 1.5 s and 0.6 s, and we don't know why.
+The plants for the two new checks have not been seen to be caught. The one self-test stopped at an older plant, which found no order to spoil in its record.
