@@ -53,14 +53,12 @@ type Gift struct {
 	StorageMB int64     `json:"storage_mb,omitzero"`
 }
 
-// Policy limits what a nation lends when nobody is there to decide, and has its defaults.
+// Policy limits what a nation lends when nobody is there to decide.
 type Policy struct {
 	ReservePercent   int   `json:"reserve_percent" doc:"The part of its charter share that it never lends"`
 	BarredPartners   []int `json:"barred_partners" required:"false"`
 	BarredSatellites []int `json:"barred_satellites" required:"false"`
 	RetentionS       int64 `json:"retention_s,omitzero" minimum:"1" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry: 1 to 3,650 days. Left out: unchanged"`
-
-	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"For orders that don't say. A new nation has now. Left out: unchanged"`
 
 	Revision uint64 `json:"revision,omitzero" minimum:"1" doc:"Rises with each change, from 1. If it is given, only that revision is replaced, and any other is a conflict"`
 }

@@ -6,7 +6,6 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
 - [the-deal](the-deal.md): each satellite's seconds are dealt in short blocks, spread evenly by share.
-- [small-shares](small-shares.md): a share too small for one order an hour is dealt in pieces, in rotation.
 - [deeds-by-the-hour](deeds-by-the-hour.md): a deed covers one hour of one satellite.
 - [modelling-deeds](modelling-deeds.md): what a model of deeds and revocations found, and what backdating is left.
 - [rosters](rosters.md): most replicas sign each change of a nation's keys, and handshakes carry it. [The tests that this changed](replaced-tests-rosters.md).
@@ -19,7 +18,6 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [lending-ahead](lending-ahead.md): ask ahead from a forecast, and let an order wait only when that can help.
 - [the-reserve](the-reserve.md): what a reserve costs and buys; its 4% was later replaced by the cushion.
 - [delayed-orders](delayed-orders.md): an order borrows before its lane passes idle quota, loans are small, and what `random` still loses.
-- [races-and-plans](races-and-plans.md): fewer second trips among hungry nations, fewer commits for a loan, and a quicker plan.
 - [second-trips](second-trips.md): refunds for asks that bring a loan, and floors that borrowers remember.
 - [the-last-call](the-last-call.md): lenders keep a cushion until the borrower's last call.
 - [pacing-asks](pacing-asks.md): each lender had one allowance of asks for all its borrowers, until the controller.
@@ -40,7 +38,6 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [an-old-copy-keeps-quiet](an-old-copy-keeps-quiet.md): a restored nation publishes nothing that would halt its newer disks.
 - [a-stalled-replica](a-stalled-replica.md): its own pause is no sign that it is cut off; starvation still is.
 - [holes-in-a-store](holes-in-a-store.md): a store can open with writes missing, so each batch is tallied.
-- [resuming-a-watch](resuming-a-watch.md): each batch leaves the numbers of the orders that it changed, for a day.
 - [room-on-disk](room-on-disk.md): Pebble reserves no room, and a partner can fill only its own.
 - [a-month-of-history](a-month-of-history.md): lists over a month needed indexes by day, and a checkpoint is shown to be a snapshot.
 
@@ -53,21 +50,16 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-damaged-mirror](a-damaged-mirror.md): a damaged mirror is replaced while the replica runs.
 - [catching-up](catching-up.md): a backlog is spread out, so that live orders keep their processors.
 - [claims-before-deeds](claims-before-deeds.md): after a long cut, partners' orders come first, and certificates overtake.
-- [a-quicker-return](a-quicker-return.md): busy keys get tables, and one replica fetching for its siblings is left out.
 
 ## Stations and satellites
 - [data-that-comes-down](data-that-comes-down.md): a second receipt says where an order's data went, and a restart puts the rest in doubt.
 - [orbits-and-passes](orbits-and-passes.md): SGP4 on a grid with curves between, checked against published vectors.
 - [light-and-angle](light-and-angle.md): sightings are cut down and ranked outside the ledger, and the leader serves many searches in a tick.
-- [searching-in-a-crisis](searching-in-a-crisis.md): a sighting is screened by its own blocks, and a surge guesses at the next passes.
 - [what-slew-costs](what-slew-costs.md): every order claims the worst slew, and blocks grow by as much.
 - [antenna-scheduling](antenna-scheduling.md): antennas are planned by the hour, the longest unseen satellite first.
 - [flight-notices](flight-notices.md): blackouts, outages and elements go by the authority log, and a revocation changes the pilot.
 - [replanning-contacts](replanning-contacts.md): a fresh orbit moves only the contacts that it must, in a layer over the timetable.
 - [true-orbits](true-orbits.md): simulated satellites drift and burn, and the ground doesn't know.
-- [urgent-orders](urgent-orders.md): passed orders are acknowledged again on the ground, and the satellite is told nothing.
-- [changing-orders](changing-orders.md): replacements, all-or-nothing batches and dry runs are searched for in a copy of the lane.
-- [breaking-campaigns](breaking-campaigns.md): campaigns under faults, races and a restore.
 - [how-far-segments-reach](how-far-segments-reach.md): a held order goes on board before it is acknowledged.
 - [sealing-in-a-flood](sealing-in-a-flood.md): orders that can't wait are sealed in every tick, however many are granted.
 - [sealing-a-plan](sealing-a-plan.md): each owner is sure of its share of a contact, and may have leftovers.
@@ -92,25 +84,18 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [replacing-a-leader](replacing-a-leader.md): a lost leader is replaced in milliseconds, and partners are told at once.
 - [admitting-orders](admitting-orders.md): a line for each token, an early 429, and why overload still misses its target.
 - [waiting-on-partners](waiting-on-partners.md): what a split, the start of a cut and a far partner cost.
-- [Distance](distance.md): the nearest lenders, named witnesses, and why a far partner still holds up its lane.
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
-- [Campaigns](campaigns.md): the leader orders an area's scenes, and the ledger refuses a second order.
-- [Trying to break urgent orders](breaking-urgent-orders.md), replacements and all-or-nothing batches, on real processes.
-- [Bulk work](bulk-work.md): a file of orders is checked whole, and nothing in it is guessed.
-- [A map to work on](a-map-to-work-on.md): the console's map zooms and draws.
 
 ## Speed and size
 - [Remembering good signatures](remembering-signatures.md): a third of the simulator's time, by checking each once.
 - [baseline](baseline.md): the first commit that kept every promise, which later ones are measured against.
 - [earlier-figures](earlier-figures.md): what was measured up to `164d889`, with every target and miss.
 - [flat-out](flat-out.md): one thread decides, and everything else is moved off it.
-- [work-follows-change](work-follows-change.md): lanes rest between ticks, and floors are recounted only where a share is not whole.
 - [waking-less](waking-less.md): on few cores we paid mostly for waking up, so a calm replica wakes less.
 - [a-leaner-accord](a-leaner-accord.md): fewer wake-ups, messages and megabytes, and what staying in touch still costs.
 - [bystanders-hear-with-the-tick](bystanders-hear-with-the-tick.md): deeds between other nations take no commit of their own.
 - [postgres-peer](postgres-peer.md): how PostgreSQL was tuned, to be a fair peer.
-- [the-worldwide-accord](the-worldwide-accord.md): a history before time 0, real power losses at ledger 42, and 36 unequal nations.
 - [large-accord](large-accord.md): what 32 nations and 5,000 satellites showed.
 - [scale](scale.md): the figures of those runs, how costs grew, and 100 nations on paper.
 - [the-large-tail](the-large-tail.md): among 32 nations, slow orders wait for lenders and behind deeds, so loans are fewer and larger.

@@ -164,7 +164,7 @@ func (f *Facts) couldArrive(d *Deed, then float64) bool {
 func (f *Facts) turnedDown(do func(l *Life, t *Try, cutOff bool)) {
 	all := slices.DeleteFunc(f.whole(), func(l *Life) bool {
 		t := l.answer()
-		return t == nil || t.Order.State != "refused" && t.Order.State != "queued" || t.dueToOthers()
+		return t == nil || t.Order.State != "refused" && t.Order.State != "queued"
 	})
 	for i := 0; i < len(all); i += 1 + len(all)/4000 {
 		l, t := all[i], all[i].answer()

@@ -101,7 +101,7 @@ func deedsCommand() *cobra.Command {
 func policyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "policy",
-		Short:   "Show the nation's policy, or change the parts that are given",
+		Short:   "Show the lending policy, or change the parts that are given",
 		Example: "  boreal policy --reserve 40 --bar-partners 3 --bar-satellites 0-11\n  boreal policy --bar-partners ''",
 	}
 	flags := cmd.Flags()
@@ -109,12 +109,10 @@ func policyCommand() *cobra.Command {
 	partners := flags.StringSlice("bar-partners", nil, "lend nothing to these `partners`")
 	satellites := flags.String("bar-satellites", "", "lend nothing on these satellites, as a `list` such as 0-11,40")
 	retention := flags.Duration("retention", 0, "keep ended orders and deeds for this long")
-	acknowledge := flags.String("acknowledge", "", "now or in_turn, for orders that don't say")
-	offerWords(cmd, "acknowledge", "now", "in_turn")
 	// change sends the policy back with its revision, so that it undoes nobody else's change.
 	change := func(ctx context.Context, d *desk) (client.Policy, error) {
 		policy, err := d.Policy(ctx)
-		if err != nil || !slices.ContainsFunc([]string{"reserve", "bar-partners", "bar-satellites", "retention", "acknowledge"}, flags.Changed) {
+		if err != nil || !slices.ContainsFunc([]string{"reserve", "bar-partners", "bar-satellites", "retention"}, flags.Changed) {
 			return policy, err
 		}
 		if flags.Changed("reserve") {
@@ -133,7 +131,7 @@ func policyCommand() *cobra.Command {
 				return policy, err
 			}
 		}
-		policy.RetentionS, policy.Acknowledge = int64(*retention/time.Second), client.Acknowledge(*acknowledge)
+		policy.RetentionS = int64(*retention / time.Second)
 		return d.SetPolicy(ctx, policy)
 	}
 	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
@@ -148,9 +146,9 @@ func policyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(d, "RESERVE|BARRED PARTNERS|BARRED SATELLITES|RETENTION|ACKNOWLEDGE", func(p client.Policy) []any {
+		return showRows(d, "RESERVE|BARRED PARTNERS|BARRED SATELLITES|RETENTION", func(p client.Policy) []any {
 			return []any{fmt.Sprintf("%d%%", p.ReservePercent), showNations(p.BarredPartners, names), showNumbers(p.BarredSatellites, ""),
-				time.Duration(p.RetentionS) * time.Second, p.Acknowledge}
+				time.Duration(p.RetentionS) * time.Second}
 		}, policy)
 	})
 }

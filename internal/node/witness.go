@@ -66,23 +66,16 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	sign := func(recorded []bool) [][]byte {
-		signatures := make([][]byte, len(bodies))
-		for i, body := range bodies {
-			if recorded[i] {
-				signatures[i] = panel.Countersign(key, body)
-			}
+	answer := &wire.Countersignatures{Signatures: make([][]byte, len(bodies))}
+	for i, body := range bodies {
+		if recorded[i] {
+			answer.Signatures[i] = panel.Countersign(key, body)
 		}
-		n.deliver(panel, plea, signatures)
-		return signatures
 	}
-	answer := &wire.Countersignatures{Signatures: sign(recorded)}
 	if slices.Contains(recorded, false) {
 		n.look(func(l *ledger.Ledger) { answer.Holders = l.Holders(witness, recorded) })
 	}
-	if answer.Holders != nil {
-		n.keepBarred(witness, recorded, answer.Holders, func(recorded []bool) { sign(recorded) })
-	}
+	n.deliver(panel, plea, answer.Signatures)
 	return answer, nil
 }
 

@@ -110,8 +110,6 @@ func (s *server) newHandler() (http.Handler, error) {
 	r := newRouter(s.admit)
 	s.mountOrders(r)
 	s.mountWatch(r)
-	s.mountBulk(r)
-	s.mountCampaigns(r)
 	s.mountFleet(r)
 	s.mountOrbits(r)
 	s.mountClosures(r)

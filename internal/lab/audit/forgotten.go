@@ -36,7 +36,7 @@ func (e *evidence) lostPromises(s *story, key satelliteHour) (lost []*deed) {
 
 // mostLendable stands in for deeds that nobody could read. It has the lender's share, and all that it was given.
 func (e *evidence) mostLendable(lender int, key satelliteHour) *deed {
-	share := e.Charter.DealtBudget(key.satellite, lender, key.hour)
+	share := e.Charter.Share(key.satellite, lender)
 	all := &record.Deed{EnergyJ: share.EnergyJ, StorageMB: share.StorageMB}
 	for block := range e.Charter.Dealt(key.satellite, lender, key.hour*3600, (key.hour+1)*3600) {
 		all.Time = append(all.Time, record.Seconds{Start: block.Start, LengthS: block.End - block.Start})

@@ -79,13 +79,7 @@ func (n *nation) sendTimetables(s *groundStation) {
 		if t := n.archive().Flown(n.index, hour); t != nil {
 			t.Contacts = slices.DeleteFunc(t.Contacts, func(c *msg.Contact) bool { return int(c.Station) != s.index })
 			ln.toldTo = hour + 1
-			replans := ln.replans
-			n.sendTo(s, func() {
-				// A real station hears one ordered stream at a time, so no timetable comes after its own replan.
-				if n.twin.OwnReplans() == replans {
-					must(s.planner.Timetable(s.clock(), t))
-				}
-			})
+			n.sendTo(s, func() { must(s.planner.Timetable(s.clock(), t)) })
 		}
 	}
 }

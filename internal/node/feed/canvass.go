@@ -71,8 +71,7 @@ func (fo *follower) askAside(ctx context.Context, relay *waitingRelay) {
 	}
 }
 
-// fetchNews tries a relay's replicas, and reports whether the route now stands at one that has given all it has.
-// Replicas pass news to each other, so one that has none speaks for all. The next time, another is asked.
+// fetchNews tries each of a relay's replicas, and reports whether the route now stands at one that has given all it has.
 func (fo *follower) fetchNews(ctx context.Context, side *route) bool {
 	for range side.nations[0].replicas {
 		side.bringsSince = time.Time{}
@@ -80,9 +79,7 @@ func (fo *follower) fetchNews(ctx context.Context, side *route) bool {
 		if how == done {
 			return true
 		}
-		if side.failed(how); how == unheard {
-			break
-		}
+		side.failed(how)
 	}
 	return false
 }

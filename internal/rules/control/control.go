@@ -131,8 +131,6 @@ type step struct {
 	past    *past
 	lastID  *ID
 	actions []Action
-
-	distances []time.Duration // by lender, as far as distance has worked them out
 }
 
 func (s *step) newID() ID {

@@ -39,7 +39,7 @@ func (a *asks) notePromises(s *step, ln *loan, promised []*escrow.Deed) {
 			continue
 		}
 		calls.promises++
-		a.promises = append(a.promises, &promise{Deed: d, since: s.now, remindAt: s.now + 2*s.distance(ln.Lender) + retryEvery/2, guess: ln.kind == guess})
+		a.promises = append(a.promises, &promise{Deed: d, since: s.now, remindAt: s.now + 2*s.Partners[ln.Lender].RoundTrip + retryEvery/2, guess: ln.kind == guess})
 	}
 	a.requote(s, ln.Source)
 }
@@ -103,7 +103,7 @@ func (b *broker) keepPromises(s *step) {
 		if has(p.Slot(), p.ID) {
 			return true
 		}
-		if s.now > p.since+patience+4*s.distance(p.ID.Giver) {
+		if s.now > p.since+patience+4*s.Partners[p.ID.Giver].RoundTrip {
 			delete(a.quotes, p.source())
 			return true
 		}
@@ -120,7 +120,7 @@ func (b *broker) keepPromises(s *step) {
 
 	var late lending.Nations
 	for _, p := range a.promises {
-		if s.due(p.since + answerWithin + 2*s.distance(p.ID.Giver)) {
+		if s.due(p.since + answerWithin + 2*s.Partners[p.ID.Giver].RoundTrip) {
 			late.Add(p.ID.Giver)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -15,6 +16,9 @@ import (
 // After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
 const fewAsks = 2
 
+// A lender that is further away than farRoundTrip is asked only for an order that nearer ones can't cover.
+const farRoundTrip = 500 * time.Millisecond
+
 // borrowing is what has come of an order's asks.
 type borrowing struct {
 	rounds  int         // how often it has needed new wants
@@ -24,8 +28,6 @@ type borrowing struct {
 	surveyed bool
 	// unwitnessed has the lenders that said that they hear too few witnesses to lend anything.
 	unwitnessed lending.Nations
-	// fallback is another window, whose seconds have been asked for too.
-	fallback *lending.Booking
 }
 
 // A tier is a set of lenders, as one order sees them. Each includes those before it.
@@ -53,7 +55,7 @@ func (p *pass) lenders(w *waiter, t tier) (lenders lending.Nations) {
 			least = expected
 		case calls.failures > 0 || calls.unwitnessed || calls.late || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
 			least = askable
-		case p.distance(nation) > farRoundTrip:
+		case partner.RoundTrip > farRoundTrip:
 			least = askable
 		default:
 			least = likely
@@ -123,13 +125,7 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 			firm[from] = quote
 		}
 	}
-	if len(firm) > 0 {
-		return p.supply.Market(firm)
-	}
-	if p.unquoted == nil {
-		p.unquoted = p.supply.Market(nil)
-	}
-	return p.unquoted
+	return p.supply.Market(firm)
 }
 
 // isFirm judges a source's quote once in a pass, since each order for a place asks after every quote.

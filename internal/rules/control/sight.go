@@ -63,7 +63,7 @@ func (p *pass) steepen(w *waiter) {
 	if w.ranked == nil {
 		w.ranked = w.sightings
 	}
-	w.sightings, w.untried = w.ranked, nil
+	w.sightings = w.ranked
 	for i, sighting := range w.ranked {
 		satellite, one := int(sighting.Satellite), w.ranked[i:i+1:i+1]
 		if p.review(satellite); !r.OnSatellite && p.Ledger.Silent(satellite) {
@@ -71,7 +71,7 @@ func (p *pass) steepen(w *waiter) {
 		}
 		chances := chancesOf(p.Ledger, r, one, p.Ledger.Place(r, one))
 		if _, ok := p.find(p.left, w, p.behindBookings(chances), askable); ok {
-			w.sightings, w.untried, w.prospect = one, w.ranked[i:], lendable
+			w.sightings, w.prospect = one, lendable
 			return
 		}
 	}

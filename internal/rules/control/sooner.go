@@ -27,7 +27,7 @@ func (p *pass) sooner(w *waiter, held lending.Booking, chances []ledger.Demand) 
 		lenders = nobody
 	}
 	b, ok := p.find(p.left, w, chances, lenders)
-	if !ok || p.mayRace(w, b) || p.Ledger.RestsOnGift(w.request, b.Satellite, b.Window) && !p.Ledger.RestsOnGift(w.request, held.Satellite, held.Window) {
+	if !ok || p.Ledger.RestsOnGift(w.request, b.Satellite, b.Window) && !p.Ledger.RestsOnGift(w.request, held.Satellite, held.Window) {
 		return held
 	}
 	w.optional = true

@@ -179,9 +179,9 @@ func (b *Book) Deeds(satellite int, hour int64) []*Deed {
 
 // Balance is a nation's energy and storage for an hour, claimed or not.
 func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
-	share := b.charter.DealtBudget(satellite, nation, hour)
+	share := b.charter.Share(satellite, nation)
 	if p := b.pages[Slot{satellite, hour}]; p != nil {
-		account := p.accounts.of(nation)
+		account := &p.accounts[nation]
 		return Minus(Plus(share, account.credits), account.debits)
 	}
 	return share
@@ -190,7 +190,7 @@ func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
 // Unspent is the part of a nation's Balance that deeds brought it, and that it has not passed on.
 func (b *Book) Unspent(slot Slot, nation int) charter.Budget {
 	if p := b.pages[slot]; p != nil {
-		account := p.accounts.of(nation)
+		account := &p.accounts[nation]
 		return Minus(account.credits, Minus(account.debits, account.fromShare))
 	}
 	return charter.Budget{}

@@ -76,11 +76,11 @@ func (l *Ledger) takeOrder(o *Order) {
 	case mine == nil && o.Start == 0 && slices.ContainsFunc(namesakes, func(n *Order) bool { return !n.yieldsID(o) }):
 		return
 	case further <= 0:
-		if (mine.LaneNumber != 0 || o.LaneNumber == 0) && o.Passed.GetTimes() <= mine.Passed.GetTimes() {
+		if mine.LaneNumber != 0 || o.LaneNumber == 0 {
 			return
 		}
 		numbered := decode(msg.Encode(mine), new(Order))
-		numbered.LaneNumber, numbered.Passed, o = o.LaneNumber, o.Passed, numbered
+		numbered.LaneNumber, o = o.LaneNumber, numbered
 	}
 	for _, n := range namesakes {
 		if n == mine || n.Start == 0 && (n.State == msg.State_REFUSED || lifeOf(n.Serial) <= lifeOf(o.Serial)) {
@@ -162,8 +162,8 @@ func (l *Ledger) unfile(o *Order) {
 	l.forget(o)
 	l.store.Delete(key(livePrefix, o.Filed()))
 	l.store.Delete(key(stragglerPrefix, o.Filed()))
-	l.dequeue(o)
-	l.promises.forget(o.Filed())
+	l.queue.Delete(o.Filed())
+	l.promises.awaiting.Delete(o.Filed())
 }
 
 // findPlace displaces an order if its serial or its window is taken. former is the version that it replaces, or nil.

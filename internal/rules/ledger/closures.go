@@ -223,10 +223,8 @@ func (l *Ledger) setClosures(nation int, list *msg.Closures) {
 		if l.heedBlackouts(&l.lanes[k.subject]); nation == l.self {
 			l.touch(&l.lanes[k.subject])
 		}
-	default:
-		if l.contactsChanged(); nation == l.self {
-			l.totals.OwnReplans++
-		}
+	case nation == l.self:
+		l.totals.OwnReplans++
 	}
 }
 

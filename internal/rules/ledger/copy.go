@@ -135,11 +135,6 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 				piece.Orders, enoughBytes = append(piece.Orders, o), enoughBytes-o.SizeVT()
 			}
 		}
-		for _, serial := range changes.Campaigns {
-			if c := a.Campaigns().Copy(serial); c != nil {
-				piece.Campaigns, enoughBytes = append(piece.Campaigns, c), enoughBytes-c.SizeVT()
-			}
-		}
 		for _, hour := range changes.Timetables {
 			if t := a.Timetable(nation, hour); t != nil {
 				piece.Timetables, enoughBytes = append(piece.Timetables, t), enoughBytes-t.SizeVT()
@@ -175,7 +170,6 @@ func (l *Ledger) takeRecords(piece *Records) {
 		l.totals.ScheduledTo = l.firstUnscheduled(l.totals.ScheduledTo)
 	}
 	l.restoreFlight(piece)
-	l.restoreCampaigns(piece)
 	for _, vote := range piece.Votes {
 		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts
 			l.copier.noteVote(vote)

@@ -44,7 +44,7 @@ func (l *Ledger) Lacking() (lacks []Lack) {
 		}
 	}
 	slices.SortFunc(lacks, func(a, b Lack) int { return cmp.Or(a.Compare(b.Slot), a.Giver-b.Giver) })
-	return slices.DeleteFunc(slices.Compact(lacks), func(lack Lack) bool { return l.weight(lack.Giver) >= l.deedsRoom(lack.Giver) })
+	return slices.DeleteFunc(slices.Compact(lacks), func(lack Lack) bool { return l.weight(lack.Giver) >= l.rooms(lack.Giver)*deedsRoomBytes })
 }
 
 // HasDeed reports whether the book has a deed with its countersignatures.
@@ -123,7 +123,7 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 			if saved := l.totals.Records; d.Receiver != l.self && l.keepWhereItBelongs(d) == nil {
 				applied += int(l.totals.Records - saved)
 			}
-		case l.weight(d.ID.Giver) < int64(len(l.charter.Nations))*l.deedsRoom(d.ID.Giver):
+		case l.weight(d.ID.Giver) < int64(len(l.charter.Nations))*l.rooms(d.ID.Giver)*deedsRoomBytes:
 			woken, _ := l.keepDeed(d)
 			applied += len(woken)
 		}

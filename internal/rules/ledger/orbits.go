@@ -218,7 +218,7 @@ func (l *Ledger) takeRechecks(all *Rechecks) {
 		if r.Version != l.Orbit(ln.satellite).Version || l.halted() {
 			continue
 		}
-		ln.unseen, ln.rest, l.contactsRevision = contactsOf(r.Unseen), rest{}, l.totals.Revision
+		ln.unseen, l.contactsRevision = contactsOf(r.Unseen), l.totals.Revision
 		l.store.Set(key(unseenPrefix, uint64(ln.satellite)), msg.Encode(&Recheck{Unseen: r.Unseen}))
 		for _, serial := range r.Spoiled {
 			if o := l.archive().Order(serial); o != nil && o.Start > l.Now() {

@@ -46,6 +46,6 @@ func (l *Ledger) timeOf(q quota, ln *lane, hour int64) escrow.Runs {
 
 // restsOnDeeds reports whether a window that has been found needs more than the nation's own quota.
 func (l *Ledger) restsOnDeeds(r *Request, p Placement) bool {
-	return !escrow.Covers(l.budgetOf(ownQuota, l.laneFor(r, p.Satellite), p.Start/escrow.HourS), r.Budget()) ||
+	return !escrow.Covers(l.budgetOf(ownQuota, &l.lanes[p.Satellite], p.Start/escrow.HourS), r.Budget()) ||
 		l.book.Epochs(p.Satellite, l.ClaimOf(p.Satellite, escrow.Run{Start: p.Start, End: p.Start + r.DurationS})) != nil
 }

@@ -59,19 +59,14 @@ func (v View) lends(lender, borrower, satellite int) bool {
 		!slices.Contains(terms.RefusedPartners, int32(borrower)) && !slices.Contains(terms.RefusedSatellites, int32(satellite))
 }
 
-// dealt is a nation's share of a slot's budget.
-func (v View) dealt(nation int, slot escrow.Slot) charter.Budget {
-	return v.Ledger.Charter().DealtBudget(slot.Satellite, nation, slot.Hour)
-}
-
 // hasLent reports whether a nation holds less of a slot's budget than its share.
 func (v View) hasLent(nation int, slot escrow.Slot) bool {
-	return !escrow.Covers(v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation), v.dealt(nation, slot))
+	return !escrow.Covers(v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation), v.Ledger.Charter().Share(slot.Satellite, nation))
 }
 
 // hasBorrowed reports whether a nation holds more of a slot's budget than its share.
 func (v View) hasBorrowed(nation int, slot escrow.Slot) bool {
-	return !escrow.Covers(v.dealt(nation, slot), v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation))
+	return !escrow.Covers(v.Ledger.Charter().Share(slot.Satellite, nation), v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation))
 }
 
 // freeBudget is the energy and storage that a nation holds and has not claimed:
@@ -94,23 +89,14 @@ func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 	if nation == v.Ledger.Nation() {
 		return v.Ledger.Free(slot.Satellite, slot.Hour).Time
 	}
-	return v.unclaimed(nation, slot, v.Ledger.Book().Held(slot.Satellite, slot.Hour, nation))
-}
-
-// unclaimed returns the free part of the seconds that a partner holds.
-func (v View) unclaimed(partner int, slot escrow.Slot, held escrow.Runs) escrow.Runs {
-	if len(held) > 0 && v.mirrors(partner) {
-		if claimed := v.Mirror.Claimed(partner, slot.Satellite, slot.Hour); len(claimed) > 0 {
-			held = held.Minus(claimed)
-		}
+	held := v.Ledger.Book().Held(slot.Satellite, slot.Hour, nation)
+	if v.mirrors(nation) {
+		held = held.Minus(v.Mirror.Claimed(nation, slot.Satellite, slot.Hour))
 	}
 	if closed := v.Ledger.Closed(slot.Satellite); closed != nil {
 		held = held.Minus(closed)
 	}
-	if hour := escrow.Hour(slot.Hour); hour.Start < v.Ledger.Now() {
-		return held.Within(escrow.Run{Start: v.Ledger.Now(), End: hour.End})
-	}
-	return held
+	return held.Within(escrow.Run{Start: v.Ledger.Now(), End: escrow.Hour(slot.Hour).End})
 }
 
 func (v View) capacity(satellite int) charter.Budget {
@@ -120,31 +106,27 @@ func (v View) capacity(satellite int) charter.Budget {
 // cushion is what a nation keeps of each hour for its own next few orders, which would
 // otherwise wait to have their quota back. Unlike its reserve, it is given up once
 // a borrower has used everything else. Every nation works it out alike.
-func (v View) cushion(nation int, slot escrow.Slot) charter.Budget {
-	few := escrow.Scale(v.capacity(slot.Satellite), cushionPerMille, 1000)
-	third := escrow.Scale(v.dealt(nation, slot), 1, 3)
-	return escrow.Most(v.Ledger.Reserve(slot, nation), escrow.Least(few, third))
+func (v View) cushion(nation, satellite int) charter.Budget {
+	few := escrow.Scale(v.capacity(satellite), cushionPerMille, 1000)
+	third := escrow.Scale(v.Ledger.Charter().Share(satellite, nation), 1, 3)
+	return escrow.Most(v.Ledger.Reserve(satellite, nation), escrow.Least(few, third))
 }
 
 // spareBudget is what a nation has free above its cushion.
 func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
-	return escrow.Excess(v.freeBudget(nation, slot), v.cushion(nation, slot))
+	return escrow.Excess(v.freeBudget(nation, slot), v.cushion(nation, slot.Satellite))
 }
 
 // lendableBudget is what a nation has free above its reserve, and so includes its cushion.
 func (v View) lendableBudget(nation int, slot escrow.Slot) charter.Budget {
-	return escrow.Excess(v.freeBudget(nation, slot), v.Ledger.Reserve(slot, nation))
+	return escrow.Excess(v.freeBudget(nation, slot), v.Ledger.Reserve(slot.Satellite, nation))
 }
 
 // spareTime is a nation's free seconds, less its reserve. The reserve is the latest seconds of the
 // hour, because its lane is least likely to have passed those. Lender and borrower both work it out
 // this way.
 func (v View) spareTime(nation int, slot escrow.Slot) escrow.Runs {
-	return v.lessReserve(nation, slot, v.freeTime(nation, slot))
-}
-
-func (v View) lessReserve(nation int, slot escrow.Slot, free escrow.Runs) escrow.Runs {
-	percent := v.Ledger.Terms(nation).ReservePercent
+	free, percent := v.freeTime(nation, slot), v.Ledger.Terms(nation).ReservePercent
 	if percent == 0 {
 		return free
 	}

@@ -35,13 +35,6 @@ func (w Want) Plus(more Want) Want {
 	}
 }
 
-// Add is Plus in place. The want's runs must not be shared.
-func (w *Want) Add(more Want) {
-	w.Time.AddAll(more.Time)
-	w.Margin.AddAll(more.Margin)
-	w.Budget, w.LastCall = escrow.Plus(w.Budget, more.Budget), w.LastCall || more.LastCall
-}
-
 // Message is the form in which a want for a slot is sent.
 func (w Want) Message(slot escrow.Slot) *msg.Want {
 	return &msg.Want{
@@ -65,7 +58,6 @@ func (m *Market) Asked(from Source, want Want) {
 // Take removes a booking's quota from the market, and adds to wants what lenders have yet to be asked for.
 // The nation and those lenders must cover the booking.
 func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
-	defer m.suppose(b.Demand)()
 	slots := b.Slots()
 	for _, slot := range slots {
 		m.takeTime(slot, b, lenders, wants)
@@ -100,8 +92,7 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 				want.Margin = h.time.Within(m.withMargin(b)).Minus(h.asked.Time)
 			}
 			if from := (Source{nation, slot}); len(want.Time)+len(want.Margin) > 0 {
-				wants[from] = wants[from].Plus(want)
-				h.asked.Time.AddAll(want.Time, want.Margin)
+				wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time, want.Margin)
 			}
 		}
 		if !h.ownsTime {

@@ -25,8 +25,6 @@ const (
 	mostWait, longestPace = 2 * time.Second, 5 * time.Second
 	// sweepEvery is half of a notice. That is often enough, because contacts open three notices before their cutoffs.
 	sweepEvery = 500 * time.Millisecond
-	// looksAtOnce is how many satellites with nothing due a step may pass. Each step waits for the ledger, behind a batch of orders.
-	looksAtOnce = 128
 )
 
 // A View is what the leader knows at one moment. It must not change during a step.
@@ -123,7 +121,7 @@ type sent struct {
 	lateAt           time.Duration // mostWait after a rush was first put off, or 0
 }
 
-// Step takes in one event, and returns what to do. It books for one satellite, and drafts at most one segment.
+// Step takes in one event, and returns what to do. It works on one satellite, and drafts at most one segment.
 func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Action) {
 	l := view.Ledger
 	if signed, ok := event.(Signed); !ok {
@@ -133,11 +131,8 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 		if len(b.round) == 0 {
 			return nil
 		}
-		b.due = nil
-		for looks := min(len(b.round), looksAtOnce); looks > 0 && len(b.due) == 0; looks-- {
-			b.satellite, b.round = b.round[0], b.round[1:]
-			b.due = b.findDue(now, view)
-		}
+		b.satellite, b.round = b.round[0], b.round[1:]
+		b.due = b.findDue(now, view)
 	} else if b.lanes[b.satellite].signed = signed; signed.Segment == nil {
 		b.due = nil
 	} else { // it goes even if the lane has changed again, or a busy lane would never be sent

@@ -3,7 +3,6 @@
 import * as accord from './accord.js';
 import { alarms } from './alarms.js';
 import { pause, token } from './api.js';
-import * as campaigns from './campaigns.js';
 import { field, form, h, show } from './dom.js';
 import * as flight from './flight.js';
 import { openLab } from './lab.js';
@@ -17,7 +16,7 @@ import * as satellite from './satellite.js';
 import { nationName, sentence, tint } from './words.js';
 
 // Each has a title, and an open(root, parameters, signal) that lasts until signal aborts.
-const pages = { map, satellite, orders, passes, accord, roster, flight, fleet, campaigns };
+const pages = { map, satellite, orders, passes, accord, roster, flight, fleet };
 const part = id => document.getElementById(id);
 
 let session = new AbortController();
@@ -113,10 +112,6 @@ function onKey(event) {
   if (!live.me || event.ctrlKey || event.metaKey || event.altKey || event.target.matches('input, select')) return;
   const page = Object.keys(pages)[event.key - 1];
   if (page) location.hash = page;
-  if (event.key === '/' && part('find')) {
-    event.preventDefault();
-    part('find').focus();
-  }
   const step = { ArrowDown: 'nextElementSibling', ArrowUp: 'previousElementSibling' }[event.key];
   const control = step && event.target.closest('tr')?.[step]?.querySelector('a, button');
   if (control) {
