@@ -87,3 +87,5 @@ We first blamed the rush of starts, but the gaps came without it too. Most runs 
 
 The imaging trial failed once here, just as its lenders were Unknown for 0.15 s. An order for the best angle passes over a lender that is
 Unknown (`steepen`), so 0.7 s of silence is enough. That is unchanged.
+
+The short run now has three trials at a time for each eight cores (`TestMain`). No trial has changed.
