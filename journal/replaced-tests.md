@@ -248,7 +248,7 @@ The first run of the scenario `retire` broke `true_refusals` twice, because that
 | The same, for a lost ledger | Exact in the simulator. **Too wide in the auditor:** any order that the nation ever sent will do, an order for a place covers every satellite, and a new life doesn't end it. So such a run hardly checks that pending deeds come through. |
 
 ## Urgent and changed orders
-No fault test was replaced. These checks changed, and nobody else has read the changes yet.
+No fault test was replaced. These checks changed.
 
 | change | why it is as strict |
 |---|---|
@@ -285,10 +285,10 @@ It **loses some cover:** a freeze now seldom comes at a random moment, such as i
 ## With the fix of bug 330
 
 The auditor's `refusals_name_the_missing`, and the same check in `bench/promises`, now allow `timetable_pending` for one mission hour after a nation has heard fresh elements of a satellite that the order could go on.
-They had demanded the final refusal that was the bug. Nothing else in them changed. Not yet checked by anyone else.
+They had demanded the final refusal that was the bug. Nothing else in them changed.
 
 ## `transfers_are_whole`: a deed that is credited and pending
-The check now passes one whose giver has lost its quorum of witnesses with their ledgers ([bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md)). `within_quota` lets an order count on a promise that its lender lost ([bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md)). Neither has been reviewed yet.
+The check now passes one whose giver has lost its quorum of witnesses with their ledgers ([bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md)). `within_quota` lets an order count on a promise that its lender lost ([bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md)).
 
 ## Two excuses of the auditor's, narrowed
 | check | excused | now excuses | planted in |
@@ -298,14 +298,44 @@ The check now passes one whose giver has lost its quorum of witnesses with their
 
 An order for a place still stands for every satellite, since the record doesn't say which it asked for.
 `TestOnlyAnOrderThatAwaitsItsLoanToTheEndMayRestOnAPendingDeed` cut off one witness to explain its expiry, and now cuts off the lender.
+
 ## With the worldwide Accord
-`TestAnAccordSpreadOverMachinesIsCutOnScheduleAndAudited` had not failed. It keeps its workload and its checks, and adds a history, a killed leader and a paused station. Its clock starts 15 s later, for the loading. Not yet checked by anyone else.
+`TestAnAccordSpreadOverMachinesIsCutOnScheduleAndAudited` had not failed. It keeps its workload and its checks, and adds a history, a killed leader and a paused station. Its clock starts 15 s later, for the loading.
 
 ## With bug 303, and hitchers
-Neither has been reviewed yet.
-
 - The simulator's lying lender now drops a fetched rival of its own making. It would otherwise halt on that, and stop lying.
 - `TestANationSpendsNoCommitOnHearingOfOthersDeeds` demanded that such news share a tick's batch. It may now share any batch that ends in something else than a partner's log. No fault test.
+
 ## Late timetables in the simulator
 Seed 345000245 broke `grants_run`: the simulator repeated a timetable 35 s late, after its replan, and the station dropped the new contact for good.
 A real station hears one ordered stream of a nation's at a time, and each new stream brings every timetable again. So the simulator now drops a timetable that a replan has overtaken. No check changed.
+
+## Review of all changes from `c95b8e45` to `4dd946f6`
+By a model that wrote none of them, from the diff alone. Nothing was run for it.
+
+### Weaker
+| change | verdict |
+|---|---|
+| CI plays `return`, `crisis` and `cutoff` [in memory](two-drills-at-once.md#one-disk-cant-carry-three) | **Weaker.** They had not failed, and now a flush costs them nothing. That narrows every race around a commit, and `return` no longer shows that a catch-up takes under 10 s on a disk. Playing all five in turn on the disk would be as strict. |
+| `calm` and `chaos` have the disk to themselves | The tests are unchanged, and three Accords on one disk were never their workload. But **they failed, and their conditions were eased, with no fix.** On a disk that busy, a wiped replica took over 10 s to catch up, and no test keeps that case. |
+| CI compiles first, and runs `go test` with `-p` | Every test runs, and asserts what it did. But this too eases conditions after a failure, [whose cause is not proven](bugs/bug-62-failures-never-explained.md). **CI no longer runs the README's command as a user does,** so that may still fail on a clean clone. |
+| `TestAWatchShowsNothingOlderThanItsFirstState` waits for the leader | **Nearly empty now.** A queued order keeps the reason that the leader last gave. So unless the leader speaks in those milliseconds, the order never lacks storage, and there is no old event to hold back. It should also await `NO_STORAGE` after the first cancellation. |
+| `timetable_pending` is allowed for an hour after fresh elements | The hour is what the manual says. **The auditor's excuse never ends** if the pilot has had any vote about it, or either nation has lost its ledger. In both checkers it covers any range and any nation's timetable, and no plant tries its end. |
+| `transfers_are_whole` passes a deed that is credited and pending | The old check was wrong for that seed. The excuse is **wider than need be:** it ignores when the witness was lost. Among three nations, one restore excuses every deed between the other two, from the run's start. The giver's `pending` also stays untrue meanwhile. |
+| `TestANationSpendsNoCommitOnHearingOfOthersDeeds` | A little weaker: news that forces a commit passes if any other command rides behind it. No fault test. |
+
+### As strict, or sound
+| change | verdict |
+|---|---|
+| `within_quota` counts on a promise that its lender lost | Sound, and exact in the simulator. A drill allows all that the lender ever held of that hour, but only to an order that ends still awaiting it, which is blamed if it went up. |
+| The two narrowed excuses, and the test that now cuts off the lender | Stricter, with guilty and innocent cases. |
+| Lane numbers may rise, and urgent orders may pass | The same for a run without urgent orders, where an order that says it was passed is blamed. Routine orders are still judged by their first acknowledgments. |
+| Refusals of replacements and of all-or-nothing batches are left out | Nothing is lost for older kinds of order. For the new ones it is thin: the outside check judges only a batch's first order, and no retryable refusal. `needless` counts none of them. |
+| The simulator drops a timetable that a replan has overtaken | Sound: `Station.take` refuses a stream that was replaced. It also drops one that would have come before the replan, and the next tick sends that again. |
+| The simulator's imagers fly the true orbit, and its liar drops its own rivals | Sound. The first mends the model, and the second keeps the liar lying. |
+| A third of the seeds from 3,000,000 have urgent orders, and a sixteenth from 1,000,000 have nine nations | More cover, but such a seed no longer plays its old run. So its passing shows no fix. `TestNewSeeds` never reaches the seeds with campaigns or small shares. |
+| Checks go by `DealtBudget`, not `Share` | The same without pieces. With them, the auditor trusts the product's own deal, which `rotation_test.go` checks. |
+| The tests of bugs 302, 303, 310 and 330 lose their expected failures | As strict. Those of 302 and 303 gain the fetch that the fix added, which they call themselves. So they don't show that a node makes it. |
+| The drill across machines gains a history, two faults and 15 s to start | Stricter. The 15 s come before its clock starts. |
+| `TestAFileOfOrdersIsReadAsSavedOrSaysWhyNot` is deleted | Its kinds of input are in `orderfile_test.go` and `text_file_test.go`. No fault test. |
+| The tests of the console, the charter, roles, admission and the orbit's screen | They follow changed features, or add cases. |
