@@ -317,7 +317,7 @@ By a model that wrote none of them, from the diff alone. Nothing was run for it.
 | change | verdict |
 |---|---|
 | CI plays `return`, `crisis` and `cutoff` [in memory](two-drills-at-once.md#one-disk-cant-carry-three) | **Weaker.** They had not failed, and now a flush costs them nothing. That narrows every race around a commit, and `return` no longer shows that a catch-up takes under 10 s on a disk. Playing all five in turn on the disk would be as strict. |
-| `calm` and `chaos` have the disk to themselves | The tests are unchanged, and three Accords on one disk were never their workload. But **they failed, and their conditions were eased, with no fix.** On a disk that busy, a wiped replica took over 10 s to catch up, and no test keeps that case. |
+| `calm` and `chaos` have the disk to themselves | The tests are unchanged, and three Accords on one disk were never their workload. But **they failed, and their conditions were eased.** `e56ae724` then mended the wiped replica's slow start, which broke `chaos`, and has a test of its own. The late starts that broke `calm` have no fix, and no drill in CI has so busy a disk now. |
 | CI compiles first, and runs `go test` with `-p` | Every test runs, and asserts what it did. But this too eases conditions after a failure, [whose cause is not proven](bugs/bug-62-failures-never-explained.md). **CI no longer runs the README's command as a user does,** so that may still fail on a clean clone. |
 | `TestAWatchShowsNothingOlderThanItsFirstState` waits for the leader | **Nearly empty now.** A queued order keeps the reason that the leader last gave. So unless the leader speaks in those milliseconds, the order never lacks storage, and there is no old event to hold back. It should also await `NO_STORAGE` after the first cancellation. |
 | `timetable_pending` is allowed for an hour after fresh elements | The hour is what the manual says. **The auditor's excuse never ends** if the pilot has had any vote about it, or either nation has lost its ledger. In both checkers it covers any range and any nation's timetable, and no plant tries its end. |
