@@ -25,7 +25,7 @@ We built only the second. Applying an order took 21 µs of the ledger's one thre
 
 - **The record dates all of the history at time 0,** as the ledgers do. With true wall times, grants would have come before the deeds that they rest on.
 - **A standing clock misleads the forecast.** With ranges of 1 to 4 hours, some bookings were short. The forecast takes a short order to come again, and all of them seem to have come within a minute.
-  We think that this is why one lender ran out of room for deeds in a rehearsal. Ranges are now wide enough for each nation's share.
+  We think that this is why one lender ran out of room for deeds in a rehearsal. Ranges are now wide enough for each nation's share, which [was not enough](#world-three-times).
 - **So the backlog is too kind.** A returning nation has missed five million open orders, two days of timetables and the deeds of the run. After a real 72 hours it would also lack
   the orders that have ended meanwhile, and three days of deeds.
 
@@ -64,3 +64,26 @@ Those times include starting 54 processes a machine, the replicas last.
 - Before it was told of the losses, the auditor found 5,495 violations in four checks, so the record does show them.
 - **Only 66% of the grants that were due ran.** Each satellite restarted two to five times in 133 mission minutes, and then runs nothing until five nations have reached it. So `grants_run` could judge only 296.
 - Up to 3,790 orders queued in the drill, whose machine had 2 cores. The waits are no measure of speed.
+
+## `world-small`, the first time
+
+At `b22a17d5`, with 16 nations on 32 cores, seeds 11 and 12. The launcher ran out of open files, so neither run shows anything about the promises. They still showed where to look.
+
+- The worst p99 was 5.7 and 2.0 s. In the first, fill was 60%, and 10% of orders were refused needlessly.
+- Checking other nations' deeds was 18% of the replicas' time. There were 157,782 deeds for 7,418 borrowed grants. In a replay with seven nations, 76% of deeds were made during the loading.
+- That replay's needless `no_pass` were [the uplink's limit](../docs/limits.md): a plan of a nation with 1.75% rested on 77 deeds, which is about its share of the contact. We could not reproduce the 1,544 needless `no_time`.
+
+## `world`, three times
+
+The machines were virtual, with 8 cores and 32 GiB. Their network is a tunnel that takes about one of those cores, and their speeds can differ by a factor of two. The drill had one more.
+
+| try | commit | machines | what happened |
+|---|---|---|---|
+| 1 | `afe6ed9c` | 20 | **Elections fed themselves,** up to some 35 a nation in 140 s. We gave up at 309,000 bookings |
+| 2 | `e0a40ca8` | 34, with an election timeout of 1 s | No storm. But **loading made 200,000 deeds,** and fell from 39,000 orders a second to 4,500. We gave up at 2.9 million |
+| 3 | `a2270d87` | likewise | All five million were booked in about 145 s, with some 6,000 deeds |
+
+1. The start fills the machines: 180,000 check-outs, and 1.4 million contacts for each ledger. A starved leader then misses the 300 ms in which it must hear its quorum. Its successor dials 500 stations and sends every
+   segment again, and is starved in turn. We changed two things at once, so we don't know which was needed. **The product still has this weakness:** the timeout doesn't back off, and a replica keeps no line to a station from one term to its next.
+2. We had thought that wide ranges had cured the forecast. They had not, since it also expects any order for the next 12 hours to come again. A trial's nodes now forecast nothing from orders before their clock starts.
+   Much else was merged between these tries. A real desk that loads a day's plans at once would probably still cause such a storm.
