@@ -87,3 +87,44 @@ The machines were virtual, with 8 cores and 32 GiB. Their network is a tunnel th
    segment again, and is starved in turn. We changed two things at once, so we don't know which was needed. **The product still has this weakness:** the timeout doesn't back off, and a replica keeps no line to a station from one term to its next.
 2. We had thought that wide ranges had cured the forecast. They had not, since it also expects any order for the next 12 hours to come again. A trial's nodes now forecast nothing from orders before their clock starts.
    Much else was merged between these tries. A real desk that loads a day's plans at once would probably still cause such a storm.
+
+## The run
+
+The third try was played once: `boreal workload world --seed 21 --ends 330`, at real speed. So the workload's half hour was squeezed into five and a half minutes, with a peak of 99 s at a million orders an hour, and two failed leaders.
+The seed drew much planning: 62% of orders were for exact seconds, and 73% waited a round trip. The largest nation had 1.85 million of the bookings. Replicas were being profiled, and one machine lost 22% of its time to other tenants when we looked.
+
+**The drill failed, with 392 violations of `partners_within_10s`.** No other check found any, in 5.06 million orders. But only 62 orders ran, and `grants_run` could judge none.
+
+| | measured | target | |
+|---|---|---|---|
+| orders; granted; unanswered | 58,643; 47,295; 0 | none unanswered | met |
+| missed cutoffs | 1 of 3,088, which was the auditor's mistake | none | see below |
+| grants that waited for a loan, without the slow nation's: p50, p99 | 417 ms, 8.7 s | p99 of 450 ms | **missed** |
+| their round trips: p50, p99; the part within 1.3 trips and 20 ms | 200 ms, 600 ms; 25% | 99% | **missed** |
+| p99 on quota already held | 3.0 s | 25 ms | **missed** |
+| longest such wait when a leader failed | 2.3 s, of 8 grants, with an election timeout of 1 s | 1.5 s | **missed** |
+| fill: overall, hot, worst nation | 93.6, 93.5, 77.2% | 97% | **missed** |
+| needless refusals | 1.8%, two thirds of them `witnesses_unreachable` | | |
+| the smallest nation in its cut: fill; seconds served of all asked | 100%; 24% | grants 90% of its share | not shown |
+| partners' orders after 6 hours away; the first loan | 7.4 s; 1.0 s | 3 s; 2 s | **missed**; met |
+| after 72 hours; the first loan; others' p99 before and during | 39 s; 4.4 s; 485 and 980 ms | 10 s; 2 s; doubled at most | **missed** |
+| peak memory of a replica: the largest nation's; others' | 3,213 MiB; up to 1,853 | 2 GiB but for its own orders | met, though it still grew |
+| a killed replica was ready again after | 22.7 s, of which 11 went on opening its disk | 10 s | **missed** |
+| cores, of all the Accord's processes; one nation's time for an order | 67; 9.0 ms | at most 1.5 times that of 7 nations | no run to compare |
+
+- **The violations.** By their status, only the three replicas of the nation that was away for 72 hours were ever ready and over 10 s behind. They had the largest nation's orders after 27, 34 and 39 s. We read ten of the 392, which were all theirs.
+- **The tail is made in 30 s.** At 185 s three nations and 100 stations came back together, and four nations changed leaders unbidden. The p99 of all orders was 0.6 to 1 s before the peak, 0.9 to 3.5 s in it,
+  and 12 s in the next twenty. The worst nation was a hungry one with a share of 0.5%.
+- **The smallest nation's figure is blurred.** It asked for its share with wide ranges, but the crises also gave it long and exact orders, which nobody could grant in a cut. The report doesn't tell the two apart.
+- **The missed cutoff** was of a booking 16 hours ahead. A record lists only two hours of contacts, and the auditor took the last of those for its last chance.
+- **Being there costs most.** With no orders at all, a machine's four replicas used 1.5 cores.
+- **The drill** took 86 s to read everything back, and 80 s to judge it on 8 cores, within 32 GiB. Its record is 6 GB.
+
+## What to do next
+
+1. Spread out what follows a return of stations or a new term, and let the election timeout back off.
+2. Take in a backlog faster. Five million orders took 27 to 39 s.
+3. Find why the median loan takes two round trips.
+4. Play a longer peak, in which orders run and the rooms for deeds fill.
+
+Dropping an antenna's scraps of time while planning was meant to halve the 0.33 s that an hour's plan took at 5,000 satellites. We timed it only on a busy machine, at 0.24 to 0.43 s, so its gain is not shown.
