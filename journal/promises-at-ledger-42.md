@@ -65,3 +65,24 @@ At 648188fd it caught all 143 plants, for 72 checks. In the starved record of se
 
 - These did not run: `away`, `chaos`, `silences`, `slow-clocks`, `slow-stations`, `fast-clocks`, `year-ahead`, `time-server`, `satellite-kills`, `drain`, `revoke`, `second-restart`, `early-restart`, `clean-restart`, `new-life`, `kill-all`, `exact-windows`, `one-place`, `odd-fields`, `satellite-clocks`, `slow-nation`, `deaf-leaders`, `mixed-disks`, `left-out`, `cut-short`, `new-key`, `rosters`, `new-station`, `change-key`, `full-room`, `lone-vote`, `crossed-loans`, `splits`, `chaos-of-three`, `stale-stop`, `spent-token`, `strangers`, `flood`, `overload`.
 - No scenario has a liar, an added satellite, a satellite that moves, a rollback with two branches that are read back, a thaw, or two tokens under overload.
+
+## All 51 scenarios, at `9d1d9bbb`
+
+A model that wrote none of the code played them on seed 8201, nine at once, with disks in memory: 575,173 orders and 643 faults. **40 held and 11 broke.** No check of lost orders, overlaps or running twice broke.
+- `crisis` showed bug 129. `flood`'s `available` and `restored-life`'s `audit_trail` were the check's mistakes. `new-key` stalled for 2.1 s, and we don't know why.
+- Eight broke `names_missing`, and some of those also the checks of earmarks and prompt answers. Six broke within the same 25 s, so starvation is the probable cause. It is not proven.
+- Replayed, `flood`, `lost-lender`, `mid-loan`, `old-backup` and `new-key` held. `stale-epoch` and `revoke` broke again on a full machine. They and `away` held on twelve cores of their own.
+- **That replay of `disaster` broke `no_overlap` and `within_quota`, once each.** Order `o-1215` was granted just before its nation lost every disk, and its desk sent it again in the new life, which gave it another window.
+  The check still counted the first grant, whose seconds a partner then got. The windows that ran don't overlap, and the excess is that order's 1,600 J. We take this for the stated loss of the last second, from one reading.
+
+Of 20,000 new simulator seeds, four failed: bugs 380 and 381.
+
+The same model judged two changes to CI to be weaker than before: three of its five full-size drills keep their folders in memory, and the short tests are compiled first and run fewer at once.
+Its review is in `98fe6f04`. Alone on a real disk, `return` and `cutoff` each kept every promise at this commit.
+
+## Open, without a test here
+
+- **370.** A nation that returns behind many deeds, on a thin link, sometimes gets no answer to its asks for 20 s. Its test is in `7eaff2d8`.
+- **375.** On full machines one election can cause the next, since the timeout never backs off. Its test is there too.
+- A lender that is silent for 0.7 s is passed over, which can cost an order its best angle.
+- After a cut of about 1.4 s, the status can say `direct` a moment before an order is refused for that partner. `2abb22ea` has a fix.
