@@ -28,7 +28,7 @@ const (
 	restartLeadS = 2 * escrow.HourS
 )
 
-// noteHeardStations follows a survey.
+// noteHeardStations follows a probe.
 func (l *Ledger) noteHeardStations() {
 	heard := &l.totals.StationsHeardAt
 	for i, station := range l.charter.StationsInService() {
