@@ -1,15 +1,14 @@
-.PHONY: test lint promises generate fixture release
+.PHONY: test lint promises generate fixture
 
 test:
 	go test ./...
 
-# Needs Debian's shellcheck. bench is a module of its own, which ./... leaves out.
+# bench is a module of its own, which ./... leaves out.
 lint:
 	test -z "$$(gofmt -l .)"
 	go vet ./...
 	go tool staticcheck ./...
 	staticcheck="$$(go tool -n staticcheck)" && cd bench && go vet ./... && "$$staticcheck" ./...
-	shellcheck --severity warning $$(git grep -l '^#!/.*sh$$' -- ':!*.go' ':!*.md')
 
 # Judges the promises of bench/promises/promises.md from outside. ARGS may choose scenarios and a seed.
 promises:
@@ -30,7 +29,3 @@ ledger := $(shell awk '$$1 == "Ledger" { print $$3 }' internal/world/release/rel
 fixture:
 	protoc -o internal/lint/testdata/ledger-$(ledger).binpb $$(find internal -name '*.proto' -not -path '*/compat/*' | sort)
 	BOREAL_LONG=1 go test ./internal/lab/drill -count 1 -run GoesOn -new-fixture
-
-# Static programs for Linux and what an operator installs, with checksums, in dist/.
-release:
-	deploy/release.sh dist

@@ -12,7 +12,7 @@ type Role string
 
 const (
 	Read       Role = "read"       // see everything of the nation's, but for tokens and backups
-	Task       Role = "task"       // submit orders, and cancel its own
+	Task       Role = "task"       // submit and cancel orders
 	Administer Role = "administer" // lend, vote, make tokens and take backups
 )
 
@@ -20,18 +20,15 @@ const (
 type TokenRequest struct {
 	Name string `json:"name" doc:"Whom the audit trail will name. It is never used again, even after revocation"`
 	Role Role   `json:"role" enum:"read,task,administer"`
-
-	CancelAny bool `json:"cancel_any,omitzero" doc:"Lets a task token cancel what other tokens sent"`
 }
 
 // A Token lets its bearer act for one nation.
 type Token struct {
-	Name      string    `json:"name"`
-	Role      Role      `json:"role"`
-	Created   time.Time `json:"created,omitzero"`
-	Revoked   bool      `json:"revoked,omitzero"`
-	CancelAny bool      `json:"cancel_any,omitzero" doc:"It may cancel what other tokens sent"`
-	Secret    string    `json:"secret,omitempty" doc:"Shown once, when the token is made. The node keeps only its hash"`
+	Name    string    `json:"name"`
+	Role    Role      `json:"role"`
+	Created time.Time `json:"created,omitzero"`
+	Revoked bool      `json:"revoked,omitzero"`
+	Secret  string    `json:"secret,omitempty" doc:"Shown once, when the token is made. The node keeps only its hash"`
 }
 
 // An Act is one line of the audit trail.
@@ -44,12 +41,7 @@ type Act struct {
 
 // CreateToken makes a token, and returns it with its secret.
 func (c *Client) CreateToken(ctx context.Context, name string, role Role) (Token, error) {
-	return c.CreateTokenWith(ctx, TokenRequest{Name: name, Role: role})
-}
-
-// CreateTokenWith is CreateToken with all that can be asked for.
-func (c *Client) CreateTokenWith(ctx context.Context, request TokenRequest) (Token, error) {
-	return fetch[Token](ctx, c, call{method: http.MethodPost, path: "/v1/tokens", body: request, once: true})
+	return fetch[Token](ctx, c, call{method: http.MethodPost, path: "/v1/tokens", body: TokenRequest{name, role}, once: true})
 }
 
 // Tokens lists the nation's tokens, without their secrets.

@@ -23,9 +23,6 @@ func (c *Client) roundTrip(ctx context.Context, to *replica, method, path string
 	request.Header["Authorization"] = c.authorization
 	request.Header["User-Agent"] = nil
 	request.Header[TimeHeader] = []string{strconv.FormatInt(time.Now().Unix(), 10)}
-	if position, resumes := ctx.Value(lastEvent{}).(string); resumes {
-		request.Header.Set(LastEventHeader, position)
-	}
 	if payload != nil {
 		request.Header["Content-Type"] = jsonContent
 	}

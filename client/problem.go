@@ -22,7 +22,6 @@ const (
 	CodeNotFound     = "not_found"    // 404
 	CodeConflict     = "conflict"     // 409: well-formed, but the ledger's state does not allow it
 	CodeUnknown      = "unknown"      // 409: the order is not in the ledger, which may have lost it
-	CodeGone         = "gone"         // 410: a watch can't be resumed from there
 	CodeTooLarge     = "too_large"    // 413
 	CodeInvalid      = "invalid"      // 422: a value is out of range
 	CodeIDReused     = "id_reused"    // 422: the id belongs to an order with other contents

@@ -135,7 +135,7 @@ These break the design, and the tests show that they do:
 - A former life that runs on can have a provisional grant whose hold the new life has released (`NEW_LIFE STRICT`). Its commands are fenced, as they are today.
 
 ## Routes through third nations
-This is argued, and not modelled. **Holds, yeses and releases may use [those routes](../docs/architecture.md#links).** TLS runs from end to end, so a go-between can only delay or drop, and a retry by another route can repeat or reorder.
+This is argued, and not modelled. **Holds, yeses and releases may use [those routes](../docs/links.md#routes).** TLS runs from end to end, so a go-between can only delay or drop, and a retry by another route can repeat or reorder.
 The models already allow all four. But:
 - **TLS proves only a replica's key, which no ruling replaces** (a roster now can). A go-between that had stolen a witness's could answer in its name, and count as one more liar. So a yes should be signed, as a countersignature is, and releases must be.
   That is so on a direct link too. It costs one signature for each message, and the borrower four more checks of about 50 µs.

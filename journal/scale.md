@@ -110,7 +110,7 @@ would have to change in three ways, none of which is built:
 
 ## Repeating it
 
-[Drills](../internal/lab/drill/README.md#an-accord-that-is-too-large-for-one-machine) has the recipe. The brief's size and the growth points are the same workload at other sizes. Add each `--json` report to
+[Drills](../docs/drills.md#an-accord-that-is-too-large-for-one-machine) has the recipe. The brief's size and the growth points are the same workload at other sizes. Add each `--json` report to
 [growth.jsonl](../bench/plots/growth.jsonl), and plot them:
 
     boreal workload large --nations 7 --satellites 240 --stations 60 --per-hour 40000

@@ -47,15 +47,6 @@ func (f *Facts) showedEarmark(from, to float64, is func(Earmark) bool) bool {
 	})
 }
 
-// earmarkedInFormerLife says whether, in the span, an earmark from before a lender lost its disks kept some slot of a request uncleared in its new life.
-func (f *Facts) earmarkedInFormerLife(lender int, req Request, from, to float64) bool {
-	life := f.fault(0, to, about(lender, "new_life"))
-	return life != nil && f.showedEarmark(from, to, func(e Earmark) bool {
-		return e.Lender == lender && f.wall(e.Since) < life.From && (req.Satellite == nil || *req.Satellite == e.Satellite) &&
-			req.NotBefore < e.Hour+hour && e.Hour < req.NotAfter
-	})
-}
-
 // heldUp says whether the earmark of a nation that was away in the span barred a deed, or an earlier one of its giver's in that slot.
 func (f *Facts) heldUp(d *Deed, from, to float64) bool {
 	return f.showedEarmark(from, to, func(e Earmark) bool {

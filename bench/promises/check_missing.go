@@ -43,8 +43,7 @@ func checkNamesMissing(f *Facts, v *Finding) {
 			wouldSign := func(w int) bool {
 				return !f.apart(n, w, from, to) && !f.opposes(w, n, to) && !f.opposes(w, n, l.sent())
 			}
-			v.expect(!f.hasQuorum(n, wouldSign) || f.uncleared(n, l.Request, from, to) || f.earmarkedInFormerLife(n, l.Request, l.sent()-loanSeconds, to),
-				"%v names the witnesses of nation %d, which could answer", l, n)
+			v.expect(!f.hasQuorum(n, wouldSign) || f.uncleared(n, l.Request, from, to), "%v names the witnesses of nation %d, which could answer", l, n)
 		}
 		for _, n := range m.Timetables { // they reach two days ahead, from 15 s after the founding
 			near := l.Request.NotAfter != 0 && l.Request.NotAfter < f.mission(from)+47*hour

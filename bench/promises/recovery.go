@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"slices"
 )
 
 // newLife has nation 0 lose every replica's disk, with no backup, and follows the runbook. Meanwhile nation 1 loses
@@ -86,18 +85,6 @@ func (f *Facts) heardOfNewLife(satellite, nation int) float64 {
 	return forever
 }
 
-// loss gives the time at which a nation's disks were lost.
-func (f *Facts) loss(nation int) float64 {
-	return f.fault(0, forever, about(nation, "old_ledger")).From
-}
-
-// lost says whether a grant was still open when it was lost with its nation's disks. Its id may name another order in the new life.
-func (f *Facts) lost(g *Grant) bool {
-	return g.Mandate == 1 && !slices.ContainsFunc(g.Life.Seen, func(s Sight) bool {
-		return s.Serial == g.Serial && (s.ended() || s.Order == g.Life.Final)
-	}) && f.fault(0, forever, about(g.Nation, "new_life")) != nil
-}
-
 // uncleared says whether a nation's new life may have barred it from some hour of a request, in the span. That lasts until
 // the satellite has heard, and covers the rest of that hour and the next.
 func (f *Facts) uncleared(nation int, req Request, from, to float64) bool {
@@ -121,7 +108,7 @@ func checkNewLife(f *Facts, v *Finding) {
 		return
 	}
 	n, lost, saved, granted := x.Nations[0], 0, 0, float64(forever)
-	loss, oldest := f.loss(n), 0.0
+	loss, oldest := f.fault(0, forever, about(n, "old_ledger")).From, 0.0
 	for _, l := range f.Lives {
 		switch {
 		case l.Nation != n || len(l.Seen) == 0:
@@ -133,7 +120,7 @@ func checkNewLife(f *Facts, v *Finding) {
 				continue // the next attempt had taken its place, and is judged instead
 			}
 			lost, oldest = lost+1, max(oldest, loss-l.Saved)
-			v.expect(f.unstalled(l.Saved, loss) < 1 && l.Saved < x.From, "%v was saved %.2f s before the loss, and is gone", l, loss-l.Saved)
+			v.expect(loss-1 < l.Saved && l.Saved < x.From || f.overloaded(l.Saved, loss), "%v was saved %.2f s before the loss, and is gone", l, loss-l.Saved)
 		case l.Saved < loss:
 			saved++
 			v.expect(l.Final.ended(), "%v is from before the loss, and still open", l)
@@ -150,10 +137,6 @@ func checkNewLife(f *Facts, v *Finding) {
 		}
 	}
 	v.expect(granted < forever, "no order of nation %d has run in its new life", n)
-	if f.Scenario == "last-second" {
-		sentAgain, _ := f.lostAndTaken()
-		v.expect(sentAgain != nil, "no partner got the window of a lost order that was sent again")
-	}
 	v.Figure = fmt.Sprintf("%d orders came back, and %d of the last %.2f s were lost; the first grant that ran came %.1f s after the loss", saved, lost, oldest, granted-loss)
 }
 
@@ -166,7 +149,7 @@ func checkCopyWhole(f *Facts, v *Finding) {
 			continue
 		}
 		for _, l := range f.Lives {
-			if l.Nation == n && f.unstalled(l.Saved, x.From) > 1 {
+			if l.Nation == n && l.Saved < x.From-1 && !f.overloaded(l.Saved+grace, l.Saved+1) {
 				v.expect(l.Final != nil && l.Final.Serial == l.Seen[0].Serial || l.Replaced, "%v was saved %.2f s before the disks went back, and is gone", l, x.From-l.Saved)
 			}
 			if l.Nation == n && l.sent() > x.From+0.5 && f.fault(0, l.Saved, about(n, "newer_disks")) == nil {
@@ -185,14 +168,15 @@ var recoveryPlants = []Plant{
 	}},
 	{"available", "a replica with no pair trusts its disk", func(f *Facts) { f.blame(Fault{Do: "unpaired", Proc: replica(0, 0), From: 10, To: 20}) }},
 	{"no_overlap", "a new life grants the seconds of a lost order that its satellite may still run", func(f *Facts) {
-		lost, next := f.oneAfterAnother()
-		f.unrun(lost)
+		lost := f.unrun(f.plain())
+		next := first(f.Lives, func(l *Life) bool {
+			return plain(l) && l != lost && l.Nation == lost.Nation && *l.Final.Satellite == *lost.Final.Satellite
+		})
 		rewrite(next, func(o *Order) { o.Window = lost.Final.Window })
 		rewrite(lost, func(o *Order) { o.State = "accepted" })
 		for _, c := range f.tagged("orders", "final") {
 			drop(&c.Orders, func(o *Order) bool { return o == lost.Final })
 		}
-		f.blame(Fault{Do: "old_ledger", Nations: []int{lost.Nation}})
 		f.blame(Fault{Do: "new_life", Nations: []int{lost.Nation}})
 		f.Board = append(f.Board, &BoardEvent{Event: "mandate_granted", Satellite: *lost.Final.Satellite, Nation: lost.Nation, Mandate: 2, At: next.Saved + 20})
 	}},

@@ -25,10 +25,7 @@ import (
 type Config struct {
 	Dir     string // an empty folder
 	Program string // boreal
-	Cores   int    // for each replica, counted from the first that this process may use
-	// Booked is how many more orders the partners have open, all over the fleet and the horizon. One in 20 has a loan.
-	Booked  int
-	Restart bool // afterwards
+	Cores   int    // for each replica, counted from the first of the machine
 }
 
 // settle lets the leader schedule its contacts, as it would have long before.
@@ -36,7 +33,7 @@ const settle = 15 * time.Second
 
 // Measure plays one return, and prints what it took.
 func Measure(ctx context.Context, config Config, out io.Writer) error {
-	ctx, cancel := context.WithTimeout(ctx, 15*time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
 	a := &accord{Config: config}
 	if err := a.found(); err != nil {
@@ -87,13 +84,7 @@ func Measure(ctx context.Context, config Config, out io.Writer) error {
 	fmt.Fprintln(out, "from then until the deeds were:", sumUp(orders, began.Add(claimsAt), began.Add(deedsAt)))
 	fmt.Fprintf(out, "last call for a relay %.1f s, own claims sent %.1f s, deeds in %.1f s, claims in %.1f s\n",
 		float64(relayAt)/1000, readBack.Seconds(), deedsAt.Seconds(), claimsAt.Seconds())
-	fmt.Fprintln(out, "a replica has", a.memory())
-	if !a.Restart {
-		return nil
-	}
-	took, err := a.restart(ctx)
-	fmt.Fprintf(out, "killed and started again, the nation grants after %.1f s, and a replica has %s\n", took.Seconds(), a.memory())
-	return err
+	return nil
 }
 
 // A milestone is when a replica was first seen to have something, and what it had spent by then.

@@ -6,11 +6,11 @@ import (
 	"testing"
 )
 
-// documents returns the README, the guides to contributing and security, the list of promises and the pages of docs, by name.
+// documents returns the README, the guide for contributors, the list of promises and the pages of docs, by name.
 func documents(t *testing.T) map[string]string {
 	pages := map[string]string{}
 	eachFile(t, []string{".md"}, func(name string, text []byte) {
-		if name == "README.md" || name == "CONTRIBUTING.md" || name == "SECURITY.md" || name == "bench/promises/promises.md" || strings.HasPrefix(name, "docs/") {
+		if name == "README.md" || name == "CONTRIBUTING.md" || name == "bench/promises/promises.md" || strings.HasPrefix(name, "docs/") {
 			pages[name] = string(text)
 		}
 	})
@@ -55,7 +55,7 @@ func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 // An exception to a promise must go when its bug is fixed.
 func TestTheGuaranteesNameOnlyBugsThatAreOpen(t *testing.T) {
 	pages := documents(t)
-	for _, name := range []string{"docs/guarantees.md", "docs/limits.md"} {
+	for _, name := range []string{"docs/guarantees.md", "docs/limits.md", "docs/clocks.md"} {
 		for _, bug := range regexp.MustCompile(`\bbug (\d+)`).FindAllStringSubmatch(pages[name], -1) {
 			if !strings.Contains(pages["README.md"], "\n| "+bug[1]+" |") {
 				t.Errorf("%s has an exception for bug %s, which is not among the known issues", name, bug[1])

@@ -48,14 +48,9 @@ func (n *Node) takeWord(ctx context.Context, word *msg.Word) (yeses *msg.Yeses, 
 	if err := n.CheckCorroborated(); err != nil { // it may lack another borrower's earmark
 		return nil, err
 	}
-	news, commit := true, n.duties.do
-	n.look(func(l *ledger.Ledger) {
-		if news = l.IsNews(word); l.OnlyReleases(word) {
-			commit = n.release
-		}
-	})
-	if news {
-		if err := commit(ctx, &ledger.Command{Does: &ledger.Command_Word{Word: word}}).Err; err != nil {
+	news := true
+	if n.look(func(l *ledger.Ledger) { news = l.IsNews(word) }); news {
+		if err := n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Word{Word: word}}).Err; err != nil {
 			return nil, err
 		}
 	}

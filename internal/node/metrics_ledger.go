@@ -76,7 +76,6 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	emit(unreachableStations, unreachable[true], "own")
 	emit(unreachableStations, unreachable[false], "partners")
 	n.collectFlight(emit)
-	n.collectCampaigns(emit)
 
 	var free, claimed amounts
 	var short, retired int64
@@ -87,7 +86,7 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 				retired++
 				return
 			}
-			left, share := l.Free(satellite, hour), n.Edition().DealtBudget(satellite, n.Nation(), hour)
+			left, share := l.Free(satellite, hour), n.Edition().Share(satellite, n.Nation())
 			free.add(left)
 			claimed.add(l.Claimed(satellite, hour))
 			if 100*left.Budget.EnergyJ < shortPercent*share.EnergyJ || 100*left.Budget.StorageMB < shortPercent*share.StorageMB {

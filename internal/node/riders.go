@@ -68,13 +68,9 @@ func (all *riders) leave(r *rider) bool {
 
 // observe is told of every batch, and never blocks.
 func (all *riders) observe(outcome *ledger.Outcome) {
-	if slices.ContainsFunc(outcome.Results, func(r ledger.Result) bool { return r.Waits != 0 }) {
-		all.recheck()
+	if !slices.ContainsFunc(outcome.Results, func(r ledger.Result) bool { return r.Waits != 0 }) {
+		return
 	}
-}
-
-// recheck has each rider see whether it has become urgent.
-func (all *riders) recheck() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.waiting {
@@ -84,15 +80,6 @@ func (all *riders) recheck() {
 
 // proposeWith commits a tick after the commands that wait for it, and returns the tick's result.
 func (all *riders) proposeWith(ctx context.Context, tick *ledger.Command, propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)) ledger.Result {
-	results, err := all.carry(ctx, []*ledger.Command{tick}, propose)
-	if err != nil {
-		return ledger.Result{Err: err}
-	}
-	return results[0]
-}
-
-// carry commits some commands after those that wait, and returns only their own results.
-func (all *riders) carry(ctx context.Context, own []*ledger.Command, propose func(context.Context, ...*ledger.Command) ([]ledger.Result, error)) ([]ledger.Result, error) {
 	all.mu.Lock()
 	riding := all.waiting
 	all.waiting = nil
@@ -101,16 +88,14 @@ func (all *riders) carry(ctx context.Context, own []*ledger.Command, propose fun
 	for _, r := range riding {
 		commands = append(commands, r.command)
 	}
-	results, err := propose(ctx, append(commands, own...)...)
-	for _, r := range riding {
-		if err != nil {
-			r.result <- ledger.Result{Err: err}
-			continue
-		}
-		r.result <- results[0]
-		results = results[1:]
+	results, err := propose(ctx, append(commands, tick)...)
+	if err != nil {
+		results = slices.Repeat([]ledger.Result{{Err: err}}, len(riding)+1)
 	}
-	return results, err
+	for i, r := range riding {
+		r.result <- results[i]
+	}
+	return results[len(riding)]
 }
 
 // doWithTick commits a command with the next tick, or at once if it is or becomes urgent.

@@ -45,9 +45,6 @@ type timekeeper struct {
 
 	mu     sync.Mutex
 	keeper *timekeeping.Keeper
-	// told is the keeper's answer at toldAt. That is zeroed whenever it may have heard something.
-	told   timekeeping.Time
-	toldAt timekeeping.Moment
 }
 
 // A ledgerTime is a ledger's time and era, and how far it has planned, to be read without its lock.
@@ -66,13 +63,6 @@ func newTimekeeper(n *Node) *timekeeper {
 
 // with calls use with the locked keeper and the present moment.
 func (t *timekeeper) with(use func(*timekeeping.Keeper, timekeeping.Moment)) {
-	t.locked(func(k *timekeeping.Keeper, m timekeeping.Moment) {
-		t.toldAt = timekeeping.Moment{}
-		use(k, m)
-	})
-}
-
-func (t *timekeeper) locked(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	dated, steady := t.node.machine.dated.Load(), t.steady.Read()
@@ -86,14 +76,8 @@ func (t *timekeeper) locked(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	}
 }
 
-// tell is called for every answer. The keeper goes through all the nation's stations, so it is asked only once in a millisecond.
 func (t *timekeeper) tell() (told timekeeping.Time) {
-	t.locked(func(k *timekeeping.Keeper, m timekeeping.Moment) {
-		if m != t.toldAt {
-			t.told, t.toldAt = k.Tell(m), m
-		}
-		told = t.told
-	})
+	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { told = k.Tell(m) })
 	return told
 }
 

@@ -10,25 +10,27 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 )
 
-// Watch shows this replica's copy to a function, and returns all orders as they change from exactly then on, for reading only.
-// With data, an ended order comes again whenever there is news of its data. The channel closes when ctx ends, or as soon as a
-// change would be missed.
-func (n *Node) Watch(ctx context.Context, data bool, begin func(ledger.Archive) error) (<-chan ledger.News, error) {
-	m := n.machine
+// Watch returns the order with an id, if this replica's copy has one, and all orders as they change
+// from exactly then on, for reading only. The channel closes when ctx ends, or as soon as a change
+// would be missed.
+func (n *Node) Watch(ctx context.Context, id string) (*ledger.Order, <-chan []*ledger.Order, error) {
+	return n.machine.watch(ctx, id, &n.machine.watchers)
+}
+
+// WatchData is Watch, and also has an ended order again whenever there is news of its data.
+func (n *Node) WatchData(ctx context.Context, id string) (*ledger.Order, <-chan []*ledger.Order, error) {
+	return n.machine.watch(ctx, id, &n.machine.dataWatchers)
+}
+
+func (m *machine) watch(ctx context.Context, id string, among *watchers) (*ledger.Order, <-chan []*ledger.Order, error) {
 	m.open.RLock()
 	defer m.open.RUnlock()
 	if m.db == nil {
-		return nil, fmt.Errorf("%w: it is catching up", ErrUnavailable)
-	}
-	among := &m.watchers
-	if data {
-		among = &m.dataWatchers
+		return nil, nil, fmt.Errorf("%w: it is catching up", ErrUnavailable)
 	}
 	m.untold.RLock()
-	snapshot, changes := m.db.NewSnapshot(), among.add(ctx)
-	m.untold.RUnlock()
-	defer snapshot.Close()
-	return changes, begin(ledger.Archive{Reader: disk.Reader(snapshot)})
+	defer m.untold.RUnlock()
+	return ledger.Archive{Reader: disk.Reader(m.db)}.Find(id), among.add(ctx), nil
 }
 
 // A watcher may fall behind by so many batches, and so many orders. All watchers share the same
@@ -41,15 +43,15 @@ type watchers struct {
 }
 
 type watcher struct {
-	backlog chan ledger.News
+	backlog chan []*ledger.Order
 	orders  atomic.Int64 // in the backlog
 	drop    context.CancelFunc
 }
 
 // add returns a channel that has no buffer, so that a reader who is dropped keeps none of the backlog.
-func (w *watchers) add(ctx context.Context) <-chan ledger.News {
+func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
 	ctx, drop := context.WithCancel(ctx)
-	one, out := &watcher{backlog: make(chan ledger.News, watchBacklog), drop: drop}, make(chan ledger.News)
+	one, out := &watcher{backlog: make(chan []*ledger.Order, watchBacklog), drop: drop}, make(chan []*ledger.Order)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.all == nil {
@@ -66,11 +68,11 @@ func (w *watchers) add(ctx context.Context) <-chan ledger.News {
 	return out
 }
 
-func (one *watcher) pass(ctx context.Context, out chan<- ledger.News) {
+func (one *watcher) pass(ctx context.Context, out chan<- []*ledger.Order) {
 	for {
 		select {
 		case changed := <-one.backlog:
-			one.orders.Add(-int64(len(changed.Orders)))
+			one.orders.Add(-int64(len(changed)))
 			select {
 			case out <- changed:
 			case <-ctx.Done():
@@ -96,8 +98,8 @@ func (w *watchers) dropAll() {
 	}
 }
 
-func (w *watchers) tell(changed ledger.News) {
-	if len(changed.Orders) == 0 {
+func (w *watchers) tell(changed []*ledger.Order) {
+	if len(changed) == 0 {
 		return
 	}
 	w.mu.Lock()
@@ -107,7 +109,7 @@ func (w *watchers) tell(changed ledger.News) {
 			w.drop(one)
 			continue
 		}
-		one.orders.Add(int64(len(changed.Orders)))
+		one.orders.Add(int64(len(changed)))
 		one.backlog <- changed
 	}
 }

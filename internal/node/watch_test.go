@@ -13,14 +13,14 @@ func TestAWatcherThatFallsBehindIsEndedAndKeepsNoBacklog(t *testing.T) {
 			var w watchers
 			slow, fast := w.add(t.Context()), w.add(t.Context())
 			for range c.batches {
-				w.tell(ledger.News{Orders: make([]*ledger.Order, c.orders)})
+				w.tell(make([]*ledger.Order, c.orders))
 				if _, open := <-fast; !open {
 					t.Fatal("a watcher that keeps up was dropped")
 				}
 			}
 			synctest.Wait()
 			if changed, open := <-slow; open {
-				t.Errorf("after %d batches of %d, the slow watcher is still sent %d orders", c.batches, c.orders, len(changed.Orders))
+				t.Errorf("after %d batches of %d, the slow watcher is still sent %d orders", c.batches, c.orders, len(changed))
 			}
 		})
 	}

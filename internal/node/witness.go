@@ -66,23 +66,16 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	sign := func(recorded []bool) [][]byte {
-		signatures := make([][]byte, len(bodies))
-		for i, body := range bodies {
-			if recorded[i] {
-				signatures[i] = panel.Countersign(key, body)
-			}
+	answer := &wire.Countersignatures{Signatures: make([][]byte, len(bodies))}
+	for i, body := range bodies {
+		if recorded[i] {
+			answer.Signatures[i] = panel.Countersign(key, body)
 		}
-		n.deliver(panel, plea, signatures)
-		return signatures
 	}
-	answer := &wire.Countersignatures{Signatures: sign(recorded)}
 	if slices.Contains(recorded, false) {
 		n.look(func(l *ledger.Ledger) { answer.Holders = l.Holders(witness, recorded) })
 	}
-	if answer.Holders != nil {
-		n.keepBarred(witness, recorded, answer.Holders, func(recorded []bool) { sign(recorded) })
-	}
+	n.deliver(panel, plea, answer.Signatures)
 	return answer, nil
 }
 
@@ -103,15 +96,14 @@ func (n *Node) record(ctx context.Context, witness *ledger.Witness) (recorded []
 	return result.Witnessed, result.Err
 }
 
-// Deeds gives a partner the deeds that this nation has given or received, the partner's own, and what those rest on.
+// Deeds gives a partner the deeds that this nation has given or received, and what those rest on.
 func (s *partnerService) Deeds(ctx context.Context, request *wire.DeedsRequest) (*wire.Fetched, error) {
 	if err := s.spend(ctx, 4*deedsPerCall); err != nil {
 		return nil, err
 	}
-	caller, _ := wire.Caller(ctx)
 	fetched := new(wire.Fetched)
 	if err := s.node.Peek(func(l *ledger.Ledger) error {
-		fetched.Deeds = l.AnswerFetch(disk.Reader(s.node.machine.db), caller.Nation, int(request.Satellite), request.Held)
+		fetched.Deeds = l.AnswerFetch(disk.Reader(s.node.machine.db), int(request.Satellite), request.Held)
 		return nil
 	}); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

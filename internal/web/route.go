@@ -58,7 +58,7 @@ func newRouter(admit func(route, http.HandlerFunc) http.HandlerFunc) *router {
 		OpenAPI: &huma.OpenAPI{
 			Info: &huma.Info{Title: "Boreal control node", Version: "1",
 				Description: "One nation's door to the fleet. Any replica answers. Times are mission time. Send a token as \"Authorization: Bearer ...\"."},
-			Tags: []*huma.Tag{{Name: "orders"}, {Name: "campaigns"}, {Name: "fleet"}, {Name: "partners"}, {Name: "lending"}, {Name: "mandates"}, {Name: "administration"}},
+			Tags: []*huma.Tag{{Name: "orders"}, {Name: "fleet"}, {Name: "partners"}, {Name: "lending"}, {Name: "mandates"}, {Name: "administration"}},
 			Components: &huma.Components{Schemas: schemas,
 				SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}},
 		},

@@ -32,10 +32,6 @@ type stapiCall struct {
 
 type stapiHandler func(stapiCall) (stapi.Document, error)
 
-func fixed(document func() stapi.Document) stapiHandler {
-	return func(stapiCall) (stapi.Document, error) { return document(), nil }
-}
-
 func (s *server) mountSTAPI(r *router) {
 	mount := func(method, path string, to route, mediaType string, handle stapiHandler) {
 		var known []string
@@ -49,6 +45,9 @@ func (s *server) mountSTAPI(r *router) {
 			return handle(c)
 		}
 		r.mux.HandleFunc(method+" "+path, s.admit(to, answerSTAPI(cmp.Or(to.status, http.StatusOK), mediaType, checked)))
+	}
+	fixed := func(document func() stapi.Document) stapiHandler {
+		return func(stapiCall) (stapi.Document, error) { return document(), nil }
 	}
 	read, list := route{role: client.Read}, route{role: client.Read, gate: s.listGate}
 	product := stapiPath + "/products/" + stapi.Product
@@ -79,22 +78,21 @@ func (s *server) mountSTAPI(r *router) {
 	mount("POST", product+"/orders", route{role: client.Task, gate: s.orderGate, status: http.StatusCreated}, stapi.GeoJSON, s.submitSTAPI)
 	mount("GET", product+"/orders", list, stapi.GeoJSON, s.listSTAPI)
 	mount("GET", stapiPath+"/orders", list, stapi.GeoJSON, s.listSTAPI)
-	mount("GET", stapiPath+"/orders/{id}", read, stapi.GeoJSON, s.orCampaign(stapiCall.showCampaign, func(c stapiCall) (stapi.Document, error) {
+	mount("GET", stapiPath+"/orders/{id}", read, stapi.GeoJSON, func(c stapiCall) (stapi.Document, error) {
 		order, err := s.findSTAPI(c)
 		if err != nil {
 			return nil, err
 		}
 		return c.site.Order(order, s.horizon()), nil
-	}))
-	mount("GET", stapiPath+"/orders/{id}/statuses", read, stapi.JSON, s.orCampaign(stapiCall.showCampaignStatuses, func(c stapiCall) (stapi.Document, error) {
+	})
+	mount("GET", stapiPath+"/orders/{id}/statuses", read, stapi.JSON, func(c stapiCall) (stapi.Document, error) {
 		page, wrong := c.page()
 		order, err := s.findSTAPI(c)
 		if err := cmp.Or(wrong, err); err != nil {
 			return nil, err
 		}
 		return c.site.Statuses(order, page.Cursor, page.Limit)
-	}))
-	s.mountSTAPICampaigns(mount)
+	})
 }
 
 // answerSTAPI gives a 422 the form that STAPI lays down. It is silent on other
@@ -125,13 +123,13 @@ func answerSTAPI(status int, mediaType string, handle stapiHandler) http.Handler
 	}
 }
 
-func (c stapiCall) body(mostBytes int) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(c.Body, int64(mostBytes)+1))
+func (c stapiCall) body() ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(c.Body, maxOrderBytes+1))
 	switch {
 	case err != nil:
 		return nil, errBodyBroke
-	case len(body) > mostBytes:
-		return nil, tooLarge.say("the body may have at most %d bytes", mostBytes)
+	case len(body) > maxOrderBytes:
+		return nil, tooLarge.say("the body may have at most %d bytes", maxOrderBytes)
 	}
 	return body, nil
 }
@@ -149,7 +147,7 @@ func (c stapiCall) page() (PageQuery, error) {
 func (s *server) horizon() time.Duration { return time.Duration(s.charter.HorizonS) * time.Second }
 
 func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
-	body, err := c.body(maxOrderBytes)
+	body, err := c.body()
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +192,7 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 
 // submitSTAPI answers 201 for a refusal too: it is saved, and STAPI calls it rejected.
 func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
-	body, err := c.body(maxOrderBytes)
+	body, err := c.body()
 	if err != nil {
 		return nil, err
 	}

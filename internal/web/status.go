@@ -137,11 +137,9 @@ func (s *server) viewPartner(nation int) client.Partner {
 		},
 	}
 	// After a cut a partner's log may come in a moment before its heartbeats do. An order could not count on it yet.
-	switch {
-	case heard.Claims.Direct && s.node.Partners()[nation].State == health.Down:
-	case heard.Claims.Direct && !s.node.Redialing(nation):
+	if heard.Claims.Direct && s.node.Partners()[nation].State != health.Down {
 		partner.Link = "direct"
-	case heard.Claims.Reachable:
+	} else if heard.Claims.Reachable && !heard.Claims.Direct {
 		partner.Link = "relayed"
 	}
 	if !heard.Claims.AsOf.IsZero() {

@@ -13,7 +13,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -50,7 +49,7 @@ func (w *watcher) Write(event []byte) (int, error) {
 
 // A new reason is no step in a queued order's history, so its length says no more here than when it is full.
 func TestAWatchShowsNothingOlderThanItsFirstState(t *testing.T) {
-	d := startLoneNationWithStations(t, charter.Size{Nations: 1, Stations: 6, Satellites: 2}, 0)
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 6, Satellites: 2}, 0)
 	post := func(path, body string) {
 		if _, status, text := answerTo[client.Order](t, d, "POST", path, body); status >= 300 {
 			t.Fatal(text)
@@ -65,28 +64,15 @@ func TestAWatchShowsNothingOlderThanItsFirstState(t *testing.T) {
 	share := d.node.Charter().Share(0, 0)
 	order("first", share.EnergyJ, 0)
 	order("watched", 1, share.StorageMB+1)
-	awaitLeader := func(want msg.Reason) { // once a second it says what a queued order lacks
-		launchtest.Await(t, time.Minute, func(ctx context.Context) error {
-			return d.node.Browse(ctx, func(archive ledger.Archive) error {
-				if lack := archive.Find("watched").Lack; lack != want {
-					return fmt.Errorf("the leader says %v", lack)
-				}
-				return nil
-			})
-		})
-	}
-	awaitLeader(msg.Reason_NO_ENERGY)
 	answerTo[client.Order](t, d, "GET", "/v1/orders/watched", "") // so that the watch needs no read to be admitted
 
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	r := httptest.NewRequestWithContext(heldUpRequest{ctx, sync.OnceFunc(func() {
 		cancel("first") // it now lacks only storage
-		awaitLeader(msg.Reason_NO_STORAGE)
 		order("second", share.EnergyJ, 0)
 		order("third", 0, 0)
 		cancel("third") // it is tried again, and lacks energy as at first
-		awaitLeader(msg.Reason_NO_ENERGY)
 	})}, "GET", "http://localhost/v1/watch?id=watched", nil)
 	r.Header.Set("Authorization", "Bearer "+testToken)
 	w := &watcher{ResponseRecorder: httptest.NewRecorder(), saw: func(o client.Order) {
@@ -104,7 +90,7 @@ func TestAWatchShowsNothingOlderThanItsFirstState(t *testing.T) {
 
 // The order has two sightings, and room comes free only in the second.
 func TestAWatchOfASatelliteFollowsAnOrderThatWasQueuedThere(t *testing.T) {
-	d := startLoneNationWithStations(t, charter.Size{Nations: 1, Stations: 6, Satellites: 4}, 0)
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 6, Satellites: 4}, 0)
 	hour, shareJ := d.start.Add(12*time.Hour).Unix(), d.node.Charter().Share(0, 0).EnergyJ
 	do := func(command *ledger.Command) *ledger.Order {
 		result, err := d.node.Do(t.Context(), command)

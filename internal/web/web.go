@@ -77,7 +77,7 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	callers := visits{Listener: socket.LimitListener(listener, maxConnections), secure: n.Endpoint().APITLS(), orClear: s.loopback}
+	callers := visits{Listener: socket.Lobby(listener, maxConnections), secure: n.Endpoint().APITLS(), orClear: s.loopback}
 	if !s.loopback {
 		secure, fingerprint, err := console.ForBrowsers(callers.secure)
 		if err != nil {
@@ -110,8 +110,6 @@ func (s *server) newHandler() (http.Handler, error) {
 	r := newRouter(s.admit)
 	s.mountOrders(r)
 	s.mountWatch(r)
-	s.mountBulk(r)
-	s.mountCampaigns(r)
 	s.mountFleet(r)
 	s.mountOrbits(r)
 	s.mountClosures(r)

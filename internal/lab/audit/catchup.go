@@ -2,6 +2,7 @@ package audit
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -122,7 +123,7 @@ func (e *evidence) catchUp(fates []Fate) CatchUp {
 		}
 	}
 	return CatchUp{
-		CatchUpS:    inSeconds(slowest.to - slowest.from),
+		CatchUpS:    math.Round((slowest.to-slowest.from).Seconds()*1e3) / 1e3,
 		BeforeP99Ms: SumUp(before).P99, BeforeN: len(before),
 		DuringP99Ms: SumUp(during).P99, DuringN: len(during), LaggardMs: SumUp(laggard),
 	}

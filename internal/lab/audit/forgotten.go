@@ -36,7 +36,7 @@ func (e *evidence) lostPromises(s *story, key satelliteHour) (lost []*deed) {
 
 // mostLendable stands in for deeds that nobody could read. It has the lender's share, and all that it was given.
 func (e *evidence) mostLendable(lender int, key satelliteHour) *deed {
-	share := e.Charter.DealtBudget(key.satellite, lender, key.hour)
+	share := e.Charter.Share(key.satellite, lender)
 	all := &record.Deed{EnergyJ: share.EnergyJ, StorageMB: share.StorageMB}
 	for block := range e.Charter.Dealt(key.satellite, lender, key.hour*3600, (key.hour+1)*3600) {
 		all.Time = append(all.Time, record.Seconds{Start: block.Start, LengthS: block.End - block.Start})
@@ -62,4 +62,10 @@ func (e *evidence) lostBudget(s *story, key satelliteHour) (sum charter.Budget) 
 // wasPromised reports whether one of a grant's seconds is in a lost promise.
 func (e *evidence) wasPromised(s *story, second int64) bool {
 	return slices.ContainsFunc(e.lostPromises(s, satelliteHour{s.last.Satellite, second / 3600}), func(d *deed) bool { return d.moves(second) })
+}
+
+// lostQuorum reports whether so many of a giver's witnesses have lost their ledgers that the rest are no quorum.
+func (e *evidence) lostQuorum(giver int) bool {
+	sound := slices.DeleteFunc(slices.Clone(e.Charter.Witnesses(giver)), func(witness int) bool { return e.lostLedger[witness] })
+	return len(sound) < e.Charter.Quorum()
 }

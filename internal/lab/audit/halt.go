@@ -13,25 +13,19 @@ import (
 func lostLedgerHalts(e *evidence, f *Finding) {
 	for _, loss := range e.losses {
 		f.Judged++
-		knew := e.knewOf(loss)
+		knew := never
+		for partner := range e.Charter.Nations {
+			broken := union(cutBetween(e.Faults, loss.nation, partner), e.nationOut[partner], e.nationUpset[loss.nation])
+			if told := broken.deadline(loss.to, promised); partner != loss.nation && e.witnessed(loss, partner, told) {
+				knew = min(knew, told)
+			}
+		}
 		for _, s := range e.stories {
 			if s.nation == loss.nation && s.grantedBy != never && s.sent != never && s.sent > knew {
 				f.violate("%v was granted, though its nation could know from %s on that it had lost orders", e.tell(s), moment(knew))
 			}
 		}
 	}
-}
-
-// knewOf is when a nation must have found out that it has lost its ledger, or never.
-func (e *evidence) knewOf(loss loss) time.Duration {
-	knew := never
-	for partner := range e.Charter.Nations {
-		broken := union(cutBetween(e.Faults, loss.nation, partner), e.nationOut[partner], e.nationUpset[loss.nation])
-		if told := broken.deadline(loss.to, promised); partner != loss.nation && e.witnessed(loss, partner, told) {
-			knew = min(knew, told)
-		}
-	}
-	return knew
 }
 
 // witnessed reports whether a partner was seen to have something that was lost,

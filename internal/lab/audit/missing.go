@@ -21,7 +21,7 @@ func refusalsNameTheMissing(e *evidence, f *Finding) {
 		f.Judged++
 		if wrong := misnamed(x.Order); wrong != "" {
 			f.violate("%v %s", e.tell(s), wrong)
-		} else if partner, held := e.heldByTheSilent(s, x, lanes); held && !s.tied() {
+		} else if partner, held := e.heldByTheSilent(s, x, lanes); held {
 			f.violate("%v is final, though nation %d held its seconds and could not be asked", e.tell(s), partner)
 		} else if from := s.sent - promised; from > 0 && !e.Run.Shared && !stalls.touch(from, x.Answered) {
 			if wrong := e.blamesTheBlameless(s, x, from); wrong != "" {
@@ -100,7 +100,7 @@ func (e *evidence) heldByTheSilent(s *story, x *record.Exchange, lanes laneUses)
 			_, usedBefore := lanes.of(e, partner, lane.satellite).spent[hour-1]
 			if block.Start+e.slewS(lane.satellite)+r.DurationS <= min(block.End, (hour+1)*3600) && !used && !usedBefore && e.hours[satelliteHour{lane.satellite, hour}] == nil &&
 				!e.closed(record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: block.End - block.Start}, x.Answered) &&
-				!exceeds(need, e.Charter.DealtBudget(lane.satellite, s.nation, hour)) && e.uplinkHasRoom(lane, block.Start, s.sent, x.Answered) {
+				!exceeds(need, e.Charter.Share(lane.satellite, s.nation)) && e.uplinkHasRoom(lane, block.Start, s.sent, x.Answered) {
 				return partner, true
 			}
 		}
@@ -131,16 +131,7 @@ func (e *evidence) hostStalls() (stalls spans) {
 // awaitsReplans reports whether an order came within an hour of fresh elements for a satellite that it could go on.
 func (e *evidence) awaitsReplans(nation int, x *record.Exchange) bool {
 	return slices.ContainsFunc(e.Notices, func(n record.Notice) bool {
-		if n.Kind != record.Elements || x.Request.Satellite != nil && *x.Request.Satellite != n.Subject || n.Sent > x.Answered {
-			return false
-		}
-		hourAgo := e.Run.Wall(e.Run.Mission(x.Sent) - 3600)
-		recent := func(from int, at time.Duration) bool {
-			return at <= x.Answered && hourAgo <= union(e.apart[from][nation], e.nationUpset[from], e.nationUpset[nation]).deadline(at, promised)
-		}
-		// A ruling on their sender may have held up its log, or let it go on.
-		return recent(n.Nation, min(max(n.Sent, n.Answered), x.Answered)) || slices.ContainsFunc(e.Certificates, func(c record.Certificate) bool {
-			return c.Nation == n.Nation && recent(c.Holder, c.Seen)
-		})
+		return n.Kind == record.Elements && (x.Request.Satellite == nil || *x.Request.Satellite == n.Subject) &&
+			n.Sent <= x.Answered && e.Run.Wall(e.Run.Mission(x.Sent)-3600) <= e.heardOf(nation, n)
 	})
 }

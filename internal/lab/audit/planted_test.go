@@ -378,7 +378,7 @@ var planted = []violation{
 
 func TestEachPlantedViolationIsCaught(t *testing.T) {
 	tried := map[string]bool{}
-	for _, p := range slices.Concat(planted, againstPhysics, plantedMissing, plantedTimings, plantedData, plantedRetirements, plantedClosures, plantedPassings, plantedChanges, nearAnExcuse) {
+	for _, p := range slices.Concat(planted, againstPhysics, plantedMissing, plantedTimings, plantedData, plantedRetirements, plantedClosures, nearAnExcuse) {
 		tried[p.check] = true
 		t.Run(p.check+"/"+p.what, func(t *testing.T) {
 			sc := newScene(t)

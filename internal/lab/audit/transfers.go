@@ -27,7 +27,8 @@ func transfersAreWhole(e *evidence, f *Finding) {
 		case e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]:
 		case !slices.Contains(d.listedBy, d.Giver) && !e.unread(d.Giver):
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
-		case d.pending && len(d.listedBy) > 1 && !d.creditedLate:
+		// Witnesses deliver to the receiver too. Their answers to the giver may have been lost, and it may have no quorum left to ask again.
+		case d.pending && len(d.listedBy) > 1 && !d.creditedLate && !e.lostQuorum(d.Giver):
 			f.violate("%s was credited, but its giver lists it as pending", e.deedName(d.Deed))
 		case e.unread(d.Receiver) || e.due(d, nil) >= lackedAt || e.due(d, e.earmarked(d)) >= lackedAt:
 		default:
@@ -172,7 +173,7 @@ func (s *estate) move(d *deed, sign int64) {
 // bounds are the least and the most that a nation can have held when the
 // holdings were read. They differ only by its own deeds that were late or in transit.
 func (e *evidence) bounds(key satelliteHour, h *hour, nation int) (least, most estate) {
-	least.Budget = e.Charter.DealtBudget(key.satellite, nation, key.hour)
+	least.Budget = e.Charter.Share(key.satellite, nation)
 	for block := range e.Charter.Dealt(key.satellite, nation, key.hour*3600, (key.hour+1)*3600) {
 		for t := block.Start; t < block.End; t++ {
 			least.seconds[t%3600] = true

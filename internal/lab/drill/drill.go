@@ -34,8 +34,8 @@ type drill struct {
 	desks    []*desk // by nation
 	breaker  breaker
 	progress io.Writer
-	// meter starts to count what the Accord uses. It is nil if the Accord runs elsewhere.
-	meter func() func() record.Cost
+	// processorS is how much the Accord has used so far. It is nil if the Accord runs elsewhere.
+	processorS func() float64
 
 	revoking []revocation // by nation
 	tally    tally
@@ -95,10 +95,7 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	d.watch(watching, &watchers)
 	scoring, stopScoring := context.WithCancel(ctx)
 	defer stopScoring()
-	if d.meter != nil {
-		watchers.Go(func() { d.measureCores(scoring) })
-		watchers.Go(func() { d.measureCost(scoring) })
-	}
+	watchers.Go(func() { d.measureCores(scoring) })
 
 	breaking, heal := context.WithCancel(ctx)
 	defer heal()
@@ -158,25 +155,14 @@ func (d *drill) measureCores(ctx context.Context) {
 	if score := d.workload.Header.Score; score != nil {
 		from, to = score[0], score[1]
 	}
-	if !d.sleepUntil(ctx, d.wall(from)) {
+	if d.processorS == nil || !d.sleepUntil(ctx, d.wall(from)) {
 		return
 	}
-	began, used := d.now(), d.meter()
+	began, usedS := d.now(), d.processorS()
 	d.sleepUntil(ctx, d.wall(to))
-	cores := used().Cores(d.now() - began)
-	d.note(func(r *record.Record) { r.Run.Cores = cores })
+	cores := (d.processorS() - usedS) / (d.now() - began).Seconds()
+	d.note(func(r *record.Record) { r.Run.Cores = math.Round(100*cores) / 100 })
 }
-
-// measureCost records all that the Accord uses until ctx ends.
-func (d *drill) measureCost(ctx context.Context) {
-	used := d.meter()
-	<-ctx.Done()
-	cost := used()
-	d.note(func(r *record.Record) { r.Run.Cost = &cost })
-}
-
-// live returns the events from time 0 on.
-func (d *drill) live() []workload.Event { return d.workload.Events[len(d.workload.History()):] }
 
 func (d *drill) played(event workload.Event) bool {
 	return d.workload.Header.Ends == 0 || event.At <= d.workload.Header.Ends

@@ -45,9 +45,7 @@ func (d *drill) suffer(ctx, breaking context.Context, at float64, f *workload.Fa
 	if !d.sleepUntil(breaking, d.wall(at)) {
 		return
 	}
-	if at >= 0 { // a cut of the history is in force already
-		noted.From = d.now()
-	}
+	noted.From = d.now()
 	leader, undo, err := hit(ctx)
 	if err != nil {
 		d.mishap("could not inject %s: %v", name, err)

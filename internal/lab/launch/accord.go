@@ -104,6 +104,7 @@ type Accord struct {
 
 	draining       atomic.Bool // replicas that exit have not crashed
 	peakReplicaKiB atomic.Int64
+	endedUsedMs    atomic.Int64 // the processor time of processes that were killed or stopped
 
 	mu         sync.Mutex              // guards all below, and the folder's memo
 	crashes    []Crash                 // the last maxCrashes

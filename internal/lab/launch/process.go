@@ -44,9 +44,8 @@ type process struct {
 	listed        []string   // its addresses in the charter or a roster
 	kills, pauses int
 	skewS         float64
-	endedS        float64 // the processor time of children that were killed or stopped
-	unfounded     bool    // its next start is its first ever
-	removed       bool    // by a roster
+	unfounded     bool // its next start is its first ever
+	removed       bool // by a roster
 	retired       bool
 }
 
@@ -257,7 +256,7 @@ func (p *process) end(grace time.Duration) {
 	}
 	p.child = nil
 	p.accord.notePeak(p.id(), c.Pid)
-	p.endedS += processorSeconds(c.Pid)
+	p.accord.endedUsedMs.Add(int64(1000 * processorSeconds(c.Pid)))
 	if grace > 0 && !c.paused {
 		_ = c.Signal(syscall.SIGTERM)
 		select {

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
-	"time"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/world/charter"
@@ -17,11 +16,10 @@ import (
 // charter, keys and addresses from it, so nothing has to be copied between them.
 // Each also has its own links, which delay what its replicas dial.
 type Spread struct {
-	Hosts  []string  // names or addresses, by which they reach each other
-	Self   string    // the one that is this machine
-	Port   int       // each machine keeps this one for its launcher, and uses those after it
-	Secret string    // whoever knows it holds every key of the Accord
-	Start  time.Time // of the mission clock. From then on a machine may stop, and rejoin with its folder
+	Hosts  []string // names or addresses, by which they reach each other
+	Self   string   // the one that is this machine
+	Port   int      // each machine keeps this one for its launcher, and uses those after it
+	Secret string   // whoever knows it holds every key of the Accord
 }
 
 // place deals the processes to the machines in turn. With three machines or
@@ -63,9 +61,9 @@ func token(secret, purpose string) string {
 	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
-// Preview returns the charter that Start would found on each machine of a
+// Survey returns the charter that Start would found on each machine of a
 // Spread, and the way in to every nation. It starts nothing.
-func Preview(config Config) (*charter.Charter, client.Profile, error) {
+func Survey(config Config) (*charter.Charter, client.Profile, error) {
 	var profile client.Profile
 	c, _, tokens, err := draw(config)
 	if err != nil {

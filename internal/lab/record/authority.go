@@ -1,9 +1,6 @@
 package record
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // A Deed is one as some nation listed it. A record should have each deed from
 // its giver's list and from its receiver's, and with it all that it rests on.
@@ -39,7 +36,7 @@ func (d *Deed) Date(run *Run, second int64) {
 	switch {
 	case second <= 0:
 	case d.ListedBy == d.Giver:
-		d.Taken = cmp.Or(run.Wall(second), -1) // since 0 is no date
+		d.Taken = run.Wall(second)
 	default:
 		d.Taken = run.Wall(second + 1)
 	}
@@ -72,7 +69,6 @@ type Motion struct {
 	Satellites []int  `json:"satellites,omitempty"` // none means all
 	// Continues, for a grant, is the earliest mandate on each satellite whose revocation ends this one too.
 	Continues []uint32 `json:"continues,omitempty"`
-	NewLife   bool     `json:"new_life,omitempty"`
 }
 
 // A Vote is one that a nation was told to cast. It may have, even if it never

@@ -8,7 +8,6 @@
 package record
 
 import (
-	"math"
 	"time"
 
 	"accord.example/boreal/internal/rules/onboard"
@@ -95,8 +94,7 @@ type Run struct {
 	PeakReplicaMiB float64 `json:"peak_replica_mib,omitempty"`
 	Cores          float64 `json:"cores,omitempty"`          // in use by the Accord's processes, on average, while scored orders were due
 	UnreadNations  []int   `json:"unread_nations,omitempty"` // these gave no final reading
-	Cost           *Cost   `json:"cost,omitempty"`           // unless it was shared
-	SlowNations    []int   `json:"slow_nations,omitempty"`   // all of whose links are slow throughout
+	Cost           *Cost   `json:"cost,omitempty"`           // only of an Accord that was spread over machines
 }
 
 // A Cost is what an Accord used from the run's beginning until Ended.
@@ -112,11 +110,6 @@ type Cost struct {
 	// Across borders, with TLS but without TCP's headers.
 	PartnerBytes int64 `json:"partner_bytes"`
 	StationBytes int64 `json:"station_bytes"`
-}
-
-// Cores is how many the Accord's processes used on average, if this is their cost over so long.
-func (c Cost) Cores(over time.Duration) float64 {
-	return math.Round(100*(c.ReplicasS+c.StationsS+c.SatellitesS)/over.Seconds()) / 100
 }
 
 // Add counts in what another machine used.

@@ -91,7 +91,7 @@ func (c *calendar) affords(order *workload.Order, quota side, hour int64) bool {
 	var ours, all charter.Budget
 	spent := c.spent[hour]
 	for nation, member := range quota {
-		left := c.charter.DealtBudget(c.satellite, nation, hour)
+		left := c.charter.Share(c.satellite, nation)
 		if spent != nil {
 			left = plus(left, spent[nation], -1)
 		}

@@ -35,8 +35,7 @@ type Plan struct {
 	HotOrders int    // scored orders for those satellites, retries aside
 
 	header workload.Header
-	orders []workload.Event      // the first sending of each
-	alone  map[workload.Key]bool // the scored orders whose nation could reach no partner
+	orders []workload.Event // the first sending of each
 }
 
 // Schedule plays a workload whose time 0 is the charter's start. Events after
@@ -95,7 +94,7 @@ type waiter struct {
 func newScheduler(c *charter.Charter, h workload.Header, mode Mode) *scheduler {
 	s := &scheduler{
 		charter: c, mode: mode, sky: c.NewSky(), contacts: newContacts(c),
-		plan:   &Plan{header: h, Outcomes: map[workload.Key]Outcome{}, alone: map[workload.Key]bool{}},
+		plan:   &Plan{header: h, Outcomes: map[workload.Key]Outcome{}},
 		sides:  divide(h.Nations, nil),
 		queues: make([][]waiter, h.Satellites+1),
 	}
@@ -115,9 +114,6 @@ func (s *scheduler) submit(event workload.Event) {
 		return
 	}
 	s.plan.orders = append(s.plan.orders, event)
-	if len(s.faults) > 0 && s.plan.header.Scored(event.At) && slices.Equal(s.sides[order.Nation], s.alone[order.Nation]) {
-		s.plan.alone[order.Key()] = true
-	}
 	revoked := s.revoked(order.Nation)
 	s.plan.Outcomes[order.Key()] = Outcome{Withdrawn: revoked}
 	if !revoked && !s.grant(order) && order.IfShort == workload.Queue {

@@ -75,8 +75,7 @@ func (w *world) checkPromises() {
 				!slices.ContainsFunc(lender.twin.Book().Deeds(slot.Satellite, slot.Hour), is(d)) {
 				w.fail("promises_hold", "at %v nation %d awaits deed %s of %+v, which its lender has lost and may grant", w.now, borrower.index, d.ID(), slot)
 			}
-			// An order also awaits the deeds to others that come before its own, and no earmark bars a rival to its holder.
-			if to, outdone := w.treachery.outdone[string(d.Digest)]; outdone && to != borrower.index {
+			if w.treachery.outdone[string(d.Digest)] {
 				w.fail("promises_hold", "at %v nation %d awaits deed %s of %+v, whose quota has gone to another", w.now, borrower.index, d.ID(), slot)
 			}
 		}

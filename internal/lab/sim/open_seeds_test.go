@@ -6,10 +6,20 @@ import (
 	"accord.example/boreal/internal/platform/knownbug"
 )
 
-// The cause is not known. A change of any rule can move the seed, so its passing proves no fix.
-func TestNoOrderThatFitsItsNationsQuotaIsRefusedForWantOfAPass(t *testing.T) {
-	if knownbug.Open(t, 421, `working_nations_grant`) {
+// These seeds show bugs whose causes are not known. A change of any rule can move a seed, so its passing proves no fix.
+
+func TestBooksAgreeAfterARestoredNationHasHalted(t *testing.T) {
+	if knownbug.Open(t, 380, `books_agree`) {
 		return
 	}
-	play(t, 900000200311, 1)
+	for _, seed := range []uint64{54000646, 54007192, 55003029} {
+		play(t, seed, 1)
+	}
+}
+
+func TestNoOrderIsMissedWhoseContactNothingDisturbed(t *testing.T) {
+	if knownbug.Open(t, 381, `grants_run`) {
+		return
+	}
+	play(t, 53001870, 1)
 }

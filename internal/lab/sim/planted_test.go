@@ -127,15 +127,11 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	if !long() {
 		t.Skip("each bug needs a build of its own; set BOREAL_LONG=1")
 	}
-	for i, b := range slices.Concat(bugs, earmarkBugs, hurriedBugs, campaignBugs) {
+	for i, b := range slices.Concat(bugs, earmarkBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel() // most of each is compiling, on one core
 			from := "1"
-			if i >= len(bugs)+len(earmarkBugs)+len(hurriedBugs) {
-				from = fmt.Sprint(firstCampaignSeed)
-			} else if i >= len(bugs)+len(earmarkBugs) {
-				from = fmt.Sprint(firstHurriedSeed)
-			} else if i >= len(bugs) {
+			if i >= len(bugs) {
 				from = fmt.Sprint(firstTreacherousSeed)
 			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.plant(t), "-vet=off", "-count=1",

@@ -48,8 +48,7 @@ func TestNewSeeds(t *testing.T) {
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
 		"deliveries by witnesses", "deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
-		"changes of leader while orders waited", "orders passed while sealed", "orders passed while on_board",
-		"replaced orders cancelled", "orders of all-or-nothing batches on borrowed quota",
+		"changes of leader while orders waited",
 		"orders expired blackout", "orders expired station_outage", "orders expired new_orbit", "hours replanned",
 		"stale commands refused", "segments cut short", "chunks relayed", "assents to rulings", "orders run under a new key",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",

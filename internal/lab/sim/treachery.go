@@ -16,7 +16,7 @@ import (
 // Such an Accord never comes to rest, so only the checks that are made as it runs apply.
 type treachery struct {
 	lender, witness *nation
-	outdone         map[string]int  // by a promised deed's digest: the receiver of its rival, once that counts
+	outdone         map[string]bool // the digests of promised deeds whose rivals count
 	withheld        map[string]bool // for the body of each deed that the lender has promised: it never pleads for that
 	lossFrom        time.Duration
 }
@@ -31,7 +31,7 @@ func (w *world) runTreacherously() {
 	w.planDesks()
 	lender, witness := w.twoNations()
 	w.treachery = treachery{
-		lender: w.nations[lender], witness: w.nations[witness], outdone: map[string]int{}, withheld: map[string]bool{},
+		lender: w.nations[lender], witness: w.nations[witness], outdone: map[string]bool{}, withheld: map[string]bool{},
 		lossFrom: w.between(opening, w.closing),
 	}
 	w.plan(w.cutOff, opening)
@@ -93,7 +93,7 @@ func (n *nation) pushRival(body []byte) {
 		signed := n.accord.Sign(key, rival)
 		signed.Countersignatures, _ = panel.Pack(signatures)
 		n.Tally["rivals of promised deeds countersigned"]++
-		n.treachery.outdone[string(digestOf(body))] = int(rival.Receiver)
+		n.treachery.outdone[string(digestOf(body))] = true
 		n.checkOneChain(signed, rival.Id.Mandate)
 		if receiver := n.nations[rival.Receiver]; n.chance(0.5) && !receiver.down {
 			receiver.propose(&ledger.Command{Does: &ledger.Command_Fetched{Fetched: &ledger.Fetched{Deeds: []*msg.Signed{signed}}}}, nil)
@@ -161,7 +161,7 @@ func (n *nation) loseDisks() {
 		n.start()
 		n.Tally["nations that lost their disks"]++
 		life := &msg.Motion{Kind: msg.Motion_GRANT, Nation: int32(n.index), Mandate: escrow.FirstMandate + 1, Key: public(key), Life: number}
-		n.collectVotes(n.treachery.witness.twin.Propose(life, false, false), len(n.nations)-1)
+		n.canvass(n.treachery.witness.twin.Propose(life, false, false), len(n.nations)-1)
 	}))
 }
 

@@ -75,7 +75,6 @@ func (h Header) check() error {
 		within("replicas", h.Replicas, 0, maxReplicas),
 		within("antennas", h.Antennas, 0, maxSatellites),
 		h.checkLinks(),
-		h.SmallShares.Check(),
 		oneOf("fleet", cmp.Or(h.Fleet, Reference), Reference, Physical),
 		within("ends", h.Ends, 0, maxSeconds),
 	)
@@ -119,7 +118,7 @@ func parseEvent(line []byte, h Header) (Event, error) {
 	if err := decodeLine(line, &written); err != nil {
 		return Event{}, err
 	}
-	if err := required("at", written.At, -maxSeconds, maxSeconds); err != nil {
+	if err := required("at", written.At, 0, maxSeconds); err != nil {
 		return Event{}, err
 	}
 	if count(written.Order != nil, written.Cancel != nil, written.Fault != nil) != 1 {
@@ -136,9 +135,6 @@ func parseEvent(line []byte, h Header) (Event, error) {
 		if err = checkKey(cancel.ID, cancel.Nation, h); err == nil {
 			event.Cancel = &Cancel{ID: cancel.ID, Nation: *cancel.Nation}
 		}
-	}
-	if f := event.Fault; err == nil && event.At < 0 && event.Order == nil && (f == nil || f.Do != Cut || event.At+f.For <= 0) {
-		err = fmt.Errorf("at is %v: only an order, or a cut that lasts past 0, may come before the start", event.At)
 	}
 	return event, err
 }

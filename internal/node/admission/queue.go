@@ -2,9 +2,9 @@
 // wait, and leaves the replica's own duties on time.
 //
 // Only so many orders are in progress at once, and limit.go adapts that number to the delay that they
-// meet. The rest wait in queue.go, in one flow for each token. The flows are served by start-time fair
+// meet. The rest wait in queue.go, in one line for each token. The lines are served by start-time fair
 // queueing, so a token that asks for less than its share never waits behind another's flood. A request
-// is rejected only if its own flow is too long for an answer in good time, and then at once.
+// is rejected only if its own line is too long for an answer in good time, and then at once.
 // backlog.go does the same for the orders that go on to wait for loans.
 package admission
 
@@ -29,15 +29,14 @@ type Queue struct {
 	mu          sync.Mutex
 	limit       adaptiveLimit
 	working     int // orders
-	flows       map[string]*flow
-	waiting     int // requests, in all flows
+	lines       map[string]*line
+	waiting     int // requests, in all lines
 	virtualTime int // the virtual time of the last request that went to work
 	arrivals    int
 	rejected    uint64
 }
 
-// A flow is one token's requests.
-type flow struct {
+type line struct {
 	waiting       []*Request // by arrival
 	open          int        // requests that have not been closed
 	pendingOrders int        // their orders that have yet to go to work
@@ -49,11 +48,11 @@ type flow struct {
 type Request struct {
 	queue  *Queue
 	token  string
-	flow   *flow
+	line   *line
 	number int
 	arrival
 	pendingOrders int
-	alone         bool // it is one order, and was its token's only request. So it is no part of a flood, and waits in no flow
+	alone         bool // it is one order, and was its token's only request. So it is no part of a flood, and waits in no line
 	begun         bool
 
 	// While it waits.
@@ -62,24 +61,24 @@ type Request struct {
 }
 
 // New returns a queue that holds nobody back until it has seen delay.
-func New() *Queue { return &Queue{limit: newAdaptiveLimit(), flows: map[string]*flow{}} }
+func New() *Queue { return &Queue{limit: newAdaptiveLimit(), lines: map[string]*line{}} }
 
 // Open takes in a request of so many orders, or turns it away. The caller must close it.
 func (q *Queue) Open(token string, orders int) (*Request, error) {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	l := q.flows[token]
+	l := q.lines[token]
 	if l == nil {
-		l = new(flow)
-		q.flows[token] = l
+		l = new(line)
+		q.lines[token] = l
 	} else if len(l.waiting) > 0 && l.waiting[0].expectedWait(l.served, l.pendingOrders, MaxWait/4) > MaxWait {
 		q.rejected++
 		return nil, ErrOverloaded
 	}
 	q.arrivals++
 	l.open, l.pendingOrders = l.open+1, l.pendingOrders+orders
-	return &Request{queue: q, token: token, flow: l, number: q.arrivals, arrival: arrival{now, l.served}, pendingOrders: orders, alone: l.open == 1 && orders == 1}, nil
+	return &Request{queue: q, token: token, line: l, number: q.arrivals, arrival: arrival{now, l.served}, pendingOrders: orders, alone: l.open == 1 && orders == 1}, nil
 }
 
 // Do does the work for some of the request's orders in their turn, unless that is too long in coming
@@ -96,7 +95,7 @@ func (r *Request) Do(ctx context.Context, orders int, work func() (taken int)) e
 }
 
 func (r *Request) await(ctx context.Context, orders int) (err error) {
-	q, l := r.queue, r.flow
+	q, l := r.queue, r.line
 	q.mu.Lock()
 	if r.part = orders; !q.full() || r.alone {
 		q.start(r)
@@ -133,14 +132,14 @@ func (r *Request) await(ctx context.Context, orders int) (err error) {
 	return err
 }
 
-func (l *flow) find(r *Request) (place int, found bool) {
+func (l *line) find(r *Request) (place int, found bool) {
 	return slices.BinarySearchFunc(l.waiting, r.number, func(r *Request, number int) int { return cmp.Compare(r.number, number) })
 }
 
 func (q *Queue) full() bool { return q.working >= q.limit.orders() }
 
 func (q *Queue) start(r *Request) {
-	l := r.flow
+	l := r.line
 	q.virtualTime = max(q.virtualTime, l.nextStart)
 	l.nextStart = q.virtualTime + r.part
 	r.pendingOrders, l.pendingOrders, l.served = r.pendingOrders-r.part, l.pendingOrders-r.part, l.served+r.part
@@ -151,11 +150,11 @@ func (q *Queue) start(r *Request) {
 func (q *Queue) finish(done *Request, left int, began, now time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	done.pendingOrders, done.flow.pendingOrders, done.flow.served = done.pendingOrders+left, done.flow.pendingOrders+left, done.flow.served-left
+	done.pendingOrders, done.line.pendingOrders, done.line.served = done.pendingOrders+left, done.line.pendingOrders+left, done.line.served-left
 	q.limit.observe(now, now.Sub(began), q.working)
 	for q.working -= done.part; q.waiting > 0 && !q.full(); q.waiting-- {
-		var next *flow
-		for _, l := range q.flows {
+		var next *line
+		for _, l := range q.lines {
 			if len(l.waiting) > 0 && (next == nil || l.nextStart < next.nextStart) {
 				next = l
 			}
@@ -169,11 +168,11 @@ func (q *Queue) finish(done *Request, left int, began, now time.Time) {
 
 // Close gives up whatever of the request has not gone to work.
 func (r *Request) Close() {
-	q, l := r.queue, r.flow
+	q, l := r.queue, r.line
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if l.open, l.pendingOrders = l.open-1, l.pendingOrders-r.pendingOrders; l.open == 0 {
-		delete(q.flows, r.token)
+		delete(q.lines, r.token)
 	}
 }
 

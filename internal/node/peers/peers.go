@@ -10,7 +10,6 @@ package peers
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,8 +39,7 @@ type Peers struct {
 	self        wire.Identity
 	began       time.Time
 	running     sync.WaitGroup
-	stopped     chan struct{} // closed when Run returns
-	unwitnessed atomic.Bool   // at the last tick
+	unwitnessed atomic.Bool // at the last tick
 
 	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
 	detector *health.Detector
@@ -51,7 +49,7 @@ type Peers struct {
 
 // New connects to nobody until Run.
 func New(config Config) (*Peers, error) {
-	p := &Peers{stopped: make(chan struct{}), config: config, self: config.Endpoint.Self(), began: time.Now(), elected: make(chan struct{})}
+	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now(), elected: make(chan struct{})}
 	p.detector = health.NewDetector(0, len(config.Charter.Nations), health.PartnerBeat)
 	for nation, members := range config.Charter.Nations {
 		partner := &partner{peers: p, nation: nation, routed: make(chan struct{})}
@@ -88,7 +86,6 @@ func (p *Peers) Run(ctx context.Context) {
 		p.unwitnessed.Store(p.config.Witnessed != nil && !p.config.Witnessed())
 	}
 	p.running.Wait() // not deferred, or a panic would hang here with mu held
-	close(p.stopped)
 }
 
 // Partners judges every nation's leader. It leaves Mirror for the caller to fill in. Our own nation is Up.
@@ -105,14 +102,6 @@ func (p *Peers) Partners() []health.Partner {
 	}
 	all[p.self.Nation] = health.Partner{State: health.Up}
 	return all
-}
-
-// Redialing reports whether a partner is overdue, and every stream of heartbeats to it has broken.
-// It may then turn Down at any moment, even if its link is already whole again.
-func (p *Peers) Redialing(nation int) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.detector.State(p.now(), nation) != health.Up && !slices.ContainsFunc(p.nations[nation].direct, func(l *link) bool { return l.echo != nil })
 }
 
 // Detours counts the partners that are reached only through a go-between.
@@ -142,10 +131,9 @@ func (p *Peers) cutOff() bool {
 // is sent once. It fails if its route falls silent and another is found, or a later leader is. A stream fails at once if there is no route.
 func (p *Peers) Leader(nation int) grpc.ClientConnInterface { return p.nations[nation] }
 
-// Gauged is Leader for a caller with direct connections of its own, so its streams open only over a detour. It comes with
-// the gauge of what arrives by detours.
+// Gauged is Leader, with the gauge of what arrives by detours.
 func (p *Peers) Gauged(nation int) (grpc.ClientConnInterface, *wire.Inflow) {
-	return detourStreams{p.nations[nation]}, &p.nations[nation].inflow
+	return p.nations[nation], &p.nations[nation].inflow
 }
 
 // Replicas returns the direct connections to a partner's replicas, for calls that need no leader.

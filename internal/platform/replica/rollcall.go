@@ -39,7 +39,7 @@ func (l *loop) answerRollCall(from *peer, call *replicapb.RollCall) *replicapb.A
 	if from.nonce != call.Nonce {
 		from.nonce = call.Nonce
 		l.changeSession()
-		l.lose(from.member)
+		l.suspect(from.member)
 	}
 	answer := l.ownAnswer()
 	answer.Nonce = call.Nonce

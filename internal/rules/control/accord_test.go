@@ -31,7 +31,6 @@ type accord struct {
 	calls      []func(*msg.Answer)
 
 	sightings []*ledger.Sighting // of any place
-	sights    int                // looks at the sky
 }
 
 type leader struct {
@@ -211,7 +210,6 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 		case control.Propose:
 			propose(a.ID, a.Commands...)
 		case control.Sight:
-			n.sights++
 			then(0, control.Sighted{ID: a.ID, Sightings: n.sightings[:min(len(n.sightings), a.Limit)]})
 		case control.Ask:
 			then(a.Timeout, control.Failed{ID: a.ID})

@@ -19,11 +19,9 @@ const (
 	// Every queueEvery, the broker borrows for the next queuedAtOnce of the queued orders.
 	queueEvery   = time.Second
 	queuedAtOnce = 2048
-	// To count a floor takes about a microsecond for each satellite, and the leader then rests for so long for each.
-	countRest = time.Millisecond / 20
 )
 
-// background is the work that no desk waits for: borrowing for the queue and ahead of need, giving loans back, and counting floors.
+// background is the work that no desk waits for: borrowing for the queue and ahead of need, and giving loans back.
 // A tick does a little of each.
 type background struct {
 	queueAt    time.Duration
@@ -31,15 +29,12 @@ type background struct {
 	nextQueued uint64             // the serial to go on from
 	queueLeft  int                // of this turn's queuedAtOnce
 
-	aheadAt   time.Duration
-	stirred   []int        // the satellites with new orders, which have yet to be looked at
-	short     bool         // one of those will run short
-	busy      []int        // if so, the satellites that have yet to be guessed at
-	unguessed map[int]bool // the satellites that have had orders since they were last guessed at
-	guesses   lending.Wants
-	topUps    []*ledger.Give
-
-	countAt time.Duration
+	aheadAt time.Duration
+	stirred []int // the satellites with new orders, which have yet to be looked at
+	short   bool  // one of those will run short
+	busy    []int // if so, the satellites that have yet to be guessed at
+	guesses lending.Wants
+	topUps  []*ledger.Give
 
 	returnAt time.Duration
 	loans    []escrow.Slot // that have yet to be looked at
@@ -57,7 +52,6 @@ func (g *background) tick(s *step, b *broker) {
 		g.borrowForQueue(s, b)
 		g.lookAhead(s, b)
 		g.returnLoans(s, b)
-		g.countFloors(s)
 	}
 }
 
@@ -68,9 +62,6 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 		}
 		g.queueLeft = queuedAtOnce
 		maps.DeleteFunc(g.queued, func(_ uint64, w *waiter) bool { return !w.waits(s.Ledger) })
-		for _, o := range s.Ledger.QueuedUrgent() {
-			g.takeUp(s, b, o)
-		}
 	}
 	if s.again(); len(b.todo) > 0 {
 		return
@@ -81,18 +72,12 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 			g.nextQueued = o.Serial
 			return
 		}
-		g.queueLeft--
-		g.takeUp(s, b, o)
+		if g.queueLeft--; g.queued[o.Serial] == nil {
+			w := &waiter{serial: o.Serial, request: s.Ledger.Awaiting(o), sightings: o.Sightings, missing: o.Missing, lack: o.Lack}
+			g.queued[o.Serial], b.todo = w, append(b.todo, w)
+		}
 	}
 	g.nextQueued, g.queueLeft = 0, 0
-}
-
-// takeUp has a queued order planned, unless it is being borrowed for already.
-func (g *background) takeUp(s *step, b *broker, o *ledger.Order) {
-	if g.queued[o.Serial] == nil {
-		w := &waiter{serial: o.Serial, request: s.Ledger.Awaiting(o), sightings: o.Sightings, missing: o.Missing, lack: o.Lack}
-		g.queued[o.Serial], b.todo = w, append(b.todo, w)
-	}
 }
 
 // lookAhead fills lenders' cushions again, and asks for what the forecast lacks. It takes one satellite at a tick.
@@ -104,21 +89,25 @@ func (g *background) lookAhead(s *step, b *broker) {
 			lenders.Add(nation)
 		}
 	}
+	// The forecast sees only the ledger, so it would ask again for a guess that has yet to come.
+	settled := func(satellite int) bool {
+		return !slices.ContainsFunc(b.asks.loans[satellite], func(ln *loan) bool { return ln.kind == guess }) &&
+			!slices.ContainsFunc(b.asks.promises, func(p *promise) bool { return p.guess && p.Satellite == satellite }) &&
+			!slices.ContainsFunc(b.arrived, func(d *escrow.Deed) bool { return d.Satellite == satellite })
+	}
 	switch {
 	case len(g.stirred) > 0:
 		satellite := g.stirred[0]
-		g.topUps, g.unguessed[satellite] = append(g.topUps, s.rules.TopUps(satellite)...), true
-		g.short = g.short || !b.asks.guessing(satellite, b.arrived) && s.rules.RunsShort(satellite, lenders)
+		g.topUps = append(g.topUps, s.rules.TopUps(satellite)...)
+		g.short = g.short || settled(satellite) && s.rules.RunsShort(satellite, lenders)
 		if g.stirred = g.stirred[1:]; len(g.stirred) == 0 {
 			g.give(s, b, g.topUps)
 			if g.topUps = nil; g.short { // the asks go anyway, so they may as well speak for every satellite that is busy
 				g.short, g.busy, g.guesses = false, s.rules.Memory.Busy(s.Ledger.Now()), lending.Wants{}
-				g.busy = slices.DeleteFunc(g.busy, func(satellite int) bool { return !g.unguessed[satellite] })
 			}
 		}
 	case len(g.busy) > 0:
-		if satellite := g.busy[0]; !b.asks.guessing(satellite, b.arrived) {
-			delete(g.unguessed, satellite)
+		if satellite := g.busy[0]; settled(satellite) {
 			maps.Copy(g.guesses, s.rules.Ahead(satellite, lenders))
 		}
 		if g.busy = g.busy[1:]; len(g.busy) == 0 {
@@ -133,21 +122,6 @@ func (g *background) lookAhead(s *step, b *broker) {
 		return
 	}
 	s.again()
-}
-
-// guessing reports whether a guess at a satellite has yet to reach the ledger. Another would ask for the same again.
-func (a *asks) guessing(satellite int, arrived []*escrow.Deed) bool {
-	return slices.ContainsFunc(a.loans[satellite], func(ln *loan) bool { return ln.kind == guess }) ||
-		slices.ContainsFunc(a.promises, func(p *promise) bool { return p.guess && p.Satellite == satellite }) ||
-		slices.ContainsFunc(arrived, func(d *escrow.Deed) bool { return d.Satellite == satellite })
-}
-
-// countFloors counts one of the partners' floors.
-func (g *background) countFloors(s *step) {
-	if s.due(g.countAt) && s.rules.CountAFloor() {
-		g.countAt = s.now + time.Duration(len(s.Ledger.Charter().Satellites))*countRest
-		s.due(g.countAt)
-	}
 }
 
 // returnLoans gives back what lies unused.

@@ -37,8 +37,3 @@ func (p *pass) avoidingRaces(m *lending.Market) func(ledger.Demand, lending.Nati
 		return first, true
 	}
 }
-
-// mayRace reports whether a booking needs a lender that is contested, or is borrowing there itself.
-func (p *pass) mayRace(w *waiter, b lending.Booking) bool {
-	return !p.left.Covers(b, p.lenders(w, likely).Minus(p.contested(b)).Minus(p.supply.Borrowing(b.Slots()[0])))
-}

@@ -4,8 +4,7 @@
 // A Controller is a synchronous machine, like etcd/raft's RawNode. Its driver passes in events and the time, and
 // carries out the actions that come back (events.go). It has no clock, goroutine, lock or callback, so the node
 // and the simulator run the very same code. It keeps nothing that must survive: a new leader finds its work in the
-// ledger. It only proposes, and the ledger checks each proposal, so a mistake here breaks no guarantee. The exception is
-// holder.go, which decides when an order may be granted on a deed that has yet to be countersigned.
+// ledger. But for holder.go it can break no promise, since it only proposes, and the ledger checks each proposal.
 //
 // An order that waits passes through these files:
 //   - foresee.go may ask for its loans while it is still being committed.
@@ -15,11 +14,10 @@
 //   - asks.go merges what the bookings lack into one ask for each lender.
 //   - lender.go answers at the other end, and pleader.go has the deeds countersigned.
 //   - promises.go waits for those deeds, and collector.go gathers their countersignatures from the witnesses.
-//   - holder.go has the witnesses keep an earmark (words.go), so that the order need not wait for countersignatures.
+//   - holder.go has the witnesses keep an earmark, by words.go, so that the order need not wait for those.
 //   - settle.go proposes the deeds and the outcome, in one commit.
 //
-// Other files only save time: distance.go prefers near lenders, contested.go and fallback.go avoid races with other
-// borrowers, and rush.go and surge.go ask for many orders at once. background.go has the work that no desk waits for.
+// background.go has the work that no desk waits for.
 package control
 
 import (
@@ -133,8 +131,6 @@ type step struct {
 	past    *past
 	lastID  *ID
 	actions []Action
-
-	distances []time.Duration // by lender, as far as distance has worked them out
 }
 
 func (s *step) newID() ID {

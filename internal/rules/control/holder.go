@@ -60,7 +60,7 @@ func newHolder(nations int) holder {
 }
 
 func (s *step) overdueFrom(lender int) time.Duration {
-	return s.now + promiseWithin + 4*s.distance(lender)
+	return s.now + promiseWithin + 4*s.Partners[lender].RoundTrip
 }
 
 // yesesNeeded is one more than a quorum, so that a promised deed still gets its own if a witness is then lost.

@@ -208,9 +208,6 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 	case !want.lendable:
 		return &msg.Spare{Spent: true, Refused: true}
 	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):
-		if !atFloor && want.floorRoom != nil {
-			headroom = s.Ledger.Headroom(want.slot, borrower, want.floorRoom)
-		}
 		spare = s.rules.Spare(want.slot, b.reserved(s.Ledger, want.slot, borrower, false), headroom)
 		if spare.Spent = want.spent || atFloor; !atFloor {
 			spare.FloorRoom = want.floorRoom

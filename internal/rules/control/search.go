@@ -14,7 +14,9 @@ const (
 	// A place may be seen thousands of times within the horizon. A search picks up to pickedSightings of those,
 	// since other orders may get to the first ones first.
 	pickedSightings = 64
-	searchesAtOnce  = 32
+	// sightingsAtATick bounds those that one tick judges.
+	sightingsAtATick = 512
+	searchesAtOnce   = 32
 )
 
 // A prospect is what a sighting offers an order. A higher one is nearer to a grant.
@@ -68,7 +70,6 @@ type search struct {
 	within escrow.Run
 	sight  ID // under way, if any
 	limit  int
-	enough int // to pick
 	found  []*ledger.Sighting
 	judged int // of those
 
@@ -105,12 +106,12 @@ func (ss *searches) failed(id ID) {
 }
 
 // nextLimit grows fast, since each look at the sky begins again from the start.
-func (s *search) nextLimit() int { return max(3*s.limit, s.enough) }
+func (s *search) nextLimit() int { return max(3*s.limit, pickedSightings) }
 
 // tick advances the searches in turn, and returns the orders that have their sightings now. A tick waits for the ledger and
 // reads the mirror afresh, so one that served only one search could not keep up with a crisis.
 func (ss *searches) tick(p *pass) (done []*waiter) {
-	for inTime := p.allowance(); inTime(); {
+	for left := sightingsAtATick; left > 0; {
 		ss.begin(p)
 		i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
 		if i < 0 {
@@ -118,7 +119,7 @@ func (ss *searches) tick(p *pass) (done []*waiter) {
 		}
 		s := ss.active[i]
 		p.again()
-		p.placings += 1 + min(max(len(s.found)-s.judged, 0), pickedSightings)
+		left -= 1 + min(max(len(s.found)-s.judged, 0), pickedSightings)
 		if ss.active = slices.Delete(ss.active, i, i+1); s.advance(p) {
 			done = append(done, ss.finish(p, s))
 		} else {
@@ -132,7 +133,7 @@ func (ss *searches) tick(p *pass) (done []*waiter) {
 func (ss *searches) begin(p *pass) {
 	start := func(list *[]*waiter) {
 		w := (*list)[0]
-		s := &search{waiter: w, began: p.now, enough: w.wanted(), within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
+		s := &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
 		if w.all != nil && p.Ledger.Place(w.request, w.all).Satellite >= 0 { // or else only the sky can say if it is dark
 			s.found, s.limit, w.all = w.all, ledger.FewSightings, nil
 		}
@@ -186,11 +187,11 @@ func (s *search) advance(p *pass) bool {
 	}
 	s.judged += len(some)
 	switch {
-	case s.best == s.ideal() && len(s.picked) == s.enough:
+	case s.best == s.ideal() && len(s.picked) == pickedSightings:
 		return true
 	case s.judged < len(s.found):
 		return false
-	case s.best == s.ideal() && len(s.picked) > s.enough-pickedSightings || len(s.found) < s.limit:
+	case s.best == s.ideal() || len(s.found) < s.limit:
 		return true
 	}
 	s.sight = p.newID()
@@ -209,11 +210,10 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	}
 	prospect := min(room(placed), s.ideal())
 	// It takes a while to tell whether anyone could lend, so that is done only where it matters.
-	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < s.enough) {
-		prospect = p.loanProspect(s.waiter, hoped, placed, s.best)
+	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
+		prospect = p.loanProspect(s.waiter, hoped, placed, s.best < silentLender)
 	}
-	// Nobody's answer would open a lane.
-	if max(prospect, s.best) == hopeless && placed.Reason != msg.Reason_BEHIND_LANE && len(s.doubtful) < ledger.FewSightings && p.Ledger.MissingFor(s.request, one) != nil {
+	if max(prospect, s.best) == hopeless && len(s.doubtful) < ledger.FewSightings && p.Ledger.MissingFor(s.request, one) != nil {
 		s.doubtful = append(s.doubtful, sighting)
 	}
 	switch same := prospect == s.best; {
@@ -222,29 +222,23 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 			s.passed = append(s.passed, s.picked[:min(len(s.picked), ledger.FewSightings)]...)
 		}
 		s.best, s.nearest, s.picked = prospect, placed, one
-	case same && prospect >= lendable && len(s.picked) < s.enough, same && len(s.picked) < ledger.FewSightings && !s.nearest.Beats(placed):
+	case same && prospect >= lendable && len(s.picked) < pickedSightings, same && len(s.picked) < ledger.FewSightings && !s.nearest.Beats(placed):
 		s.picked = append(s.picked, sighting)
 	}
 }
 
-// loanProspect judges a placement that lacks only quota, as closely as matters beside the best prospect so far. Once one
-// sighting is sure to be lendable, the rest are only to fall back on, and a screen will do.
-func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Placement, best prospect) prospect {
-	chances, lenders, ok := placed.Shortfalls(w.request), expected, false
+// loanProspect judges a placement that lacks only quota. It looks for silent lenders only if asked to.
+func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Placement, withSilent bool) prospect {
+	chances, lenders := placed.Shortfalls(w.request), expected
 	if w.request.Queue {
 		lenders = askable
 	}
-	if best >= lendable {
-		ok = slices.ContainsFunc(chances, func(d ledger.Demand) bool { return hoped.MayFind(d, p.lenders(w, lenders)) })
-	} else {
-		_, ok = p.find(hoped, w, chances, lenders)
-	}
-	if ok && !w.request.OnSatellite && p.Ledger.Silent(placed.Satellite) {
+	if _, ok := p.find(hoped, w, chances, lenders); ok && !w.request.OnSatellite && p.Ledger.Silent(placed.Satellite) {
 		return lendableButSilent
 	} else if ok {
 		return lendable
 	}
-	if best < silentLender {
+	if withSilent {
 		if _, ok := p.find(hoped, w, chances, anybody); ok {
 			return silentLender
 		}

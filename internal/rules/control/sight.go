@@ -55,32 +55,24 @@ func (w *waiter) ideal() prospect {
 
 // steepen leaves an order that wants the best angle with only the first of its ranked sightings that can still be
 // booked. The rest of the planning then needs to know no angles. If none can, it has them all.
-// It reports false if the order should wait, since a steeper sighting needs a lender that will be Up or Down in a moment.
-func (p *pass) steepen(w *waiter) (chosen bool) {
+func (p *pass) steepen(w *waiter) {
 	r := w.request
 	if !r.Image.GetBestAngle() {
-		return true
+		return
 	}
 	if w.ranked == nil {
 		w.ranked = w.sightings
 	}
-	w.sightings, w.untried = w.ranked, nil
-	inDoubt := w.turn != 0 && p.lenders(w, expected) != p.lenders(w, askable)
+	w.sightings = w.ranked
 	for i, sighting := range w.ranked {
 		satellite, one := int(sighting.Satellite), w.ranked[i:i+1:i+1]
 		if p.review(satellite); !r.OnSatellite && p.Ledger.Silent(satellite) {
 			continue
 		}
-		chances := p.behindBookings(chancesOf(p.Ledger, r, one, p.Ledger.Place(r, one)))
-		if _, ok := p.find(p.left, w, chances, askable); ok {
-			w.sightings, w.untried, w.prospect = one, w.ranked[i:], lendable
-			return true
-		}
-		if inDoubt {
-			if _, soon := p.find(p.left, w, chances, expected); soon {
-				return false
-			}
+		chances := chancesOf(p.Ledger, r, one, p.Ledger.Place(r, one))
+		if _, ok := p.find(p.left, w, p.behindBookings(chances), askable); ok {
+			w.sightings, w.prospect = one, lendable
+			return
 		}
 	}
-	return true
 }

@@ -11,15 +11,10 @@ import (
 // An order that has waited for soonerWithin asks for no loan that it can do without.
 const soonerWithin = 50 * time.Millisecond
 
-// delayedAt reports whether an order should look for an earlier window than one with some start.
-func (w *waiter) delayedAt(start int64) bool {
-	return w.movesLane() && w.turnedDown == 0 && start >= w.delayedFrom
-}
-
 // sooner returns an earlier window on a loan, for an order whose window on what the nation holds is delayed. The
 // order can do without the loan, so it waits for only one, from lenders that are likely to give it.
 func (p *pass) sooner(w *waiter, held lending.Booking, chances []ledger.Demand) lending.Booking {
-	if !w.delayedAt(held.Window.Start) {
+	if !w.movesLane() || w.turnedDown > 0 || held.Window.Start < w.delayedFrom {
 		return held
 	}
 	chances = p.behindBookings(chances)
@@ -32,7 +27,7 @@ func (p *pass) sooner(w *waiter, held lending.Booking, chances []ledger.Demand) 
 		lenders = nobody
 	}
 	b, ok := p.find(p.left, w, chances, lenders)
-	if !ok || p.mayRace(w, b) || p.Ledger.RestsOnGift(w.request, b.Satellite, b.Window) && !p.Ledger.RestsOnGift(w.request, held.Satellite, held.Window) {
+	if !ok || p.Ledger.RestsOnGift(w.request, b.Satellite, b.Window) && !p.Ledger.RestsOnGift(w.request, held.Satellite, held.Window) {
 		return held
 	}
 	w.optional = true

@@ -83,9 +83,7 @@ type Policy struct {
 	// In a command, 0 leaves it as it is.
 	RetentionS int64 `protobuf:"varint,4,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
 	// Rises with each change. A command that gives one replaces only that revision.
-	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Whether an order that doesn't say is acknowledged in its turn. In a command, none leaves it as it is.
-	InTurn        *bool `protobuf:"varint,780,opt,name=in_turn,json=inTurn,proto3,oneof" json:"in_turn,omitempty"`
+	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,23 +153,15 @@ func (x *Policy) GetRevision() uint64 {
 	return 0
 }
 
-func (x *Policy) GetInTurn() bool {
-	if x != nil && x.InTurn != nil {
-		return *x.InTurn
-	}
-	return false
-}
-
 type Token struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role           Token_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=boreal.ledger.Token_Role" json:"role,omitempty"`
-	Hash           []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret
-	Created        int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
-	Revoked        bool                   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	CancelsOnlyOwn bool                   `protobuf:"varint,800,opt,name=cancels_only_own,json=cancelsOnlyOwn,proto3" json:"cancels_only_own,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role          Token_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=boreal.ledger.Token_Role" json:"role,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret
+	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
+	Revoked       bool                   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -235,13 +225,6 @@ func (x *Token) GetCreated() int64 {
 func (x *Token) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
-	}
-	return false
-}
-
-func (x *Token) GetCancelsOnlyOwn() bool {
-	if x != nil {
-		return x.CancelsOnlyOwn
 	}
 	return false
 }
@@ -335,24 +318,20 @@ var File_internal_rules_ledger_admin_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xf3\x01\n" +
+	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xc8\x01\n" +
 	"\x06Policy\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
 	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\x12\x1f\n" +
 	"\vretention_s\x18\x04 \x01(\x03R\n" +
 	"retentionS\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1d\n" +
-	"\ain_turn\x18\x8c\x06 \x01(\bH\x00R\x06inTurn\x88\x01\x01B\n" +
-	"\n" +
-	"\b_in_turn\"\xe9\x01\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"\xbe\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
 	"\acreated\x18\x04 \x01(\x03R\acreated\x12\x18\n" +
-	"\arevoked\x18\x05 \x01(\bR\arevoked\x12)\n" +
-	"\x10cancels_only_own\x18\xa0\x06 \x01(\bR\x0ecancelsOnlyOwn\"*\n" +
+	"\arevoked\x18\x05 \x01(\bR\arevoked\"*\n" +
 	"\x04Role\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04TASK\x10\x01\x12\x0e\n" +
@@ -401,7 +380,6 @@ func file_internal_rules_ledger_admin_proto_init() {
 	if File_internal_rules_ledger_admin_proto != nil {
 		return
 	}
-	file_internal_rules_ledger_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

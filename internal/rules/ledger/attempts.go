@@ -13,14 +13,9 @@ import (
 
 // SameOrder reports whether two requests differ in nothing but their attempts.
 func (r *Request) SameOrder(other *Request) bool {
-	inTurn := func(r *Request) bool { return r.Acknowledge == Request_IN_TURN }
-	leftOut := func(r *Request) bool { return r.Acknowledge == Request_UNSTATED || r.ByPolicy }
-	if inTurn(r) != inTurn(other) && !(leftOut(r) && leftOut(other)) { // the policy may change between a request and its retry
-		return false
-	}
-	if r.Attempt != other.Attempt || r.Acknowledge != other.Acknowledge || r.ByPolicy != other.ByPolicy {
-		r = r.clone()
-		r.Attempt, r.Acknowledge, r.ByPolicy = other.Attempt, other.Acknowledge, other.ByPolicy
+	if r.Attempt != other.Attempt {
+		r = decode(msg.Encode(r), new(Request))
+		r.Attempt = other.Attempt
 	}
 	return bytes.Equal(msg.Encode(r), msg.Encode(other))
 }
@@ -55,19 +50,4 @@ func (l *Ledger) newOrder(r *Request) *Order {
 	l.totals.Orders++
 	l.store.Set(nameKey(idPrefix, r.Id), binary.AppendUvarint(nil, l.totals.Orders))
 	return &Order{Serial: l.totals.Orders, Request: r}
-}
-
-// holdsUp says how a request that has waited bears on the rest of its desk's batch: it still waits, or it was
-// released without an answer. If it has one, or is nil, the result is empty.
-func (l *Ledger) holdsUp(r *Request) Result {
-	if r == nil {
-		return Result{}
-	}
-	if w := l.waitlist.byID[r.Id]; w != nil {
-		return Result{Waits: w.Turn}
-	}
-	if !l.archive().Find(r.Id).Answers(r) {
-		return Result{Err: fmt.Errorf("%w, since one before it in its batch was not", ErrUndecided)}
-	}
-	return Result{}
 }

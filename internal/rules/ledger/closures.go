@@ -158,7 +158,7 @@ func (l *Ledger) close(c *Close, by string) error {
 	}
 	standing = append(standing, added)
 	slices.SortStableFunc(standing, func(a, b *msg.Closure) int { return cmp.Compare(a.Start, b.Start) })
-	l.announceClosures(&msg.Closures{Kind: c.Kind, Subject: c.Subject, Version: l.Revision(), Closures: standing})
+	l.announceClosures(&msg.Closures{Kind: c.Kind, Subject: c.Subject, Version: l.Version(), Closures: standing})
 	until := "it is opened"
 	if c.End != 0 {
 		until = stamp(c.End)
@@ -175,7 +175,7 @@ func (l *Ledger) reopen(r *Reopen, by string) error {
 	had := l.closures.after(k, l.Now())
 	left := slices.DeleteFunc(slices.Clone(had), func(c *msg.Closure) bool { return r.At == 0 || c.Start <= r.At && r.At < c.End })
 	if len(left) < len(had) {
-		l.announceClosures(&msg.Closures{Kind: r.Kind, Subject: r.Subject, Version: l.Revision(), Closures: left})
+		l.announceClosures(&msg.Closures{Kind: r.Kind, Subject: r.Subject, Version: l.Version(), Closures: left})
 		l.note(by, closureWords[k.kind], "lifted %d of the %d on %s", len(had)-len(left), len(had), k.name(l.charter))
 	}
 	return nil
@@ -223,10 +223,8 @@ func (l *Ledger) setClosures(nation int, list *msg.Closures) {
 		if l.heedBlackouts(&l.lanes[k.subject]); nation == l.self {
 			l.touch(&l.lanes[k.subject])
 		}
-	default:
-		if l.contactsChanged(); nation == l.self {
-			l.totals.OwnReplans++
-		}
+	case nation == l.self:
+		l.totals.OwnReplans++
 	}
 }
 

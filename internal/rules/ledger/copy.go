@@ -53,7 +53,7 @@ func (c *copier) noteToken(t *Token) {
 func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 	var serials []uint64
 	for _, o := range changed {
-		if !o.sealed() || o.Cancelling || o.justNumbered() {
+		if !o.sealed() || o.Cancelling || o.History[len(o.History)-1].Acknowledges() {
 			serials = append(serials, o.Filed())
 		} else if o.State == msg.State_SEALED {
 			c.changes() // a ledger from before the sealing could cancel or expire an order that is on board
@@ -65,12 +65,6 @@ func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 		ChangeLog(int(totals.Nation)).Append(s, msg.Encode(entry))
 		c.pending, serials = nil, serials[n:]
 	}
-}
-
-// justNumbered reports whether an order's last step gave it a lane number, its first or a new one.
-func (o *Order) justNumbered() bool {
-	last := o.History[len(o.History)-1]
-	return last.Acknowledges() || last.Kind == Event_PASSED
 }
 
 func (c *copier) noteProgress(s store.Store, said *CopyProgress) {
@@ -141,11 +135,6 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 				piece.Orders, enoughBytes = append(piece.Orders, o), enoughBytes-o.SizeVT()
 			}
 		}
-		for _, serial := range changes.Campaigns {
-			if c := a.Campaigns().Copy(serial); c != nil {
-				piece.Campaigns, enoughBytes = append(piece.Campaigns, c), enoughBytes-c.SizeVT()
-			}
-		}
 		for _, hour := range changes.Timetables {
 			if t := a.Timetable(nation, hour); t != nil {
 				piece.Timetables, enoughBytes = append(piece.Timetables, t), enoughBytes-t.SizeVT()
@@ -181,7 +170,6 @@ func (l *Ledger) takeRecords(piece *Records) {
 		l.totals.ScheduledTo = l.firstUnscheduled(l.totals.ScheduledTo)
 	}
 	l.restoreFlight(piece)
-	l.restoreCampaigns(piece)
 	for _, vote := range piece.Votes {
 		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts
 			l.copier.noteVote(vote)

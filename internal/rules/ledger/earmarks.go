@@ -29,7 +29,7 @@ const (
 	// MaxPromised bounds the deeds that an earmark lets pass, and those that a yes lists.
 	MaxPromised = 16
 	// maxWordEarmarks leaves room for those that a borrower's former leaders have left to it.
-	maxWordEarmarks = 2 * MaxEarmarks * charter.MostWitnessed
+	maxWordEarmarks = 2 * MaxEarmarks * charter.MostWitnesses
 	// MaxWordBytes bounds a word, and its answer.
 	MaxWordBytes = maxWordEarmarks * (MaxPromised + 2) * 48
 	// earmarkBytes is what the beginning of one adds to the log of changes. A borrower may add loanBytesADay of that.
@@ -164,14 +164,6 @@ func (l *Ledger) IsNews(word *msg.Word) bool {
 	last := l.earmarks.byBorrower[word.Borrower].GetWord()
 	return word.Id.Voice == voice &&
 		(last.GetVoice() != voice || cmp.Or(cmp.Compare(word.Id.Epoch, last.GetEpoch()), cmp.Compare(word.Id.Number, last.GetNumber())) > 0)
-}
-
-// OnlyReleases reports whether all that a word asks for stands already, so that no order of its borrower's waits for it.
-func (l *Ledger) OnlyReleases(word *msg.Word) bool {
-	return !slices.ContainsFunc(word.Earmarks, func(e *msg.Earmark) bool {
-		h, stands := l.earmarks.bySource[sourceOf(e)]
-		return !stands || h.borrower != int(word.Borrower) || !bytes.Equal(msg.Encode(h.Earmark), msg.Encode(e))
-	}) && len(word.Earmarks) < len(l.earmarks.byBorrower[word.Borrower].GetEarmarks())
 }
 
 // takeWord replaces a borrower's earmarks by those of its word, as far as they stand already or may begin.

@@ -23,8 +23,3 @@ func HasRoomForALoan(l *Ledger, r *Request, start int64) bool {
 	last, until := l.lastContact(ln, start)
 	return !l.crowded(ln, last, until) && l.provable(ln, last, until, escrow.Run{Start: start, End: start}, r.Budget(), l.leastDeedBytes(), new(effort))
 }
-
-// PutTimetable writes a nation's timetable straight to a store, since hearing thousands takes long.
-func PutTimetable(s store.Store, nation int, t *msg.Timetable) {
-	s.Set(key(timetablePrefix, uint64(t.Hour), uint64(nation)), msg.Encode(t))
-}

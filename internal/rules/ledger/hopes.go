@@ -28,7 +28,7 @@ const (
 	restartLeadS = 2 * escrow.HourS
 )
 
-// noteHeardStations follows a probe.
+// noteHeardStations follows a survey.
 func (l *Ledger) noteHeardStations() {
 	heard := &l.totals.StationsHeardAt
 	for i, station := range l.charter.StationsInService() {

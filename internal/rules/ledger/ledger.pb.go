@@ -10,7 +10,6 @@
 package ledger
 
 import (
-	campaign "accord.example/boreal/internal/rules/campaign"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -190,9 +189,6 @@ type Command struct {
 	//	*Command_Say
 	//	*Command_Recover
 	//	*Command_Resight
-	//	*Command_StartCampaign
-	//	*Command_CancelCampaign
-	//	*Command_TendCampaign
 	//	*Command_Close
 	//	*Command_Reopen
 	//	*Command_LoadOrbits
@@ -206,7 +202,6 @@ type Command struct {
 	//	*Command_Admit
 	//	*Command_Decide
 	//	*Command_Restate
-	//	*Command_Together
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -481,33 +476,6 @@ func (x *Command) GetResight() *Resight {
 	return nil
 }
 
-func (x *Command) GetStartCampaign() *campaign.Start {
-	if x != nil {
-		if x, ok := x.Does.(*Command_StartCampaign); ok {
-			return x.StartCampaign
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetCancelCampaign() string {
-	if x != nil {
-		if x, ok := x.Does.(*Command_CancelCampaign); ok {
-			return x.CancelCampaign
-		}
-	}
-	return ""
-}
-
-func (x *Command) GetTendCampaign() uint64 {
-	if x != nil {
-		if x, ok := x.Does.(*Command_TendCampaign); ok {
-			return x.TendCampaign
-		}
-	}
-	return 0
-}
-
 func (x *Command) GetClose() *Close {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Close); ok {
@@ -625,15 +593,6 @@ func (x *Command) GetRestate() *Restate {
 	return nil
 }
 
-func (x *Command) GetTogether() *Together {
-	if x != nil {
-		if x, ok := x.Does.(*Command_Together); ok {
-			return x.Together
-		}
-	}
-	return nil
-}
-
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -740,18 +699,6 @@ type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
 
-type Command_StartCampaign struct {
-	StartCampaign *campaign.Start `protobuf:"bytes,800,opt,name=start_campaign,json=startCampaign,proto3,oneof"`
-}
-
-type Command_CancelCampaign struct {
-	CancelCampaign string `protobuf:"bytes,801,opt,name=cancel_campaign,json=cancelCampaign,proto3,oneof"` // its id
-}
-
-type Command_TendCampaign struct {
-	TendCampaign uint64 `protobuf:"varint,802,opt,name=tend_campaign,json=tendCampaign,proto3,oneof"` // its serial
-}
-
 type Command_Close struct {
 	Close *Close `protobuf:"bytes,620,opt,name=close,proto3,oneof"`
 }
@@ -804,10 +751,6 @@ type Command_Restate struct {
 	Restate *Restate `protobuf:"bytes,312,opt,name=restate,proto3,oneof"`
 }
 
-type Command_Together struct {
-	Together *Together `protobuf:"bytes,780,opt,name=together,proto3,oneof"`
-}
-
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -858,12 +801,6 @@ func (*Command_Recover) isCommand_Does() {}
 
 func (*Command_Resight) isCommand_Does() {}
 
-func (*Command_StartCampaign) isCommand_Does() {}
-
-func (*Command_CancelCampaign) isCommand_Does() {}
-
-func (*Command_TendCampaign) isCommand_Does() {}
-
 func (*Command_Close) isCommand_Does() {}
 
 func (*Command_Reopen) isCommand_Does() {}
@@ -889,8 +826,6 @@ func (*Command_Admit) isCommand_Does() {}
 func (*Command_Decide) isCommand_Does() {}
 
 func (*Command_Restate) isCommand_Does() {}
-
-func (*Command_Together) isCommand_Does() {}
 
 // A Say is the heads of the nation's logs that a partner's replica held when it first called after a change of voice.
 type Say struct {
@@ -1018,7 +953,7 @@ func (x *SetTime) GetWhy() string {
 type Tick struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	NoticeS     int64                  `protobuf:"varint,1,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"` // how long a segment may need to reach a station
-	Probed      bool                   `protobuf:"varint,2,opt,name=probed,proto3" json:"probed,omitempty"`                  // whether unreachable is known
+	Surveyed    bool                   `protobuf:"varint,2,opt,name=surveyed,proto3" json:"surveyed,omitempty"`              // whether unreachable is known
 	Unreachable []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Sealings    []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
 	Passes      []*PassOutcome         `protobuf:"bytes,400,rep,name=passes,proto3" json:"passes,omitempty"`   // likewise
@@ -1029,7 +964,7 @@ type Tick struct {
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
 	LastStarts  []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
-	OldStations []int32       `protobuf:"varint,620,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"` // those that can fly no added satellite, if there is one; only if probed
+	OldStations []int32       `protobuf:"varint,620,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"` // those that can fly no added satellite, if there is one; only if surveyed
 	Copy        *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The satellites, in order, whose segments could not be sent again for some seconds, however urgently.
 	Backlogged    []int32 `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`
@@ -1074,9 +1009,9 @@ func (x *Tick) GetNoticeS() int64 {
 	return 0
 }
 
-func (x *Tick) GetProbed() bool {
+func (x *Tick) GetSurveyed() bool {
 	if x != nil {
-		return x.Probed
+		return x.Surveyed
 	}
 	return false
 }
@@ -1375,7 +1310,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1388,7 +1323,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
 	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xb8\x10\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xea\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1417,10 +1352,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
 	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
-	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x12@\n" +
-	"\x0estart_campaign\x18\xa0\x06 \x01(\v2\x16.boreal.campaign.StartH\x00R\rstartCampaign\x12*\n" +
-	"\x0fcancel_campaign\x18\xa1\x06 \x01(\tH\x00R\x0ecancelCampaign\x12&\n" +
-	"\rtend_campaign\x18\xa2\x06 \x01(\x04H\x00R\ftendCampaign\x12-\n" +
+	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x12-\n" +
 	"\x05close\x18\xec\x04 \x01(\v2\x14.boreal.ledger.CloseH\x00R\x05close\x120\n" +
 	"\x06reopen\x18\xed\x04 \x01(\v2\x15.boreal.ledger.ReopenH\x00R\x06reopen\x12=\n" +
 	"\vload_orbits\x18\xee\x04 \x01(\v2\x19.boreal.ledger.LoadOrbitsH\x00R\n" +
@@ -1434,8 +1366,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
 	"\x05admit\x18\xb6\x02 \x01(\v2\x14.boreal.ledger.AdmitH\x00R\x05admit\x120\n" +
 	"\x06decide\x18\xb7\x02 \x01(\v2\x15.boreal.ledger.DecideH\x00R\x06decide\x123\n" +
-	"\arestate\x18\xb8\x02 \x01(\v2\x16.boreal.ledger.RestateH\x00R\arestate\x126\n" +
-	"\btogether\x18\x8c\x06 \x01(\v2\x17.boreal.ledger.TogetherH\x00R\btogetherB\x06\n" +
+	"\arestate\x18\xb8\x02 \x01(\v2\x16.boreal.ledger.RestateH\x00R\arestateB\x06\n" +
 	"\x04doesJ\x04\b\x0f\x10\x10\"]\n" +
 	"\x03Say\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
@@ -1444,10 +1375,10 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xac\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xb0\x03\n" +
 	"\x04Tick\x12\x19\n" +
-	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x16\n" +
-	"\x06probed\x18\x02 \x01(\bR\x06probed\x12 \n" +
+	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
+	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +
 	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x123\n" +
 	"\x06passes\x18\x90\x03 \x03(\v2\x1a.boreal.ledger.PassOutcomeR\x06passes\x12\x12\n" +
@@ -1518,25 +1449,23 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*msg.FleetChange)(nil),        // 21: boreal.FleetChange
 	(*Recover)(nil),                // 22: boreal.ledger.Recover
 	(*Resight)(nil),                // 23: boreal.ledger.Resight
-	(*campaign.Start)(nil),         // 24: boreal.campaign.Start
-	(*Close)(nil),                  // 25: boreal.ledger.Close
-	(*Reopen)(nil),                 // 26: boreal.ledger.Reopen
-	(*LoadOrbits)(nil),             // 27: boreal.ledger.LoadOrbits
-	(*msg.Replans)(nil),            // 28: boreal.Replans
-	(*Rechecks)(nil),               // 29: boreal.ledger.Rechecks
-	(*Witness)(nil),                // 30: boreal.ledger.Witness
-	(*msg.Word)(nil),               // 31: boreal.Word
-	(*Fetched)(nil),                // 32: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 33: boreal.ledger.Asked
-	(*Admit)(nil),                  // 34: boreal.ledger.Admit
-	(*Decide)(nil),                 // 35: boreal.ledger.Decide
-	(*Restate)(nil),                // 36: boreal.ledger.Restate
-	(*Together)(nil),               // 37: boreal.ledger.Together
-	(*PassOutcome)(nil),            // 38: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 39: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 40: boreal.Report
-	(*Pass)(nil),                   // 41: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 42: boreal.Chunk
+	(*Close)(nil),                  // 24: boreal.ledger.Close
+	(*Reopen)(nil),                 // 25: boreal.ledger.Reopen
+	(*LoadOrbits)(nil),             // 26: boreal.ledger.LoadOrbits
+	(*msg.Replans)(nil),            // 27: boreal.Replans
+	(*Rechecks)(nil),               // 28: boreal.ledger.Rechecks
+	(*Witness)(nil),                // 29: boreal.ledger.Witness
+	(*msg.Word)(nil),               // 30: boreal.Word
+	(*Fetched)(nil),                // 31: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 32: boreal.ledger.Asked
+	(*Admit)(nil),                  // 33: boreal.ledger.Admit
+	(*Decide)(nil),                 // 34: boreal.ledger.Decide
+	(*Restate)(nil),                // 35: boreal.ledger.Restate
+	(*PassOutcome)(nil),            // 36: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 37: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 38: boreal.Report
+	(*Pass)(nil),                   // 39: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 40: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1565,32 +1494,30 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	2,  // 23: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
 	22, // 24: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
 	23, // 25: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	24, // 26: boreal.ledger.Command.start_campaign:type_name -> boreal.campaign.Start
-	25, // 27: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
-	26, // 28: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
-	27, // 29: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
-	28, // 30: boreal.ledger.Command.replans:type_name -> boreal.Replans
-	29, // 31: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
-	30, // 32: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	31, // 33: boreal.ledger.Command.word:type_name -> boreal.Word
-	32, // 34: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	33, // 35: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	34, // 36: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	35, // 37: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	36, // 38: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	37, // 39: boreal.ledger.Command.together:type_name -> boreal.ledger.Together
-	14, // 40: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 41: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	38, // 42: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	39, // 43: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	40, // 44: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	41, // 45: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	42, // 46: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	24, // 26: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
+	25, // 27: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
+	26, // 28: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
+	27, // 29: boreal.ledger.Command.replans:type_name -> boreal.Replans
+	28, // 30: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
+	29, // 31: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	30, // 32: boreal.ledger.Command.word:type_name -> boreal.Word
+	31, // 33: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	32, // 34: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	33, // 35: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	34, // 36: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	35, // 37: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	14, // 38: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 39: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	36, // 40: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	37, // 41: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	38, // 42: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	39, // 43: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	40, // 44: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1632,9 +1559,6 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Say)(nil),
 		(*Command_Recover)(nil),
 		(*Command_Resight)(nil),
-		(*Command_StartCampaign)(nil),
-		(*Command_CancelCampaign)(nil),
-		(*Command_TendCampaign)(nil),
 		(*Command_Close)(nil),
 		(*Command_Reopen)(nil),
 		(*Command_LoadOrbits)(nil),
@@ -1648,7 +1572,6 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Admit)(nil),
 		(*Command_Decide)(nil),
 		(*Command_Restate)(nil),
-		(*Command_Together)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -286,7 +286,6 @@ func (l *Ledger) beginLife(mandate uint32) {
 		}
 		l.review(ln)
 	}
-	l.campaigns.BeginLife(l.store, mandate, l.Now())
 	l.clearTheWay("")
 	l.testifyAgain()
 	l.copier.changes() // so that every keeper is sent a piece, after which an old site can add none

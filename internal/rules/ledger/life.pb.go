@@ -9,7 +9,6 @@
 package ledger
 
 import (
-	campaign "accord.example/boreal/internal/rules/campaign"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -31,7 +30,6 @@ type Changes struct {
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // so that two histories differ, though they change the same serials
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Orders        []uint64               `protobuf:"varint,3,rep,packed,name=orders,proto3" json:"orders,omitempty"`
-	Campaigns     []uint64               `protobuf:"varint,800,rep,packed,name=campaigns,proto3" json:"campaigns,omitempty"`
 	Timetables    []int64                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"` // their hours
 	Votes         []*msg.Signed          `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
 	Revoked       []*Token               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
@@ -93,13 +91,6 @@ func (x *Changes) GetOrders() []uint64 {
 	return nil
 }
 
-func (x *Changes) GetCampaigns() []uint64 {
-	if x != nil {
-		return x.Campaigns
-	}
-	return nil
-}
-
 func (x *Changes) GetTimetables() []int64 {
 	if x != nil {
 		return x.Timetables
@@ -146,7 +137,6 @@ func (x *Changes) GetFleet() []*msg.Assents {
 type Records struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
-	Campaigns     []*campaign.Copy       `protobuf:"bytes,800,rep,name=campaigns,proto3" json:"campaigns,omitempty"`
 	Timetables    []*msg.Timetable       `protobuf:"bytes,2,rep,name=timetables,proto3" json:"timetables,omitempty"`
 	Votes         []*msg.Signed          `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
 	Revoked       []*Token               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`
@@ -190,13 +180,6 @@ func (*Records) Descriptor() ([]byte, []int) {
 func (x *Records) GetOrders() []*Order {
 	if x != nil {
 		return x.Orders
-	}
-	return nil
-}
-
-func (x *Records) GetCampaigns() []*campaign.Copy {
-	if x != nil {
-		return x.Campaigns
 	}
 	return nil
 }
@@ -517,12 +500,11 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xed\x02\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xce\x02\n" +
 	"\aChanges\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
-	"\x06orders\x18\x03 \x03(\x04R\x06orders\x12\x1d\n" +
-	"\tcampaigns\x18\xa0\x06 \x03(\x04R\tcampaigns\x12\x1e\n" +
+	"\x06orders\x18\x03 \x03(\x04R\x06orders\x12\x1e\n" +
 	"\n" +
 	"timetables\x18\x04 \x03(\x03R\n" +
 	"timetables\x12$\n" +
@@ -530,10 +512,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\x12-\n" +
 	"\bclosures\x18\xec\x04 \x03(\v2\x10.boreal.ClosuresR\bclosures\x122\n" +
 	"\x06orbits\x18\xed\x04 \x03(\v2\x19.boreal.ledger.OrbitInUseR\x06orbits\x12&\n" +
-	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\"\x81\x03\n" +
+	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\"\xcb\x02\n" +
 	"\aRecords\x12,\n" +
-	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x124\n" +
-	"\tcampaigns\x18\xa0\x06 \x03(\v2\x15.boreal.campaign.CopyR\tcampaigns\x121\n" +
+	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
 	"\n" +
 	"timetables\x18\x02 \x03(\v2\x11.boreal.TimetableR\n" +
 	"timetables\x12$\n" +
@@ -586,8 +567,7 @@ var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*OrbitInUse)(nil),    // 8: boreal.ledger.OrbitInUse
 	(*msg.Assents)(nil),   // 9: boreal.Assents
 	(*Order)(nil),         // 10: boreal.ledger.Order
-	(*campaign.Copy)(nil), // 11: boreal.campaign.Copy
-	(*msg.Timetable)(nil), // 12: boreal.Timetable
+	(*msg.Timetable)(nil), // 11: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	5,  // 0: boreal.ledger.Changes.votes:type_name -> boreal.Signed
@@ -596,19 +576,18 @@ var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	8,  // 3: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
 	9,  // 4: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
 	10, // 5: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
-	11, // 6: boreal.ledger.Records.campaigns:type_name -> boreal.campaign.Copy
-	12, // 7: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
-	5,  // 8: boreal.ledger.Records.votes:type_name -> boreal.Signed
-	6,  // 9: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
-	7,  // 10: boreal.ledger.Records.closures:type_name -> boreal.Closures
-	8,  // 11: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
-	9,  // 12: boreal.ledger.Records.fleet:type_name -> boreal.Assents
-	1,  // 13: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 6: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
+	5,  // 7: boreal.ledger.Records.votes:type_name -> boreal.Signed
+	6,  // 8: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
+	7,  // 9: boreal.ledger.Records.closures:type_name -> boreal.Closures
+	8,  // 10: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
+	9,  // 11: boreal.ledger.Records.fleet:type_name -> boreal.Assents
+	1,  // 12: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }

@@ -24,21 +24,12 @@ func DefaultPolicy() *Policy { return &Policy{RetentionS: 30 * dayS} }
 // may keep it.
 func (l *Ledger) Policy() *Policy { return l.totals.Policy }
 
-// complete returns a new request with the nation's default for its acknowledgment.
-func (p *Policy) complete(r *Request) *Request {
-	if r.Acknowledge == Request_UNSTATED && p.GetInTurn() {
-		r = r.clone()
-		r.Acknowledge, r.ByPolicy = Request_IN_TURN, true
-	}
-	return r
-}
-
 // Terms returns on what terms a nation lends, as it last published them.
 func (l *Ledger) Terms(nation int) *msg.Terms { return l.terms[nation] }
 
-// Reserve is the energy and storage of a slot that a nation never lends.
-func (l *Ledger) Reserve(slot escrow.Slot, nation int) charter.Budget {
-	return escrow.Scale(l.charter.DealtBudget(slot.Satellite, nation, slot.Hour), l.terms[nation].ReservePercent, 100)
+// Reserve is the energy and storage of each hour that a nation never lends.
+func (l *Ledger) Reserve(satellite, nation int) charter.Budget {
+	return escrow.Scale(l.charter.Share(satellite, nation), l.terms[nation].ReservePercent, 100)
 }
 
 // LeavingReserve cuts a loan, or the return of one, to what leaves the nation holding its reserve.
@@ -52,7 +43,7 @@ func (l *Ledger) LeavingReserve(slot escrow.Slot, gift escrow.Bundle) escrow.Bun
 	for block := range l.charter.Dealt(slot.Satellite, l.self, hour.Start, hour.End) {
 		dealtS += block.End - block.Start
 	}
-	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), l.Reserve(slot, l.self))
+	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), l.Reserve(slot.Satellite, l.self))
 	aboveS := l.book.Held(slot.Satellite, slot.Hour, l.self).Len() - dealtS*percent/100
 	return escrow.Bundle{Time: gift.Time.First(aboveS), Budget: escrow.Least(gift.Budget, above)}
 }
@@ -101,10 +92,6 @@ func (l *Ledger) setPolicy(given *Policy, by string) error {
 		ReservePercent: given.ReservePercent, RefusedPartners: given.RefusedPartners, RefusedSatellites: given.RefusedSatellites,
 		RetentionS: cmp.Or(given.RetentionS, old.RetentionS), Revision: old.Revision,
 	}
-	acknowledge := ""
-	if inTurn := cmp.Or(given.InTurn, old.InTurn); inTurn != nil && *inTurn {
-		p.InTurn, acknowledge = inTurn, ", orders acknowledged in turn"
-	}
 	if err := l.checkTerms(p.terms()); err != nil {
 		return err
 	}
@@ -117,8 +104,8 @@ func (l *Ledger) setPolicy(given *Policy, by string) error {
 		terms := p.terms()
 		l.setTerms(l.self, terms)
 		l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: terms}})
-		l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days%s",
-			p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS, acknowledge)
+		l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days",
+			p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS)
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ package ledger
 import (
 	"bytes"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -21,15 +20,10 @@ import (
 // promises has the epoch of the nation's words, and an index of the open orders that await deeds.
 type promises struct {
 	epoch    *msg.WordID
-	awaiting map[uint64]*awaiting // by serial
-	// byDigests has each of those once. A desk's plan has hundreds of orders that await the same few deeds.
-	byDigests btree.Map[string, *awaiting]
+	awaiting btree.Map[uint64, awaiting] // by serial
 }
 
-// awaiting is the orders that await one list of deeds.
 type awaiting struct {
-	digests   string // of the deeds, joined
-	serials   map[uint64]bool
 	satellite int
 	deeds     []*Awaited
 }
@@ -40,44 +34,29 @@ func (a awaiting) slot(d *Awaited) escrow.Slot {
 
 func loadPromises(r store.Reader) *promises {
 	value, _ := r.Get(key(epochPrefix))
-	return &promises{epoch: decode(value, new(msg.WordID)), awaiting: map[uint64]*awaiting{}}
-}
-
-func (p *promises) forget(serial uint64) {
-	if a := p.awaiting[serial]; a != nil {
-		delete(p.awaiting, serial)
-		if delete(a.serials, serial); len(a.serials) == 0 {
-			p.byDigests.Delete(a.digests)
-		}
-	}
+	return &promises{epoch: decode(value, new(msg.WordID))}
 }
 
 func (p *promises) index(o *Order) {
-	serial := o.Filed()
-	if p.forget(serial); len(o.Awaits) == 0 || o.State.Ended() {
-		return
+	if len(o.Awaits) > 0 && !o.State.Ended() {
+		p.awaiting.Set(o.Filed(), awaiting{int(o.Satellite), o.Awaits})
+	} else {
+		p.awaiting.Delete(o.Filed())
 	}
-	var digests []byte
-	for _, d := range o.Awaits {
-		digests = append(digests, d.Digest...)
-	}
-	a, known := p.byDigests.Get(string(digests))
-	if !known {
-		a = &awaiting{string(digests), map[uint64]bool{}, int(o.Satellite), o.Awaits}
-		p.byDigests.Set(a.digests, a)
-	}
-	p.awaiting[serial], a.serials[serial] = a, true
 }
 
-func (p *promises) awaits(serial uint64) bool { return p.awaiting[serial] != nil }
+func (p *promises) awaits(serial uint64) bool {
+	_, does := p.awaiting.Get(serial)
+	return does
+}
 
-// newEpoch fences every proposal that rests on earlier yeses. It goes by the ledger's revision, which doesn't go back with the disks.
+// newEpoch fences every proposal that rests on earlier yeses. It goes by the ledger's version, which doesn't go back with the disks.
 func (l *Ledger) newEpoch() *msg.WordID {
 	if l.halted() || !l.timed {
 		return nil
 	}
 	voice, _ := l.mandates.Voice(l.self)
-	l.promises.epoch = &msg.WordID{Voice: voice, Epoch: max(l.promises.epoch.Epoch+1, l.Revision())}
+	l.promises.epoch = &msg.WordID{Voice: voice, Epoch: max(l.promises.epoch.Epoch+1, l.Version())}
 	l.store.Set(key(epochPrefix), msg.Encode(l.promises.epoch))
 	return l.promises.epoch
 }
@@ -89,17 +68,17 @@ func (l *Ledger) InEpoch(id *msg.WordID) bool {
 	return id != nil && id.Epoch == l.promises.epoch.Epoch && id.Voice == voice && !l.halted()
 }
 
-// Awaited yields the deeds that open orders await and that don't count yet. It may repeat one. The caller must not change them.
+// Awaited yields the deeds that open orders await and that don't count yet, once for each order. The caller must not change them.
 func (l *Ledger) Awaited() iter.Seq2[escrow.Slot, *Awaited] {
 	return func(yield func(escrow.Slot, *Awaited) bool) {
-		l.promises.byDigests.Scan(func(_ string, a *awaiting) bool {
+		l.promises.awaiting.Scan(func(_ uint64, a awaiting) bool {
 			return !slices.ContainsFunc(a.deeds, func(d *Awaited) bool { return !l.honours(a.slot(d), d.ID(), d.Digest) && !yield(a.slot(d), d) })
 		})
 	}
 }
 
 // OrdersOnPromises counts the open orders that await deeds.
-func (l *Ledger) OrdersOnPromises() int { return len(l.promises.awaiting) }
+func (l *Ledger) OrdersOnPromises() int { return l.promises.awaiting.Len() }
 
 // Overdrawn is how much more the nation's orders take of a slot than it holds. They await the rest.
 func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
@@ -109,7 +88,7 @@ func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
 // grantOnPromise grants a window that the nation lacks the quota for, if it would have that once some promised deeds count.
 func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Order) {
 	offer := l.outcome.offer
-	if d.Promised == nil || r.Batch != 0 || offer == nil || !l.InEpoch(offer.under) {
+	if d.Promised == nil || offer == nil || !l.InEpoch(offer.under) {
 		return nil
 	}
 	ln, needed := &l.lanes[d.Within.GetSatellite()], l.neededOf(offer, r, d)
@@ -123,20 +102,14 @@ func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Orde
 			Lender: int32(deed.ID.Giver), Hour: deed.Hour, Mandate: deed.ID.Mandate, Number: deed.ID.Number, Digest: deed.digest, Receiver: int32(deed.Receiver),
 		})
 	}
-	claim := ln.claim(escrow.Run{Start: d.Start, End: d.Start + r.DurationS})
 	forgetFree := func() {
-		for hour := range claim.Hours() {
-			ln.forgetFree(hour)
-		}
 		for _, a := range awaits {
 			ln.forgetFree(a.Hour)
 		}
 	}
 	trial.During(func() {
 		forgetFree()
-		l.narrowFree(ln, claim)
-		p := l.placeAt(r, d.Within, d.Start)
-		if forgetFree(); p.Reason == msg.Reason_NO_REASON {
+		if p := l.placeAt(r, d.Within, d.Start); p.Reason == msg.Reason_NO_REASON {
 			if r.Target != nil {
 				l.noteDemand(r, p)
 			}
@@ -149,32 +122,10 @@ func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Orde
 	return granted
 }
 
-// narrowFree has the lane's cache show only the free seconds of a claim, until its hours are forgotten. A desk's plan has
-// hundreds of orders in one hour, and to work out all of that for each took most of their commit.
-func (l *Ledger) narrowFree(ln *lane, claim escrow.Run) {
-	var free escrow.Runs
-	for t := range l.book.Tenures(ln.satellite, claim) {
-		if t.Holder == l.self {
-			free.Add(t.Run)
-		}
-	}
-	for b := range ln.before(claim.End + ln.slewS) {
-		if b.End <= claim.Start {
-			break
-		}
-		free.Remove(ln.claim(b.Run))
-	}
-	free = free.Minus(ln.closed)
-	for hour := range claim.Hours() {
-		u := ln.use(hour)
-		u.free, u.freeKnown = free.Within(escrow.Hour(hour)), true
-	}
-}
-
 // neededOf picks the promised deeds that bring a window's seconds or a budget that it lacks, and those that come before them.
 // So an order hangs on no lender that it doesn't need.
 func (l *Ledger) neededOf(offer *offer, r *Request, d *Decide) (needed []offered) {
-	ln := l.laneFor(r, int(d.Within.GetSatellite()))
+	ln := &l.lanes[d.Within.GetSatellite()]
 	claim := ln.claim(escrow.Run{Start: d.Start, End: d.Start + r.DurationS})
 	lacking, lenders := escrow.Excess(r.Budget(), l.freeBudget(ln, d.Start/escrow.HourS)), map[source]bool{}
 	for _, deed := range slices.Backward(offer.deeds) {
@@ -214,13 +165,12 @@ func (o *Order) AwaitedLenders() (lenders []int) {
 // redeemPromises ends a batch. It frees the orders whose deeds all count now.
 func (l *Ledger) redeemPromises() {
 	var freed []uint64
-	l.promises.byDigests.Scan(func(_ string, a *awaiting) bool {
+	l.promises.awaiting.Scan(func(serial uint64, a awaiting) bool {
 		if !slices.ContainsFunc(a.deeds, func(d *Awaited) bool { return !l.honours(a.slot(d), d.ID(), d.Digest) }) {
-			freed = slices.AppendSeq(freed, maps.Keys(a.serials))
+			freed = append(freed, serial)
 		}
 		return true
 	})
-	slices.Sort(freed)
 	for _, serial := range freed {
 		o := l.order(serial)
 		ln, slot := &l.lanes[o.Satellite], escrow.Slot{Satellite: int(o.Satellite), Hour: o.Start / escrow.HourS}

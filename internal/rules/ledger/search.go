@@ -17,8 +17,7 @@ type Search struct {
 	From      uint64 // as in a Listing
 	Backward  bool
 	Satellite *int
-	States    []msg.State       // nil for all
-	Also      func(*Order) bool // if it is set, the order must pass it too
+	States    []msg.State // nil for all
 	// During, if it is set, must overlap the order's window. For an order that has no window, it
 	// must overlap the range that was asked for.
 	During   *escrow.Run
@@ -127,9 +126,6 @@ func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
 				g.order = nil
 			case g.order == nil:
 				g.order = a.stored(endedPrefix, g.serial) // nil if it has been swept
-			}
-			if g.order != nil && s.Also != nil && !s.Also(g.order) {
-				g.order = nil
 			}
 			if !yield(g.serial, g.order) {
 				return

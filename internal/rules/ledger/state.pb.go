@@ -37,8 +37,8 @@ type Totals struct {
 	Records         uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
 	NoticeS         int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
 	Unreachable     []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted         []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                                          // as in the last Tick that was probed, but see doubtOldNews
-	StationsHeardAt []int64                `protobuf:"varint,340,rep,packed,name=stations_heard_at,json=stationsHeardAt,proto3" json:"stations_heard_at,omitempty"` // by station, for the nation's own: the last probe that found it reachable
+	Doubted         []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                                          // as in the last Tick that was surveyed, but see doubtOldNews
+	StationsHeardAt []int64                `protobuf:"varint,340,rep,packed,name=stations_heard_at,json=stationsHeardAt,proto3" json:"stations_heard_at,omitempty"` // by station, for the nation's own: the last survey that found it reachable
 	LastStarts      []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`                  // as in the last Tick
 	Backlogged      []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                                    // likewise
 	ScheduledTo     int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`                       // the first hour without a timetable of the nation's own
@@ -69,7 +69,7 @@ type Totals struct {
 	BootstrapKept   string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
 	AllReadFlight   bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"` // every nation has said that it reads closures, orbits and replans
 	OwnReplans      uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`            // see Ledger.OwnReplans
-	OldStations     []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`  // as in the last probe
+	OldStations     []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`  // as in the last survey
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }

@@ -107,7 +107,7 @@ func (l *Ledger) addToken(t *Token, by string) error {
 	case today >= maxTokensADay:
 		return invalid("name", "the nation has made %d tokens in the last day; try later", maxTokensADay)
 	}
-	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now(), CancelsOnlyOwn: t.CancelsOnlyOwn})
+	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now()})
 	l.note(by, "token", "made %q, with the role %s", t.Name, bytes.ToLower([]byte(t.Role.String())))
 	return nil
 }

@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
@@ -88,45 +87,4 @@ func TestARefusalAnswersEveryAttemptThatWaitedForIt(t *testing.T) {
 		t.Errorf("a late copy of an attempt that was refused got %v", late)
 	}
 	w.compareTwins()
-}
-
-func TestTheForecastHearsOfABurstOrASmallBatchButNotOfAPlan(t *testing.T) {
-	for _, c := range []struct {
-		orders, heard int
-		batch         bool
-	}{{100, 100, false}, {10, 10, true}, {100, 0, true}} {
-		w, heard := newWorld(t), 0
-		var commands []*ledger.Command
-		for i := range c.orders {
-			commands = append(commands, admitting(&ledger.Request{Id: fmt.Sprint(i), DurationS: 1}, c.batch && i > 0))
-		}
-		w.onOutcome = func(_ int, outcome *ledger.Outcome) { heard += len(outcome.Demand) }
-		if w.apply(0, commands...); heard != c.heard {
-			t.Errorf("%+v: it heard of %d", c, heard)
-		}
-	}
-}
-
-func TestATokenThatFillsTheWaitlistShutsNoOtherOut(t *testing.T) {
-	w := newWorld(t)
-	sent := 0
-	send := func(token string, orders int) (last ledger.Result) {
-		batch := &ledger.Batch{Now: w.now}
-		for range orders {
-			sent++
-			command := admitting(&ledger.Request{Id: fmt.Sprint(sent), DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1}, false)
-			command.By = token
-			batch.Commands = append(batch.Commands, command)
-		}
-		return w.commit(0, batch)[orders-1]
-	}
-	if last := send("greedy", 17_000); !errors.Is(last.Err, ledger.ErrTooManyWaiting) {
-		t.Fatalf("the flood's last order got %v", last)
-	}
-	if last := send("modest", 10); last.Waits == 0 {
-		t.Errorf("the other token's order got %v", last)
-	}
-	if last := send("greedy", 1); !errors.Is(last.Err, ledger.ErrTooManyWaiting) {
-		t.Errorf("the flood went on: %v", last)
-	}
 }

@@ -32,7 +32,7 @@ func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 		}
 		var owed []escrow.Bundle
 		for lender := range l.Charter().Nations {
-			cushion := v.cushion(lender, slot)
+			cushion := v.cushion(lender, satellite)
 			lacking := escrow.Excess(cushion, v.freeBudget(lender, slot))
 			if escrow.Covers(escrow.Scale(cushion, lackingPercent, 100), lacking) || !v.lends(self, lender, satellite) || !v.inTouch(lender) {
 				continue

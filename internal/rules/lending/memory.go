@@ -28,7 +28,6 @@ type Memory struct {
 	stirred map[int]struct{}
 	spent   map[Source]remark
 	floors  map[fleetHour]floorRemark
-	counts  floorCounts
 }
 
 type seen struct {
@@ -54,7 +53,7 @@ const (
 
 // NewMemory returns an empty memory.
 func NewMemory(c *charter.Charter) *Memory {
-	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}, floors: map[fleetHour]floorRemark{}, counts: newFloorCounts()}
+	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}, floors: map[fleetHour]floorRemark{}}
 }
 
 // Follow makes room for the satellites that a later edition of the charter has added.
@@ -70,11 +69,9 @@ func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 		clear(m.recent)
 		clear(m.spent)
 		clear(m.floors)
-		m.counts = newFloorCounts()
 	}
 	m.now = now
 	for _, d := range demand {
-		m.wantCounts(now, d)
 		recent := m.recent[d.Satellite]
 		if len(recent) >= 2*remembered {
 			recent = append(recent[:0], recent[remembered:]...)

@@ -5,8 +5,6 @@ package lending
 // its first ask. No refusal rests on it.
 
 import (
-	"slices"
-
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
@@ -39,33 +37,15 @@ func (m *Memory) NoteFloor(now int64, from Source, s *msg.Spare) {
 
 // NearFloor reports whether a lender has lately come near the floor that a slot counts towards.
 func (v View) NearFloor(from Source) bool {
-	return v.floorRoom(from) != nil
-}
-
-// floorRoom is the lesser of what the lender has said and what the nation has counted, or nil if neither is little.
-func (v View) floorRoom(from Source) []int64 {
-	m := v.Memory
-	if m == nil || len(m.floors)+len(m.counts.counted) == 0 {
-		return nil
-	}
-	said, counted := m.floors[m.fleetHour(from)], m.counts.counted[m.fleetHour(from)].room
-	if said.until <= v.Ledger.Now() {
-		return counted
-	}
-	room := slices.Clone(said.room)
-	for i := range min(len(room), len(counted)) {
-		room[i] = min(room[i], counted[i])
-	}
-	return room
+	return v.Memory != nil && len(v.Memory.floors) > 0 && v.Memory.floors[v.Memory.fleetHour(from)].until > v.Ledger.Now()
 }
 
 // likelyHeadroom returns what a lender's floor probably allows of a slot, or nil if it probably allows all.
 func (v View) likelyHeadroom(from Source) *ledger.Headroom {
-	room := v.floorRoom(from)
-	if room == nil {
+	if !v.NearFloor(from) {
 		return nil
 	}
-	return v.Ledger.GuessHeadroom(from.Lender, from.Slot, room)
+	return v.Ledger.GuessHeadroom(from.Lender, from.Slot, v.Memory.floors[v.Memory.fleetHour(from)].room)
 }
 
 // FindLikely is Find, but passes over the windows that a lender's floor would probably withhold. It may miss some others too.
@@ -85,27 +65,25 @@ func (m *Market) FindLikely(d ledger.Demand, lenders Nations) (Booking, bool) {
 	}
 }
 
-// Likely reports whether floors probably allow a booking that has yet to be taken.
-func (m *Market) Likely(b Booking, lenders Nations) bool {
-	return m.pastFloors(b, lenders) == b.Window.Start
-}
-
 // pastFloors returns a booking's start if floors probably allow it, and otherwise the next start that is worth a look.
 func (m *Market) pastFloors(b Booking, lenders Nations) int64 {
 	start := b.Window.Start
 	for i, slot := range b.Slots() {
-		if m.supply.stock(slot).headrooms == nil {
+		headrooms, need := m.supply.stock(slot).headrooms, b.Budget
+		if headrooms == nil {
 			continue
 		}
-		need := b.Budget
 		for nation, h := range m.timedPool(slot, lenders).holders {
 			if nation != m.self && !lenders.Has(nation) {
 				continue
 			}
-			if taken := h.time.Within(b.Claim()); h.guessed != nil && !h.guessed.Allows(taken) {
-				start = max(start, taken[0].End+b.SlewS)
+			has, taken := escrow.Plus(h.budget, h.cushion), h.time.Within(b.Claim())
+			if room := headrooms[nation]; room != nil && h.floor == nil { // a quote's floor is exact, and Find has kept it
+				if has = escrow.Least(has, room.Budget); !room.Allows(taken) {
+					start = max(start, taken[0].End+b.SlewS)
+				}
 			}
-			need = escrow.Excess(need, escrow.Plus(h.budget, h.likelyCushion()))
+			need = escrow.Excess(need, has)
 		}
 		if i == 0 && need != (charter.Budget{}) {
 			return escrow.Hour(slot.Hour).End
@@ -113,5 +91,3 @@ func (m *Market) pastFloors(b Booking, lenders Nations) int64 {
 	}
 	return start
 }
-
-func (h *holder) likelyCushion() charter.Budget { return escrow.Excess(h.cushion, h.withheld) }

@@ -22,7 +22,7 @@ func verify(key ed25519.PublicKey, digest, signature []byte) bool {
 	if known := slot.Load(); known != nil && *known == sum {
 		return true
 	}
-	if !verifyAfresh(key, digest, signature) {
+	if !ed25519.Verify(key, digest, signature) {
 		return false
 	}
 	slot.Store(new(sum))

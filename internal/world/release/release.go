@@ -12,13 +12,13 @@ import (
 const (
 	// Ledger is the version of a ledger's records, and of the rules that write them. It rises with any
 	// change to what a command does.
-	Ledger = 43
+	Ledger = 42
 	// OldestLedger is the first version that was released. This program migrates it, and all after it.
 	OldestLedger = 40
 
 	// Wire is the version of all that processes send each other: the services and the signed records.
 	// It rises with any new kind of call or record.
-	Wire = 13
+	Wire = 12
 	// OldestWire is the oldest version that this program works with. Version 10 is left out, because
 	// it skips the records that it doesn't know.
 	OldestWire = 11

@@ -19,15 +19,15 @@ export class Problem extends Error {
   get refilling() { return this.code === 'refilling'; }
 }
 
-async function call(path, options, read = response => response.json()) {
+async function call(path, options) {
   const secret = token.get();
   let response, body;
   try {
     response = await fetch(`/v1/${path}`, {
-      cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000), ...options,
+      ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000),
       headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json', 'Boreal-Time': Math.floor(Date.now() / 1000) },
     });
-    body = await (response.ok ? read(response) : response.json());
+    body = await response.json();
   } catch {
     throw new Problem(0, 'this replica does not answer');
   }
@@ -38,16 +38,8 @@ async function call(path, options, read = response => response.json()) {
 
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
-export const getSlowly = (path, parameters, read) => call(`${path}?${query(parameters)}`, { signal: AbortSignal.timeout(600000) }, read);
-export const download = (path, parameters) => getSlowly(path, parameters, response => response.blob());
 export const send = (method, path, body) => call(path, { method, body: JSON.stringify(body) });
 export const post = (path, body = {}) => send('POST', path, body);
-
-// refusal is for a catch: it returns a final no, and throws anything else on.
-export function refusal(problem) {
-  if (!problem.final) throw problem;
-  return problem;
-}
 
 // A page may end early, even empty, so only its next says whether there is more.
 // list returns every item, and its limit is only the size of a page. onPage sees all else that a page says.
@@ -65,8 +57,6 @@ export async function list(path, parameters, { most = Infinity, onPage } = {}) {
 
 // first returns as many items as its limit says, if there are so many.
 export const first = (path, parameters) => list(path, parameters, { most: parameters.limit });
-
-export const freshID = stem => `${stem}-${Array.from(crypto.getRandomValues(new Uint8Array(6)), byte => byte.toString(16).padStart(2, '0')).join('')}`;
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 

@@ -1,17 +1,15 @@
 // The nation's orders, newest first.
 
-import { get, poll, refusal } from './api.js';
-import { openBulk } from './bulk.js';
+import { get, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { live, remember } from './live.js';
 import { endings, followOrder, stateOf } from './order.js';
-import { badge, count, energy, place, satelliteLink, satelliteName, sentence, spaced, storage, time } from './words.js';
+import { badge, count, energy, place, satelliteLink, satelliteName, spaced, storage, time } from './words.js';
 
 export const title = 'Orders';
 
 const pageSize = 100;
 const openStates = ['queued', 'held', 'accepted', 'sealed', 'on_board'];
-const textFilters = { label: 'Label', note: 'Note', desk: 'Desk', box: 'Within' };
 
 export const satelliteChoice = (chosen, ...first) => select({ name: 'satellite' }, [...first, ...live.satellites.map((_, i) => [i, satelliteName(i)])], chosen);
 
@@ -20,14 +18,12 @@ export function open(root, parameters, signal) {
   const filters = form('tools', ({ id }) => id.trim() && watch(id.trim()),
     field('State', select({ name: 'state' }, states, parameters.state)),
     field('Satellite', satelliteChoice(parameters.satellite, ['', 'any'])),
-    Object.entries(textFilters).map(([name, label]) => field(label, h('input', { name, value: parameters[name], size: 8, placeholder: name === 'box' && 'W,S,E,N' }))),
-    field('Id', h('input', { name: 'id', autocomplete: 'off', size: 10 })), h('button', 'Find'));
-  const rows = h('div.scroll'), bulk = h('footer.bulk'), paging = h('div.tools.end'), detail = h('section.panel.order');
-  root.append(panel('list', parameters.campaign ? `Orders of ${parameters.campaign}` : 'Orders', [rows, bulk], filters, paging), detail);
+    field('Id', h('input', { name: 'id', autocomplete: 'off', size: 18 })), h('button', 'Find'));
+  const rows = h('div.scroll'), paging = h('div.tools.end'), detail = h('section.panel.order');
+  root.append(panel('list', 'Orders', rows, filters, paging), detail);
 
   let page = { items: [] }, cursor = null, chosen = parameters.order;
-  const filter = () => ({ ...Object.fromEntries(new FormData(filters)), id: null, campaign: parameters.campaign });
-  openBulk(bulk, filter, openStates);
+  const filter = () => ({ state: filters.elements.state.value, satellite: filters.elements.satellite.value });
   const keep = () => remember('orders', { ...filter(), order: chosen });
   const turnTo = next => {
     cursor = next;
@@ -37,8 +33,7 @@ export function open(root, parameters, signal) {
 
   const hurry = poll(signal, 2000, async () => {
     const asked = cursor;
-    const fresh = await get('orders', { ...filter(), newest: true, limit: pageSize, cursor }).catch(refusal);
-    if (fresh instanceof Error) return show(rows, h('p.empty.wrong', sentence(fresh.message)));
+    const fresh = await get('orders', { ...filter(), newest: true, limit: pageSize, cursor });
     if (asked === cursor) page = fresh;
     draw();
   });
@@ -61,7 +56,7 @@ export function open(root, parameters, signal) {
     h('td.id', h('button.link', { onclick: () => watch(order.id), title: order.id }, order.id)),
     h('td', stateOf(order)), h('td', satelliteLink(order.satellite)), h('td.time', order.window ? time(order.window.start) : '–'),
     h('td.number', `${order.duration_s} s`), h('td.number', energy(order.energy_j)), h('td.number', storage(order.storage_mb)), h('td.number', order.lane_number || '–'),
-    h('td.rest', order.label && badge('label', order.label), order.reason ? spaced(order.reason) : order.note ?? (order.target && place(order.target))));
+    h('td.rest', order.reason ? spaced(order.reason) : order.note ?? (order.target && place(order.target))));
 
   filters.addEventListener('change', event => event.target.name === 'id' || turnTo(null));
   // In a crisis a page goes by in a second, so it stands still once someone is in it.

@@ -1,18 +1,17 @@
 // Orders that have no answer yet. Each is sent until it has one, whichever page is open. Its id makes a repeat harmless.
 
-import { freshID, get, pause, post, token } from './api.js';
+import { get, pause, post, token } from './api.js';
 import { h } from './dom.js';
 import { now, seconds } from './live.js';
 import { satelliteName, sentence, time } from './words.js';
 
 const entries = new Set();
 
-export const newID = () => freshID('console');
-
 // send returns the order as it was saved. Without one it returns nothing, and describe says why until the next is sent.
 export async function send(request) {
   for (const entry of entries) if (entry.over) entries.delete(entry);
-  const entry = { body: { id: newID(), ...request }, secret: token.get(), trouble: null, over: false };
+  const id = `console-${Array.from(crypto.getRandomValues(new Uint8Array(6)), byte => byte.toString(16).padStart(2, '0')).join('')}`;
+  const entry = { body: { id, ...request }, secret: token.get(), trouble: null, over: false };
   entries.add(entry);
   const order = await deliver(entry);
   entry.over = true;
