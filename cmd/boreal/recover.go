@@ -26,15 +26,15 @@ This makes the key, unless the file is there, and prints the motion for a partne
 to put. It is safe to run again, and while the old site still runs.
 See "A halt" in docs/runbook.md.`,
 	}, func(ctx context.Context, d *desk, args []string) error {
-		status, err := d.Recover(ctx)
-		if err != nil {
-			return err
-		}
 		key, err := charter.LoadKey(args[0])
 		if errors.Is(err, fs.ErrNotExist) {
 			_, key = charter.NewKey()
 			err = charter.SaveKey(args[0], key)
 		}
+		if err != nil {
+			return err
+		}
+		status, err := d.Recover(ctx) // only now, since asking halts a revoked nation
 		if err != nil {
 			return err
 		}
