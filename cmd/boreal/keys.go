@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"accord.example/boreal/internal/platform/durable"
 	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -47,7 +48,7 @@ Keys already in DIR are used again, and never replaced.`,
 			return editCharter(cmd, draft, func(c *charter.Charter) error {
 				slots, err := chosenKeySlots(c, nation, satellites)
 				if err == nil {
-					err = os.MkdirAll(args[0], 0o700)
+					err = durable.MkdirAll(args[0], 0o700)
 				}
 				if err != nil {
 					return err

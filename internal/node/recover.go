@@ -148,7 +148,7 @@ func (s *partnerService) Keep(ctx context.Context, request *wire.KeepRequest) (*
 		if err := s.starts[caller.Nation].Wait(ctx); err != nil { // finding the deeds holds up orders
 			return nil, status.Error(codes.ResourceExhausted, "too many calls")
 		}
-		shown := &wire.Newest{Head: newest.GetHead(), Published: s.node.feed.Heads(caller.Nation)}
+		shown := &wire.Newest{Head: newest.GetHead(), BeyondDamage: newest.GetBeyondDamage(), Published: s.node.feed.Heads(caller.Nation)}
 		s.node.look(func(l *ledger.Ledger) { shown.Deeds = l.NewestDeeds(caller.Nation) })
 		return shown, nil
 	}

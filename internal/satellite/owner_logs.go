@@ -109,7 +109,7 @@ func (l *ownerLog) flush() error {
 	if len(l.pending) == 0 || l.err != nil {
 		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(l.path), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(l.path), 0o700); err != nil {
 		return err
 	}
 	if info, err := os.Stat(l.path); err == nil && info.Size() >= l.fileBytes {

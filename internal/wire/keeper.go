@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -68,9 +70,10 @@ type Keeper struct {
 }
 
 type shelf struct {
-	limit *rate.Limiter
-	mu    sync.Mutex
-	spool *spool.Spool // nil until it has been opened
+	limit      *rate.Limiter
+	complaints rate.Sometimes
+	mu         sync.Mutex
+	spool      *spool.Spool // nil until it has been opened
 }
 
 // NewKeeper keeps copies under a process's data folder.
@@ -78,7 +81,7 @@ func NewKeeper(endpoint *Endpoint, dataDir string) *Keeper {
 	return &Keeper{endpoint: endpoint, dir: filepath.Join(dataDir, "copies"), shelves: map[int]*shelf{}}
 }
 
-// with lends the caller's spool, once the caller may move some more bytes.
+// with lends the caller's spool, once the caller may move some more bytes. A failure of the spool has the code DataLoss.
 func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool) error) (err error) {
 	const callBytes = 8 << 10
 	caller, ok := Caller(ctx)
@@ -88,7 +91,7 @@ func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool)
 	}
 	k.mu.Lock()
 	if k.shelves[caller.Nation] == nil {
-		k.shelves[caller.Nation] = &shelf{limit: rate.NewLimiter(copyBytesS, copyBytesS)}
+		k.shelves[caller.Nation] = &shelf{limit: rate.NewLimiter(copyBytesS, copyBytesS), complaints: rate.Sometimes{Interval: time.Minute}}
 	}
 	s := k.shelves[caller.Nation]
 	k.mu.Unlock()
@@ -100,23 +103,29 @@ func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool)
 	if s.spool == nil { // stations may share a data folder
 		s.spool, err = spool.Open(filepath.Join(k.dir, fmt.Sprintf("nation-%d-at-%d", caller.Nation, self.Index)), CopyRoomBytes)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = use(s.spool)
 	}
-	return use(s.spool)
+	if err != nil {
+		s.complaints.Do(func() {
+			slog.Error("a nation's copy can't be kept or read here", "nation", caller.Nation, "error", err)
+		})
+		return status.Error(codes.DataLoss, err.Error())
+	}
+	return nil
 }
 
-// Keep serves the method of that name.
+// Keep serves the method of that name. The head that it answers with is on the disk.
 func (k *Keeper) Keep(ctx context.Context, request *KeepRequest) (*Newest, error) {
-	last := new(Piece)
+	last, beyond := new(Piece), new(Piece)
 	err := k.with(ctx, request.SizeVT(), func(s *spool.Spool) error {
 		if err := last.UnmarshalVT(s.Last()); err != nil || request.Piece == nil || !bytes.Equal(request.Follows, last.Head.GetSignature()) {
-			return err
+			return errors.Join(err, beyond.UnmarshalVT(s.Beyond()))
 		}
 		last = request.Piece
 		return s.Append(msg.Encode(last))
 	})
-	return &Newest{Head: last.Head}, err
+	return &Newest{Head: last.Head, BeyondDamage: beyond.Head}, err
 }
 
 // Kept serves the method of that name.

@@ -148,8 +148,9 @@ func (x *KeepRequest) GetStarting() bool {
 type Newest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Head          *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
-	Published     []*msg.Signed          `protobuf:"bytes,2,rep,name=published,proto3" json:"published,omitempty"` // from a partner: the heads that it has of the nation's two public logs
-	Deeds         []*msg.Signed          `protobuf:"bytes,700,rep,name=deeds,proto3" json:"deeds,omitempty"`       // from a partner: the newest that it has of the nation's, under each mandate
+	Published     []*msg.Signed          `protobuf:"bytes,2,rep,name=published,proto3" json:"published,omitempty"`                              // from a partner: the heads that it has of the nation's two public logs
+	Deeds         []*msg.Signed          `protobuf:"bytes,700,rep,name=deeds,proto3" json:"deeds,omitempty"`                                    // from a partner: the newest that it has of the nation's, under each mandate
+	BeyondDamage  *msg.Signed            `protobuf:"bytes,1160,opt,name=beyond_damage,json=beyondDamage,proto3" json:"beyond_damage,omitempty"` // the newest head after a damaged piece; head is then the one before that, so that the piece is sent again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +206,13 @@ func (x *Newest) GetDeeds() []*msg.Signed {
 	return nil
 }
 
+func (x *Newest) GetBeyondDamage() *msg.Signed {
+	if x != nil {
+		return x.BeyondDamage
+	}
+	return nil
+}
+
 type KeptRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"` // 0, or the last answer's
@@ -249,7 +257,7 @@ func (x *KeptRequest) GetCursor() uint64 {
 	return 0
 }
 
-// KeptPieces are oldest first. There are none at the end.
+// KeptPieces are oldest first. There are none at the end. An empty one stands for any that the keeper's disk has damaged.
 type KeptPieces struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pieces        []*Piece               `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
@@ -314,11 +322,12 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\vKeepRequest\x12(\n" +
 	"\x05piece\x18\x01 \x01(\v2\x12.boreal.wire.PieceR\x05piece\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\fR\afollows\x12\x1a\n" +
-	"\bstarting\x18\x03 \x01(\bR\bstarting\"\x81\x01\n" +
+	"\bstarting\x18\x03 \x01(\bR\bstarting\"\xb7\x01\n" +
 	"\x06Newest\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12,\n" +
 	"\tpublished\x18\x02 \x03(\v2\x0e.boreal.SignedR\tpublished\x12%\n" +
-	"\x05deeds\x18\xbc\x05 \x03(\v2\x0e.boreal.SignedR\x05deeds\"%\n" +
+	"\x05deeds\x18\xbc\x05 \x03(\v2\x0e.boreal.SignedR\x05deeds\x124\n" +
+	"\rbeyond_damage\x18\x88\t \x01(\v2\x0e.boreal.SignedR\fbeyondDamage\"%\n" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"P\n" +
 	"\n" +
@@ -353,12 +362,13 @@ var file_internal_wire_keeper_proto_depIdxs = []int32{
 	5, // 2: boreal.wire.Newest.head:type_name -> boreal.Signed
 	5, // 3: boreal.wire.Newest.published:type_name -> boreal.Signed
 	5, // 4: boreal.wire.Newest.deeds:type_name -> boreal.Signed
-	0, // 5: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 5: boreal.wire.Newest.beyond_damage:type_name -> boreal.Signed
+	0, // 6: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_keeper_proto_init() }

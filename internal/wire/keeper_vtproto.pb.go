@@ -166,6 +166,18 @@ func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeyondDamage != nil {
+		size, err := m.BeyondDamage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x48
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.Deeds) > 0 {
 		for iNdEx := len(m.Deeds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Deeds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -357,6 +369,10 @@ func (m *Newest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BeyondDamage != nil {
+		l = m.BeyondDamage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -820,6 +836,42 @@ func (m *Newest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Deeds = append(m.Deeds, &msg.Signed{})
 			if err := m.Deeds[len(m.Deeds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeyondDamage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BeyondDamage == nil {
+				m.BeyondDamage = &msg.Signed{}
+			}
+			if err := m.BeyondDamage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

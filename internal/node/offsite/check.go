@@ -146,7 +146,7 @@ func (c *Copy) askHeads(ctx context.Context, k *keeper, keeps bool, answers chan
 			newest, err := askNewest(ctx, client, true, grpc.WaitForReady(!first))
 			if code := status.Code(err); err == nil || code == codes.Unimplemented || code == codes.PermissionDenied && !keeps || ctx.Err() != nil {
 				published := newest.GetPublished()
-				last = answer{from: k, heads: append(published[:min(len(published), publicLogs)], newest.GetHead()), deeds: newest.GetDeeds()}
+				last = answer{from: k, heads: append(published[:min(len(published), publicLogs)], newest.GetHead(), newest.GetBeyondDamage()), deeds: newest.GetDeeds()}
 				return
 			}
 			if first {

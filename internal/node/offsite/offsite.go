@@ -77,8 +77,9 @@ type keeperList struct {
 type keeper struct {
 	wire.Identity
 	// As the leader last found it:
-	answers  atomic.Bool
-	position atomic.Uint64
+	answers   atomic.Bool
+	diskFails atomic.Bool // it could not store the last piece, and so doesn't count as answering
+	position  atomic.Uint64
 	// tookOurs says that it has taken a piece from this ledger since any halt. A former life can then add no more.
 	tookOurs atomic.Bool
 }

@@ -3,6 +3,8 @@ package offsite
 import (
 	"crypto/ed25519"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -131,5 +133,47 @@ func TestPiecesAreReadWhenTheirKeyIsFoundInTheNewLife(t *testing.T) {
 		r.expectLate(0)
 		r.hold(append(slices.Clip(*r.voices.Load()), mislaid)...)
 		r.expectLate(5)
+	})
+}
+
+// damageFirstPiece leaves the copy at one station, in two pieces of five orders each, and then damages the first. It returns the nation's disk.
+func (r *rig) damageFirstPiece() *store.Memory {
+	r.stops[1]()
+	r.stops[2]()
+	_, stop := r.start(r.loseDisks(5))
+	r.save(5)
+	r.pass(2 * time.Second)
+	stop()
+	r.stops[0]()
+	path := filepath.Join(r.dirs[0], "copies", "nation-0-at-0", "0000000001")
+	data, err := os.ReadFile(path)
+	r.must(err)
+	data[20]++
+	r.must(os.WriteFile(path, data, 0o600))
+	r.serve(0, func(*wire.KeptPieces) {})
+	return r.disk
+}
+
+func TestADamagedPieceHidesNoLaterOneAndItsKeeperStaysUnread(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.damageFirstPiece()
+		c, stop := r.start(store.NewMemory())
+		defer stop()
+		r.expectReadBack(5)
+		r.newLife()
+		if r.expectLate(5); !c.Wants(0) {
+			r.Error("the keeper counts as read to the end")
+		}
+	})
+}
+
+func TestAKeeperIsSentADamagedPieceAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		_, stop := r.start(r.damageFirstPiece())
+		r.pass(2 * time.Second)
+		stop()
+		_, stop = r.start(store.NewMemory())
+		defer stop()
+		r.expectReadBack(10)
 	})
 }

@@ -44,6 +44,9 @@ func (c *Copy) seal(records *ledger.Records, head *msg.Head) *wire.Piece {
 
 // open returns a piece's encoded records. It fails unless this nation sealed them.
 func (c *Copy) open(piece *wire.Piece) ([]byte, error) {
+	if len(piece.Sealed) == 0 {
+		return nil, errors.New("the keeper's disk has damaged it")
+	}
 	key, err := c.FindKey(piece.Key)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoKey, err)

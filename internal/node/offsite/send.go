@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
@@ -105,6 +108,9 @@ func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pi
 	if err != nil {
 		return err
 	}
+	if _, lost, _ := c.judge(newest.BeyondDamage); lost {
+		return c.show(ctx, newest.BeyondDamage)
+	}
 	head := newest.Head
 	position, lost, ok := c.judge(head)
 	if lost {
@@ -112,7 +118,7 @@ func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pi
 	} else if !ok {
 		return errStartOver
 	}
-	k.answers.Store(true)
+	k.answers.Store(!k.diskFails.Load())
 	pause, pieceBytes := clock.UntilBeat(sendEvery, 0), leastPieceBytes
 	if k.Role == wire.Replica && time.Since(calledAt) > answerWithin {
 		pause = partnersRest
@@ -126,10 +132,10 @@ func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pi
 		call, cancel := context.WithTimeout(ctx, pieceWithin)
 		newest, err := client.Keep(call, &wire.KeepRequest{Piece: next.Piece, Follows: head.GetSignature()})
 		cancel()
-		if err != nil {
+		if k.diskFails.Store(status.Code(err) == codes.DataLoss); err != nil {
 			return err
 		}
-		if next.Piece != nil {
+		if k.answers.Store(true); next.Piece != nil {
 			head, position = next.Head, next.through
 		}
 		if !bytes.Equal(newest.Head.GetSignature(), head.GetSignature()) {

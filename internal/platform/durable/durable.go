@@ -43,7 +43,25 @@ func Rename(from, to string) error {
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return syncFolderOf(to)
+	return SyncFolderOf(to)
+}
+
+// MkdirAll is os.MkdirAll, and also syncs the name of each folder that it makes. Otherwise a loss of power can take synced files with their folder.
+func MkdirAll(path string, mode os.FileMode) error {
+	var missing []string
+	for at := filepath.Clean(path); at != filepath.Dir(at); at = filepath.Dir(at) {
+		if _, err := os.Stat(at); errors.Is(err, os.ErrNotExist) {
+			missing = append(missing, at)
+		}
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	var err error
+	for _, made := range missing {
+		err = errors.Join(err, SyncFolderOf(made))
+	}
+	return err
 }
 
 // write syncs data under a temporary name, and only then gives it its real one.
@@ -60,11 +78,11 @@ func write(path string, data []byte, mode os.FileMode, place func(from, to strin
 	if err := place(file.Name(), path); err != nil {
 		return err
 	}
-	return syncFolderOf(path)
+	return SyncFolderOf(path)
 }
 
-// syncFolderOf is needed because a name belongs to the folder, not to the file.
-func syncFolderOf(path string) error {
+// SyncFolderOf makes a name durable, which belongs to the folder, not to the file.
+func SyncFolderOf(path string) error {
 	folder, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"accord.example/boreal/internal/platform/durable"
 )
 
 // Lines encodes entries as JSON Lines, for Commit.
@@ -40,7 +42,7 @@ type logFile struct {
 
 // openLog opens the log, and makes sure that it has all of the state's tail.
 func openLog(path string, tail map[string][]byte) (*logFile, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
@@ -55,7 +57,7 @@ func openLog(path string, tail map[string][]byte) (*logFile, error) {
 		}
 	}
 	if err == nil {
-		err = l.sync()
+		err = errors.Join(l.sync(), durable.SyncFolderOf(path))
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

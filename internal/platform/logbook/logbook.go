@@ -144,9 +144,6 @@ func (l *Logbook) rotate() error {
 	if err := durable.Rename(l.config.LogPath, EarlierPath(l.config.LogPath)); err != nil {
 		return err
 	}
-	if err := durable.Create(l.config.LogPath, nil, 0o600); err != nil {
-		return err
-	}
 	next, err := openLog(l.config.LogPath, nil)
 	if err != nil {
 		return err
@@ -203,7 +200,7 @@ func (l *Logbook) Close() (err error) {
 
 // lock keeps a second process out, for as long as the file is open.
 func lock(path string) (*os.File, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)

@@ -1,30 +1,26 @@
 // Package spool keeps the newest records of a stream in a folder of bounded size.
 //
-// A record survives the end of the process once Append returns, and a loss of power syncWithin later. One that is
-// damaged is never returned, and costs only the rest of its file.
+// A record survives a loss of power once Append returns. One that is damaged costs only itself, and Read shows where it was.
+// A read that fails is an error, and never the end.
 package spool
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
-	"time"
 
 	"accord.example/boreal/internal/platform/durable"
 )
 
 const (
 	// The room is split into this many files, and the oldest goes when the last is full.
-	files      = 16
-	syncWithin = 2 * time.Second
-	// A record comes after its length and its checksum.
-	headerBytes = 8
+	files = 16
 	// MaxRecordBytes bounds a record.
 	MaxRecordBytes = 1 << 20
 )
@@ -37,12 +33,11 @@ type Spool struct {
 	dir       string
 	fileBytes int
 
-	mu      sync.Mutex // guards the rest
-	numbers []uint64   // of the files, oldest first
-	open    *os.File   // the last of them, or nil if the next record needs a new one
-	size    int        // of its sound records
-	last    []byte
-	syncing *time.Timer // nil while all is synced
+	mu           sync.Mutex // guards the rest
+	numbers      []uint64   // of the files, oldest first
+	open         *os.File   // the last of them, or nil if the next record needs a new one
+	size         int        // of its sound records
+	last, beyond []byte     // see Last and Beyond
 }
 
 // Open reads the spool in dir, which need not exist. It holds up to roomBytes, which must be under 64 GiB.
@@ -58,53 +53,63 @@ func Open(dir string, roomBytes int) (*Spool, error) {
 		}
 	}
 	for i := len(s.numbers) - 1; i >= 0 && s.last == nil; i-- {
-		file, err := os.OpenFile(s.path(s.numbers[i]), os.O_RDWR, 0)
-		if err != nil {
-			return nil, errors.Join(err, s.Close())
-		}
-		size := 0
-		for record := readAt(file, 0); record != nil; record = readAt(file, size) {
-			s.last, size = record, size+headerBytes+len(record)
-		}
-		if s.open == nil {
-			s.open, s.size, err = file, size, file.Truncate(int64(size))
-		} else {
-			err = file.Close()
-		}
-		if err != nil {
+		if err := s.load(s.numbers[i], i == len(s.numbers)-1); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
 	}
 	return s, nil
 }
 
-func (s *Spool) path(number uint64) string { return filepath.Join(s.dir, fmt.Sprintf("%010d", number)) }
-
-// readAt returns nil if no sound record begins at the offset.
-func readAt(file *os.File, offset int) []byte {
-	var header [headerBytes]byte
-	if _, err := file.ReadAt(header[:], int64(offset)); err != nil {
-		return nil
+// load looks for the last record in one file. The newest file loses any torn end, and stays open unless it is damaged.
+func (s *Spool) load(number uint64, newest bool) error {
+	file, err := os.OpenFile(s.path(number), os.O_RDWR, 0)
+	if err != nil {
+		return err
 	}
-	size := binary.BigEndian.Uint32(header[:])
-	if size == 0 || size > MaxRecordBytes {
-		return nil
+	var beyond []byte
+	size, damaged := 0, false
+	err = walk(file, 0, func(record []byte, end int) bool {
+		switch {
+		case record == nil:
+			damaged = true
+		case damaged:
+			beyond, size = record, end
+		default:
+			s.last, size = record, end
+		}
+		return true
+	})
+	if s.beyond == nil {
+		s.beyond = beyond
 	}
-	record := make([]byte, size)
-	if _, err := file.ReadAt(record, int64(offset+headerBytes)); err != nil || crc32.ChecksumIEEE(record) != binary.BigEndian.Uint32(header[4:]) {
-		return nil
+	if err == nil && newest {
+		err = cut(file, size) // which also syncs a record whose writer was killed before it could
 	}
-	return record
+	if err != nil || !newest || beyond != nil {
+		return errors.Join(err, file.Close())
+	}
+	s.open, s.size = file, size
+	return nil
 }
 
-// Last returns the newest record, or nil. The caller must not change it.
+func cut(file *os.File, size int) error {
+	return errors.Join(file.Truncate(int64(size)), syncFile(file))
+}
+
+func (s *Spool) path(number uint64) string { return filepath.Join(s.dir, fmt.Sprintf("%010d", number)) }
+
+// Last returns the record from which the writer should go on, or nil. That is the newest, unless Open found damage: then it is the
+// one before the damage, so that the writer adds again what was lost. The caller must not change it.
 func (s *Spool) Last() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.last
 }
 
-// Append adds a record, and keeps the slice.
+// Beyond returns the newest record that Open found after damage, or nil. The caller must not change it.
+func (s *Spool) Beyond() []byte { return s.beyond }
+
+// Append adds a record, and keeps the slice. After an error the spool is as it was.
 func (s *Spool) Append(record []byte) error {
 	if len(record) == 0 || len(record) > min(MaxRecordBytes, s.fileBytes-headerBytes) {
 		return fmt.Errorf("the spool takes no record of %d bytes", len(record))
@@ -116,29 +121,21 @@ func (s *Spool) Append(record []byte) error {
 			return err
 		}
 	}
-	framed := binary.BigEndian.AppendUint32(make([]byte, 0, headerBytes+len(record)), uint32(len(record)))
-	framed = append(binary.BigEndian.AppendUint32(framed, crc32.ChecksumIEEE(record)), record...)
-	if _, err := s.open.WriteAt(framed, int64(s.size)); err != nil {
-		return err
+	framed := frame(record)
+	_, err := s.open.WriteAt(framed, int64(s.size))
+	if err == nil {
+		err = syncFile(s.open)
+	}
+	if err != nil { // the kernel may now show bytes that it will never write, and that the next Open would believe
+		return errors.Join(err, s.open.Truncate(int64(s.size)))
 	}
 	s.last, s.size = record, s.size+len(framed)
-	if s.syncing == nil {
-		s.syncing = time.AfterFunc(syncWithin, s.sync)
-	}
 	return nil
-}
-
-func (s *Spool) sync() {
-	s.mu.Lock()
-	file := s.open
-	s.syncing = nil
-	s.mu.Unlock()
-	_ = file.Sync() // one that was closed meanwhile was synced first
 }
 
 // rotate begins the next file, and first makes room for it.
 func (s *Spool) rotate() error {
-	if err := errors.Join(s.closeFile(), os.MkdirAll(s.dir, 0o700)); err != nil {
+	if err := errors.Join(s.closeFile(), durable.MkdirAll(s.dir, 0o700)); err != nil {
 		return err
 	}
 	next := uint64(1)
@@ -162,12 +159,13 @@ func (s *Spool) rotate() error {
 
 func (s *Spool) closeFile() (err error) {
 	if s.open != nil {
-		err, s.open = errors.Join(s.open.Sync(), s.open.Close()), nil
+		err, s.open = errors.Join(cut(s.open, s.size), s.open.Close()), nil
 	}
 	return err
 }
 
 // Read returns the records from a cursor on, until they come to enoughBytes, and the cursor after them. At the end there are none.
+// A nil record stands for a stretch that is damaged.
 func (s *Spool) Read(from Cursor, enoughBytes int) (records [][]byte, next Cursor, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -179,26 +177,24 @@ func (s *Spool) Read(from Cursor, enoughBytes int) (records [][]byte, next Curso
 		if err != nil {
 			return nil, 0, err
 		}
-		for next = max(from, number<<32); enoughBytes > 0; {
-			record := readAt(file, int(uint32(next)))
-			if record == nil {
-				break
-			}
-			records, enoughBytes, next = append(records, record), enoughBytes-len(record), next+uint64(headerBytes+len(record))
+		size := int64(math.MaxUint32)
+		if s.open != nil && number == s.numbers[len(s.numbers)-1] {
+			size = int64(s.size)
 		}
-		if err := file.Close(); err != nil || len(records) > 0 {
+		err = walk(io.NewSectionReader(file, 0, size), int(uint32(max(from, number<<32))), func(record []byte, end int) bool {
+			records, enoughBytes, next = append(records, record), enoughBytes-len(record), number<<32|uint64(end)
+			return enoughBytes > 0
+		})
+		if err := errors.Join(err, file.Close()); err != nil || len(records) > 0 {
 			return records, next, err
 		}
 	}
 	return nil, from, nil
 }
 
-// Close syncs and releases the open file.
+// Close releases the open file.
 func (s *Spool) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.syncing != nil {
-		s.syncing.Stop()
-	}
 	return s.closeFile()
 }

@@ -1,9 +1,12 @@
 package spool
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -61,19 +64,84 @@ func TestTheOldestRecordsMakeRoom(t *testing.T) {
 	expect(t, open(t, dir), numbered(200-files*5, 200))
 }
 
-func TestDamageCostsOnlyTheRestOfItsFile(t *testing.T) {
+func damage(t *testing.T, s *Spool, number uint64, offset int) {
+	data, _ := os.ReadFile(s.path(number))
+	data[offset]++
+	if err := os.WriteFile(s.path(number), data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func filled(t *testing.T, records int) *Spool {
 	s := open(t, t.TempDir())
-	add(t, s, numbered(0, 12))
+	add(t, s, numbered(0, records))
+	return s
+}
+
+var gap = []string{""}
+
+func TestDamageToAnyByteCostsOnlyItsRecordAndShows(t *testing.T) {
+	for offset := range roomBytes / files {
+		s, hit := filled(t, 7), offset/(headerBytes+recordBytes)
+		s.Close()
+		damage(t, s, 1, offset)
+		expect(t, open(t, s.dir), slices.Concat(numbered(0, hit), gap, numbered(hit+1, 7)))
+	}
+}
+
+func TestAWriterGoesOnFromBeforeDamageAndNothingAfterItIsErased(t *testing.T) {
+	s := filled(t, 12)
 	s.Close()
-	for number, offset := range map[uint64]int{1: 70, 3: 2} {
-		data, _ := os.ReadFile(s.path(number))
-		data[offset]++
-		if err := os.WriteFile(s.path(number), data, 0o600); err != nil {
-			t.Fatal(err)
-		}
+	damage(t, s, 3, 2)
+	s = open(t, s.dir)
+	if all := numbered(0, 12); string(s.Last()) != all[9] || string(s.Beyond()) != all[11] {
+		t.Fatalf("it goes on from %q, and has %q beyond that", s.Last(), s.Beyond())
+	}
+	add(t, s, numbered(20, 21))
+	s.Close()
+	expect(t, open(t, s.dir), slices.Concat(numbered(0, 10), gap, numbered(11, 12), numbered(20, 21)))
+}
+
+func TestATornEndIsNoDamage(t *testing.T) {
+	s := filled(t, 3)
+	s.Close()
+	if err := os.Truncate(s.path(1), int64(s.size-1)); err != nil {
+		t.Fatal(err)
 	}
 	s = open(t, s.dir)
-	expect(t, s, slices.Concat(numbered(0, 3), numbered(5, 10)))
-	add(t, s, numbered(20, 21))
-	expect(t, s, slices.Concat(numbered(0, 3), numbered(5, 10), numbered(20, 21)))
+	add(t, s, numbered(2, 7))
+	expect(t, s, numbered(0, 7))
+}
+
+func TestARecordThatWasNotSyncedIsNeitherConfirmedNorKept(t *testing.T) {
+	s := filled(t, 2)
+	syncFile = func(*os.File) error { return syscall.EIO }
+	err := s.Append([]byte("unsynced"))
+	syncFile = (*os.File).Sync
+	if !errors.Is(err, syscall.EIO) {
+		t.Errorf("Append returned %v", err)
+	}
+	expect(t, s, numbered(0, 2))
+	expect(t, open(t, s.dir), numbered(0, 2)) // as after a kill
+	add(t, s, numbered(2, 7))
+	expect(t, s, numbered(0, 7))
+}
+
+func TestAReadThatFailsIsNotTheEnd(t *testing.T) {
+	s := filled(t, 4)
+	for bad := range int64(s.size) {
+		readFile = func(file io.ReaderAt, into []byte, offset int64) (int, error) {
+			if offset <= bad && bad < offset+int64(len(into)) {
+				return 0, syscall.EIO
+			}
+			return file.ReadAt(into, offset)
+		}
+		_, opening := Open(s.dir, roomBytes)
+		_, _, reading := s.Read(0, roomBytes)
+		readFile = io.ReaderAt.ReadAt
+		if !errors.Is(opening, syscall.EIO) || !errors.Is(reading, syscall.EIO) {
+			t.Errorf("with byte %d unreadable, Open returned %v, and Read %v", bad, opening, reading)
+		}
+		expect(t, s, numbered(0, 4))
+	}
 }
