@@ -43,7 +43,7 @@ type Motion struct {
 	Mandate       uint32   `json:"mandate"`
 	Satellites    []int    `json:"satellites,omitempty" doc:"Left out: all"`
 	Key           []byte   `json:"key,omitempty"`
-	Continues     []uint32 `json:"continues,omitempty" doc:"For a grant: the earliest mandate that its voters did not know to be revoked, on all its satellites or on each. To revoke that one ends this one too. Left out: none"`
+	Continues     []uint32 `json:"continues,omitempty" doc:"For a grant: the earliest mandate that its voters did not know to be revoked, on all its satellites or on each founding one, and then perhaps on the added ones. To revoke that one ends this one too. Left out: none"`
 	Lifts         []int    `json:"lifts,omitempty" doc:"For a grant: the satellites on which it lifts a revocation. Left out: none"`
 	Reason        string   `json:"reason,omitempty"`
 	NewLife       string   `json:"new_life,omitempty" doc:"For a grant that begins a new life"`
@@ -55,6 +55,9 @@ type Motion struct {
 	SignersNeeded int      `json:"signers_needed,omitzero" doc:"How many nations must be in touch to sign it, once it has its votes. Left out: votes alone carry it"`
 	Signers       []int    `json:"signers,omitempty" doc:"The nations that signed it, once it has carried"`
 	Place         uint64   `json:"place,omitzero" doc:"Its place in the Accord's sequence of rulings, once it has carried"`
+
+	LiftsOnAdded   bool `json:"lifts_on_added,omitzero" doc:"For a grant: it lifts a revocation on the added satellites, present and future"`
+	RevokesOnAdded bool `json:"revokes_on_added,omitzero" doc:"For a revocation: it covers every founding satellite, alone or with those that have carried, and so the added ones too, present and future"`
 }
 
 // A Mandate is a nation's right to command some satellites.
@@ -64,6 +67,8 @@ type Mandate struct {
 	Revoked    bool   `json:"revoked"`
 	Satellites []int  `json:"satellites,omitempty" doc:"Left out: all"`
 	Key        []byte `json:"key,omitempty"`
+
+	RevokedOnAdded bool `json:"revoked_on_added,omitzero" doc:"The nation is revoked on the added satellites, present and future. The same in all its rows"`
 }
 
 // Propose puts a motion to the partners, with this nation's vote for it.

@@ -42,6 +42,7 @@ type satelliteHour struct {
 }
 
 func gather(r *record.Record) *evidence {
+	r = withRevocationsOnAdded(r)
 	satellites := len(r.Charter.Satellites)
 	e := &evidence{
 		Record:   r,

@@ -16,8 +16,8 @@ func TestAMotionMeansTheSameAfterASatelliteIsAdded(t *testing.T) {
 		m := NewMandates(c)
 		for _, named := range [][]int32{nil, {0, 1}} {
 			grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 3, Key: c.Nations[0].Key, Satellites: named, Continues: []uint32{3, 1}}
-			if err := m.CheckMotion(grant); err != nil || !m.givesVoice(grant) || continues(grant, 2) != 1 {
-				t.Errorf("among %d satellites, a grant on %v continues mandate %d on an added one (%v)", len(c.Satellites), named, continues(grant, 2), err)
+			if err := m.CheckMotion(grant); err != nil || !m.givesVoice(grant) || m.continues(grant, 2) != 1 {
+				t.Errorf("among %d satellites, a grant on %v continues mandate %d on an added one (%v)", len(c.Satellites), named, m.continues(grant, 2), err)
 			}
 		}
 		if m.CheckMotion(&msg.Motion{Mandate: 1, Satellites: []int32{0, 2}}) == nil {

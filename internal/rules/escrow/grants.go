@@ -14,26 +14,8 @@ import (
 // voters did not know to be revoked. A revocation of any of them ends it too, whichever comes first.
 
 // continues returns the earliest mandate that a grant continues on a satellite that it covers.
-func continues(grant *msg.Motion, satellite int) uint32 {
-	return cmp.Or(entry(grant, grant.Continues, satellite), grant.Mandate)
-}
-
-// entry reads a list of a grant's that has one number for all its satellites, or one for each. An empty one gives 0.
-func entry(grant *msg.Motion, list []uint32, satellite int) uint32 {
-	switch {
-	case len(list) == 0:
-		return 0
-	case len(list) == 1:
-		return list[0]
-	}
-	i, listed := satellite, satellite < len(list)
-	if len(grant.Satellites) > 0 {
-		i, listed = slices.BinarySearch(grant.Satellites, int32(satellite))
-	}
-	if !listed {
-		i = strictestEntry(grant)
-	}
-	return list[i]
+func (m *Mandates) continues(grant *msg.Motion, satellite int) uint32 {
+	return cmp.Or(m.entry(grant, grant.Continues, satellite), grant.Mandate)
 }
 
 func (r *Ruling) grants(mandate uint32, satellite int) bool {
@@ -59,12 +41,12 @@ func (m *Mandates) Continues(nation, satellite int, mandate uint32) (earliest ui
 	return earliest
 }
 
-// EndsMandate reports whether the ruling ends a mandate, which continues an earlier one or itself.
-func (r *Ruling) EndsMandate(satellite int, mandate, continues uint32) bool {
-	if r.Motion.Kind == msg.Motion_REVOKE {
-		mandate = continues
+// MayEnd reports whether a well-formed motion would end a mandate on a satellite, or help to.
+func (m *Mandates) MayEnd(motion *msg.Motion, satellite int, mandate uint32) bool {
+	if motion.Kind == msg.Motion_REVOKE {
+		mandate = m.Continues(int(motion.Nation), satellite, mandate)
 	}
-	return mandate < r.floor() && r.Covers(satellite)
+	return mandate < m.asRuling(motion).floor() && m.BearsOn(motion, satellite)
 }
 
 // Bind returns a well-formed motion as one may vote for it who knows of just these rulings, and has
@@ -76,33 +58,37 @@ func (m *Mandates) Bind(motion *msg.Motion, votedFor ...*msg.Motion) *msg.Motion
 	known := slices.Clone(m.rulings[motion.Nation])
 	for _, open := range votedFor {
 		if open.Nation == motion.Nation {
-			known = append(known, &Ruling{Motion: open})
+			known = append(known, m.asRuling(open))
 		}
 	}
 	var earliest, awaited []uint32
 	changed := false
-	for satellite := range m.charter.Founders() {
-		if !(&Ruling{Motion: motion}).Covers(satellite) {
-			continue
-		}
-		unrevoked, stated := uint32(FirstMandate), continues(motion, satellite)
-		for _, r := range known {
-			if r.Motion.Kind == msg.Motion_REVOKE && r.Covers(satellite) {
-				unrevoked = max(unrevoked, r.floor())
-			}
-		}
-		hoped := awaits(motion, satellite)
+	for _, satellite := range m.covered(motion) {
+		unrevoked, stated := m.revokedBy(known, satellite)+1, m.continues(motion, satellite)
+		hoped := m.awaits(motion, satellite)
 		earliest, awaited = append(earliest, min(unrevoked, stated)), append(awaited, min(unrevoked, hoped))
 		changed = changed || unrevoked < max(stated, hoped)
 	}
 	if !changed {
 		return motion
 	}
-	return continuing(motion, earliest, awaited)
+	return m.continuing(motion, earliest, awaited)
 }
 
-// continuing returns a copy of a grant that continues and awaits those mandates, one for each of its satellites.
-func continuing(grant *msg.Motion, earliest, awaited []uint32) *msg.Motion {
+// continuing returns a copy of a grant that continues and awaits those mandates, one for each that is covered. The added
+// satellites get no entry if they can do without, since earlier releases refuse a grant that has one.
+func (m *Mandates) continuing(grant *msg.Motion, earliest, awaited []uint32) *msg.Motion {
+	if added := m.Added(); len(earliest) > added {
+		earliest[added] = slices.Min(earliest)
+		short := withEntries(grant, earliest[:added], awaited[:added])
+		if m.continues(short, added) == earliest[added] && max(m.awaits(short, added), earliest[added]) == max(awaited[added], earliest[added]) {
+			return short
+		}
+	}
+	return withEntries(grant, earliest, awaited)
+}
+
+func withEntries(grant *msg.Motion, earliest, awaited []uint32) *msg.Motion {
 	if slices.Min(earliest) == slices.Max(earliest) {
 		earliest = earliest[:1]
 	}
@@ -118,45 +104,52 @@ func continuing(grant *msg.Motion, earliest, awaited []uint32) *msg.Motion {
 // KeepRevocations words a well-formed grant as a mere change of key, which lifts no revocation. It leaves alone
 // one whose nation is revoked on all its satellites, since that can only be meant to reinstate. Bind must follow it.
 func (m *Mandates) KeepRevocations(motion *msg.Motion) *msg.Motion {
+	if motion.Kind != msg.Motion_GRANT {
+		return motion
+	}
 	var earliest, awaited []uint32
-	revoked, nation := 0, int(motion.Nation)
-	for satellite := range m.charter.Founders() {
-		if motion.Kind != msg.Motion_GRANT || !(&Ruling{Motion: motion}).Covers(satellite) {
-			continue
-		}
-		stated, hoped := continues(motion, satellite), uint32(0)
+	revoked, commands, nation := false, false, int(motion.Nation)
+	for _, satellite := range m.covered(motion) {
+		stated, hoped := m.continues(motion, satellite), uint32(0)
 		if current, live := m.Current(nation, satellite); !live {
-			revoked, stated, hoped = revoked+1, min(stated, m.Continues(nation, satellite, current)), stated
+			revoked, stated, hoped = true, min(stated, m.Continues(nation, satellite, current)), stated
+		} else if satellite < m.Added() {
+			commands = true
 		}
 		earliest, awaited = append(earliest, stated), append(awaited, hoped)
 	}
-	if revoked == 0 || revoked == len(earliest) {
+	if !revoked || !commands {
 		return motion
 	}
 	if m.Sequenced(motion) {
 		clear(awaited) // no reinstatement can come between it and the mandate that it follows
 	}
-	return continuing(motion, earliest, awaited)
+	return m.continuing(motion, earliest, awaited)
 }
 
-// Lifts returns the satellites on which a grant lifts a revocation, heard of here or not: those where
-// it continues less than the mandate before it does.
+// Lifts returns the satellites of the present fleet for which LiftsOn holds.
 func (m *Mandates) Lifts(motion *msg.Motion) (satellites []int) {
-	for satellite := range m.charter.Founders() {
-		if motion.Kind != msg.Motion_GRANT || !(&Ruling{Motion: motion}).Covers(satellite) {
-			continue
-		}
-		before := uint32(FirstMandate)
-		for _, r := range m.rulings[motion.Nation] {
-			if r.Motion.Mandate < motion.Mandate && r.grants(r.Motion.Mandate, satellite) {
-				before = max(before, r.Motion.Mandate)
-			}
-		}
-		if continues(motion, satellite) > m.Continues(int(motion.Nation), satellite, before) {
+	for satellite := range m.charter.Satellites {
+		if m.LiftsOn(motion, satellite) {
 			satellites = append(satellites, satellite)
 		}
 	}
 	return satellites
+}
+
+// LiftsOn reports whether a motion lifts a revocation on a satellite, heard of here or not. A grant does so where
+// it continues less than the mandate before it does.
+func (m *Mandates) LiftsOn(motion *msg.Motion, satellite int) bool {
+	if motion.Kind != msg.Motion_GRANT || !m.Covers(motion, satellite) {
+		return false
+	}
+	before := uint32(FirstMandate)
+	for _, r := range m.rulings[motion.Nation] {
+		if r.Motion.Mandate < motion.Mandate && r.grants(r.Motion.Mandate, satellite) {
+			before = max(before, r.Motion.Mandate)
+		}
+	}
+	return m.continues(motion, satellite) > m.Continues(int(motion.Nation), satellite, before)
 }
 
 // Outlives reports whether the motions are a grant and a revocation, and the grant's mandate could stand on a satellite of both.
@@ -164,9 +157,8 @@ func (m *Mandates) Outlives(grant, revocation *msg.Motion) bool {
 	if grant.Kind != msg.Motion_GRANT || revocation.Kind != msg.Motion_REVOKE || grant.Nation != revocation.Nation {
 		return false
 	}
-	for satellite := range m.charter.Founders() {
-		if (&Ruling{Motion: grant}).Covers(satellite) && (&Ruling{Motion: revocation}).Covers(satellite) &&
-			max(continues(grant, satellite), awaits(grant, satellite)) > revocation.Mandate {
+	for _, satellite := range m.covered(grant) {
+		if m.Covers(revocation, satellite) && max(m.continues(grant, satellite), m.awaits(grant, satellite)) > revocation.Mandate {
 			return true
 		}
 	}
@@ -180,8 +172,8 @@ func (m *Mandates) BringsKeyBack(grant *msg.Motion) bool {
 		return !hasKey(present, grant.Key) && (bytes.Equal(m.charter.Nations[grant.Nation].Key, grant.Key) ||
 			slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool { return bytes.Equal(r.Motion.Key, grant.Key) && in(r) }))
 	}
-	for satellite := range m.charter.Founders() {
-		if (&Ruling{Motion: grant}).Covers(satellite) && replacedIn(on(satellite)) {
+	for _, satellite := range m.covered(grant) {
+		if replacedIn(on(satellite)) {
 			return true
 		}
 	}

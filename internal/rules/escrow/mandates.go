@@ -66,7 +66,7 @@ func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	if err != nil {
 		return nil, err
 	}
-	ruling.namesAll = len(ruling.Motion.Satellites) == m.charter.Founders()
+	ruling.namesAll = m.isOnAll(ruling.Motion)
 	known := m.rulings[ruling.Motion.Nation]
 	if slices.ContainsFunc(known, func(r *Ruling) bool { return r.ID == ruling.ID }) || m.Void(ruling.Motion) {
 		return nil, nil
@@ -171,6 +171,11 @@ func (m *Mandates) CheckMotion(motion *msg.Motion) error {
 		return malformed(fmt.Sprintf("its reason is longer than %d bytes", MaxReasonBytes))
 	}
 	covered := cmp.Or(len(motion.Satellites), m.charter.Founders())
+	if m.isOnAll(motion) && m.HasAddedEntry(motion) {
+		if covered++; len(motion.Continues) == covered && motion.Continues[m.Added()] > slices.Min(motion.Continues) {
+			return malformed("it lifts more on added satellites than on a founding one")
+		}
+	}
 	for _, list := range [][]uint32{motion.Continues, motion.Awaits} {
 		if n := len(list); n > 0 && (motion.Kind != msg.Motion_GRANT || n != 1 && n != covered || slices.Max(list) > motion.Mandate || slices.Contains(motion.Continues, 0)) {
 			return malformed("only a grant continues a mandate: an earlier one, on all its satellites or on each")
@@ -201,9 +206,8 @@ func (m *Mandates) Current(nation, satellite int) (mandate uint32, live bool) {
 		}
 	}
 	earliest := m.Continues(nation, satellite, mandate)
-	return mandate, !slices.ContainsFunc(m.rulings[nation], func(r *Ruling) bool {
-		return r.EndsMandate(satellite, mandate, earliest) ||
-			r.grants(mandate, satellite) && (earliest < awaits(r.Motion, satellite) || m.replaced(r.Motion, on(satellite)))
+	return mandate, earliest > m.RevokedThrough(nation, satellite) && !slices.ContainsFunc(m.rulings[nation], func(r *Ruling) bool {
+		return r.grants(mandate, satellite) && (earliest < m.awaits(r.Motion, satellite) || m.replaced(r.Motion, on(satellite)))
 	})
 }
 
@@ -228,7 +232,7 @@ func (m *Mandates) Beside(nation, satellite int, mandate uint32) map[uint32]bool
 
 // Floor returns the mandate below which rulings have ended all of a nation's on a satellite. It falls only if one proves Void.
 func (m *Mandates) Floor(nation, satellite int) uint32 {
-	floor := uint32(FirstMandate)
+	floor := m.RevokedThrough(nation, satellite) + 1
 	for _, r := range m.rulings[nation] {
 		if r.Covers(satellite) {
 			floor = max(floor, r.floor())
@@ -239,23 +243,20 @@ func (m *Mandates) Floor(nation, satellite int) uint32 {
 
 // WhyEnded gives the reason why a mandate is not the live one on a satellite. A mere change of key is no revocation.
 func (m *Mandates) WhyEnded(nation, satellite int, mandate uint32) msg.Reason {
-	earliest := m.Continues(nation, satellite, mandate)
-	revokes := func(r *Ruling) bool {
-		return r.Motion.Kind == msg.Motion_REVOKE && r.EndsMandate(satellite, mandate, earliest)
-	}
+	revoked := m.Continues(nation, satellite, mandate) <= m.RevokedThrough(nation, satellite)
 	current, _ := m.Current(nation, satellite)
 	lifts := mandate < m.Continues(nation, satellite, current) // so its voters knew of a revocation, which may come after it
-	if mandate < current && !lifts && !slices.ContainsFunc(m.rulings[nation], revokes) {
+	if mandate < current && !lifts && !revoked {
 		return msg.Reason_SUPERSEDED
 	}
 	return msg.Reason_REVOKED
 }
 
-// Rulings returns all that apply on a satellite.
+// Rulings returns all that bear on a satellite.
 func (m *Mandates) Rulings(satellite int) (rulings []*Ruling) {
 	for _, known := range m.rulings {
 		for _, r := range known {
-			if r.Covers(satellite) {
+			if m.BearsOn(r.Motion, satellite) {
 				rulings = append(rulings, r)
 			}
 		}

@@ -24,11 +24,13 @@ import (
 const mostReplaced = 8
 
 // awaits returns what a grant continues on a satellite once the revocation that it keeps there is lifted, or 0.
-func awaits(grant *msg.Motion, satellite int) uint32 { return entry(grant, grant.Awaits, satellite) }
+func (m *Mandates) awaits(grant *msg.Motion, satellite int) uint32 {
+	return m.entry(grant, grant.Awaits, satellite)
+}
 
 // continuesNow is continues, or else awaits if the rulings have lifted what the grant keeps.
 func (m *Mandates) continuesNow(grant *msg.Motion, satellite int) uint32 {
-	stated, awaited := continues(grant, satellite), awaits(grant, satellite)
+	stated, awaited := m.continues(grant, satellite), m.awaits(grant, satellite)
 	if awaited <= stated {
 		return stated
 	}
@@ -43,7 +45,7 @@ func (m *Mandates) continuesNow(grant *msg.Motion, satellite int) uint32 {
 		})
 	}
 	for _, r := range earlier {
-		if continues(r.Motion, satellite) >= awaited || awaits(r.Motion, satellite) == awaited && follows(r.Motion) {
+		if m.continues(r.Motion, satellite) >= awaited || m.awaits(r.Motion, satellite) == awaited && follows(r.Motion) {
 			lifted = append(lifted, r.Motion)
 		}
 	}
@@ -108,21 +110,13 @@ func (m *Mandates) Replaces(motion *msg.Motion) (old [][]byte) {
 	if motion.Kind != msg.Motion_GRANT || m.Sequenced(motion) {
 		return nil
 	}
-	note := func(in scope) {
-		keys, _ := m.presentKeys(int(motion.Nation), motion.Mandate, in)
+	for _, satellite := range m.covered(motion) { // the key of the added satellites is the nation's voice
+		keys, _ := m.presentKeys(int(motion.Nation), motion.Mandate, on(satellite))
 		for _, key := range keys {
 			if !bytes.Equal(key, motion.Key) {
 				old = append(old, key)
 			}
 		}
-	}
-	for satellite := range m.charter.Founders() {
-		if (&Ruling{Motion: motion}).Covers(satellite) {
-			note(on(satellite))
-		}
-	}
-	if m.givesVoice(motion) {
-		note(m.onAll)
 	}
 	slices.SortFunc(old, bytes.Compare)
 	old = slices.CompactFunc(old, bytes.Equal)
@@ -138,6 +132,6 @@ func (m *Mandates) SaysWhatItReplaces(motion *msg.Motion) bool {
 
 // TakesKey reports whether a motion would end a mandate on a satellite by replacing its key.
 func (m *Mandates) TakesKey(motion *msg.Motion, satellite int, mandate uint32) bool {
-	return len(motion.Replaces) > 0 && motion.Mandate <= mandate && (&Ruling{Motion: motion}).Covers(satellite) &&
+	return len(motion.Replaces) > 0 && motion.Mandate <= mandate && m.Covers(motion, satellite) &&
 		slices.ContainsFunc(m.Keys(int(motion.Nation), satellite, mandate), func(key ed25519.PublicKey) bool { return takesPlaceOf(motion, key) })
 }

@@ -59,7 +59,7 @@ func (m *Mandates) OpenVoiced(nation int, signed *msg.Signed, into msg.Record) (
 }
 
 func (m *Mandates) givesVoice(motion *msg.Motion) bool {
-	return motion.Kind == msg.Motion_GRANT && (len(motion.Satellites) == 0 || len(motion.Satellites) == m.charter.Founders())
+	return motion.Kind == msg.Motion_GRANT && m.isOnAll(motion)
 }
 
 func (m *Mandates) findVoices() *Voices {

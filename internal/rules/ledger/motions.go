@@ -249,7 +249,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	l.testify(int(ruling.Motion.Nation))
 
 	for i := range l.lanes {
-		if ruling.Covers(i) {
+		if l.mandates.BearsOn(ruling.Motion, i) {
 			l.noteReinstatement(&l.lanes[i])
 			l.adopt(&l.lanes[i], ruling)
 			l.heedBlackouts(&l.lanes[i])

@@ -30,7 +30,7 @@ func (l *Ledger) recent(vote *msg.Vote) bool {
 
 // bars reports whether a vote to revoke keeps its voter from countersigning for a nation on a satellite.
 func (l *Ledger) bars(vote *msg.Vote, nation, satellite int) bool {
-	if motion := (escrow.Ruling{Motion: vote.Motion}); int(vote.Motion.Nation) != nation || !l.recent(vote) || !motion.Covers(satellite) {
+	if int(vote.Motion.Nation) != nation || !l.recent(vote) || !l.mandates.Covers(vote.Motion, satellite) {
 		return false
 	}
 	mandate, _ := l.mandates.Current(nation, satellite)

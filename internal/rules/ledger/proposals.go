@@ -69,7 +69,7 @@ func (l *Ledger) Propose(motion *msg.Motion, fixed, reinstates bool) *msg.Motion
 	switch {
 	case !reinstates:
 		return l.mandates.Bind(l.mandates.KeepRevocations(motion))
-	case !fixed && len(l.mandates.Lifts(l.bind(motion))) > 0:
+	case !fixed && (len(l.mandates.Lifts(l.bind(motion))) > 0 || l.mandates.LiftsOn(l.bind(motion), l.mandates.Added())):
 		return l.bind(motion)
 	}
 	return motion // every nation words this alike, and CheckVote refuses it at one that doesn't know of the revocation
@@ -112,6 +112,11 @@ func (l *Ledger) CheckVote(motion *msg.Motion) error {
 		return invalid("motion", "its votes have lapsed, and it takes no more: propose it again here, with no mandate's number")
 	case grant && l.mandates.BringsKeyBack(motion):
 		return invalid("motion", "it would leave a satellite to a replaced key: propose it again here, with the newest key or a new one")
+	}
+	for nation, partner := range l.charter.Nations {
+		if l.mandates.HasAddedEntry(motion) && l.Reads(nation) < escrow.AddedEntryWire && !repeats {
+			return invalid("motion", "it keeps a revocation on added satellites, which the release of %s can't read: every nation must upgrade first, unless the grant is to reinstate", partner.Name)
+		}
 	}
 	if !l.mandates.SaysWhatItReplaces(motion) && !repeats {
 		return invalid("motion", "the keys that it replaces are not the present ones, as this nation knows them: propose it again here")

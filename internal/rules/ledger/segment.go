@@ -250,7 +250,7 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld [][]
 	return d
 }
 
-// certificates returns those that apply on a lane's satellite, except the ones whose ids are in
+// certificates returns those that bear on a lane's satellite, except the ones whose ids are in
 // held.
 func (l *Ledger) certificates(ln *lane, held [][]byte) (lacking []*msg.Certificate) {
 	for _, ruling := range l.mandates.Rulings(ln.satellite) {
@@ -270,7 +270,7 @@ func (l *Ledger) votesToEnd(ln *lane) (votes []*msg.OpenVote) {
 	for _, m := range l.mayHaveCarried() {
 		would, nation := escrow.Ruling{Motion: m.Motion}, int(m.Motion.Nation)
 		current, _ := l.mandates.Current(nation, ln.satellite)
-		if !would.EndsMandate(ln.satellite, current, l.mandates.Continues(nation, ln.satellite, current)) && !l.mandates.TakesKey(m.Motion, ln.satellite, current) {
+		if !l.mandates.MayEnd(m.Motion, ln.satellite, current) && !l.mandates.TakesKey(m.Motion, ln.satellite, current) {
 			continue
 		}
 		ends := would.Ends()

@@ -18,7 +18,7 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 	for _, certificate := range certificates {
 		c.meanwhile()
 		ruling, err := c.mandates.Add(certificate)
-		if err != nil || ruling == nil || !ruling.Covers(c.config.Satellite) {
+		if err != nil || ruling == nil || !c.mandates.BearsOn(ruling.Motion, c.config.Satellite) {
 			continue
 		}
 		news = true
@@ -36,7 +36,11 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 				c.owners[nation].generation = 0 // a stolen key may have raised it out of reach
 			}
 		}
-		c.log(Entry{Event: event, Nation: nation, Mandate: ruling.Motion.Mandate})
+		if ruling.Covers(c.config.Satellite) {
+			c.log(Entry{Event: event, Nation: nation, Mandate: ruling.Motion.Mandate})
+		} else if c.mandates.RevokesOnAdded(ruling.Motion) {
+			c.log(Entry{Event: event, Nation: nation, Mandate: c.mandates.RevokedThrough(nation, c.config.Satellite)})
+		}
 	}
 	if news {
 		c.fence()

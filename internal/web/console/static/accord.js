@@ -89,9 +89,11 @@ function loanTable(loans) {
   }))), '');
 }
 
-const purpose = ({ kind, nation, mandate, satellites, lifts }) =>
+const purpose = ({ kind, nation, mandate, satellites, lifts, lifts_on_added, revokes_on_added }) =>
   `${kind} ${nationName(nation)}’s mandate ${mandate} on ${satellites ? plural(satellites.length, 'satellite') : 'every satellite'}` +
-  (lifts ? `, and lift its revocation on ${plural(lifts.length, 'satellite')}` : '');
+  (satellites && revokes_on_added ? ', and on any added satellite' : '') +
+  (lifts ? `, and lift its revocation on ${plural(lifts.length, 'satellite')}` : '') +
+  (lifts_on_added ? ', and lift its revocation on any added satellite' : '');
 
 function motionList(motions, vote) {
   if (!motions.length) return h('p.empty', 'There is no motion. It takes a majority of nations to revoke a mandate, or to grant the next.');
