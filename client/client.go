@@ -4,8 +4,8 @@
 // A call keeps trying the nation's replicas until it has an answer or its
 // context ends, so give the context a deadline. It moves on at once from a
 // replica that is dead, and within a fraction of a second from one that has
-// gone silent. Repeats are harmless: an order is known by its id, and the few
-// calls that are not safe to repeat are sent once only. Only so many calls are
+// gone silent. Repeats are harmless: an order is known by its id, and each
+// other write by one that its call draws (WriteHeader). Only so many calls are
 // under way at a time, and a backlog waits in the client (Config.Window).
 //
 // All times are mission time, unless they say otherwise.

@@ -13,16 +13,23 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
+// WriteHeader names a write other than an order, which has an id of its own. Requests that share a name and a token take
+// effect once at most, and never after one of them has had a final answer. A Client draws a name for each call.
+const WriteHeader = "Boreal-Write-Id"
+
 var jsonContent = []string{"application/json"}
 
-func (c *Client) roundTrip(ctx context.Context, to *replica, method, path string, payload []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, to.base+path, bytes.NewReader(payload))
+func (c *Client) roundTrip(ctx context.Context, to *replica, call call, payload []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, call.method, to.base+call.path, bytes.NewReader(payload))
 	if err != nil {
 		return nil, err
 	}
 	request.Header["Authorization"] = c.authorization
 	request.Header["User-Agent"] = nil
 	request.Header[TimeHeader] = []string{strconv.FormatInt(time.Now().Unix(), 10)}
+	if call.writeID != "" {
+		request.Header.Set(WriteHeader, call.writeID)
+	}
 	if payload != nil {
 		request.Header["Content-Type"] = jsonContent
 	}

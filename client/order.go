@@ -208,12 +208,12 @@ type OrderFilter struct {
 // error: look at the order's State. Unless an error is a *Problem below 500, the order
 // may have been saved, and sending the same request again finds out.
 func (c *Client) Submit(ctx context.Context, request Request) (Order, error) {
-	return fetch[Order](ctx, c, call{method: http.MethodPost, path: "/v1/orders", body: &request})
+	return fetch[Order](ctx, c, call{method: http.MethodPost, path: "/v1/orders", body: &request, ownIDs: true})
 }
 
 // SubmitBatch sends several orders in one request.
 func (c *Client) SubmitBatch(ctx context.Context, requests []Request) ([]Result, error) {
-	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/batches", body: Batch{requests}, bulk: true})
+	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/batches", body: Batch{requests}, bulk: true, ownIDs: true})
 	return answer.Results, err
 }
 

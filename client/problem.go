@@ -22,9 +22,10 @@ const (
 	CodeNotFound     = "not_found"    // 404
 	CodeConflict     = "conflict"     // 409: well-formed, but the ledger's state does not allow it
 	CodeUnknown      = "unknown"      // 409: the order is not in the ledger, which may have lost it
+	CodeAlreadyDone  = "already_done" // 409: a request with this write id has taken effect, and its answer can't be given again
 	CodeTooLarge     = "too_large"    // 413
 	CodeInvalid      = "invalid"      // 422: a value is out of range
-	CodeIDReused     = "id_reused"    // 422: the id belongs to an order with other contents
+	CodeIDReused     = "id_reused"    // 422: the id belongs to an order or a write with other contents
 	CodeOverloaded   = "overloaded"   // 429: turned away before anything was done
 	CodeUnavailable  = "unavailable"  // 503: no quorum just now; a write may yet take effect
 	CodeRefilling    = "refilling"    // 503: the replica's mirror has yet to catch up

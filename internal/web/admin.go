@@ -73,12 +73,13 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 		token := &ledger.Token{Name: name, Role: rank(in.Body.Role), Hash: hash[:]}
 		_, err = s.do(ctx, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: token}})
 	}
-	if errors.Is(err, ledger.ErrConflict) {
+	made := s.node.Token(secret) // nil if another copy of the request made the token, with another secret
+	if errors.Is(err, ledger.ErrConflict) || err == nil && made == nil {
 		return client.Token{}, conflict.about("name", "there is or was a token called %s; choose another name", name)
 	} else if err != nil {
 		return client.Token{}, err
 	}
-	view := viewToken(s.node.Token(secret))
+	view := viewToken(made)
 	view.Secret = secret
 	return view, nil
 }

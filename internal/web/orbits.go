@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/charter"
@@ -78,8 +79,13 @@ func (s *server) loadOrbits(ctx context.Context, in *struct{ Body client.OrbitFi
 			taken = append(taken, &msg.Orbit{Satellite: int32(offer.Satellite), Elements: pilot.Pack(offer.Elements)})
 		}
 	}
+	left := len(taken)
 	for some := range slices.Chunk(taken, orbitsAtOnce) {
-		if _, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_LoadOrbits{LoadOrbits: &ledger.LoadOrbits{Orbits: some, Force: in.Body.Force}}}); err != nil {
+		part := ctx
+		if left -= len(some); left > 0 {
+			part = node.WithMoreToWrite(ctx)
+		}
+		if _, err := s.do(part, &ledger.Command{Does: &ledger.Command_LoadOrbits{LoadOrbits: &ledger.LoadOrbits{Orbits: some, Force: in.Body.Force}}}); err != nil {
 			return answer, err
 		}
 	}

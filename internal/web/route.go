@@ -33,6 +33,8 @@ type route struct {
 	// skipsTouchCheck is set for what operators need just when a replica has no majority, and if
 	// the handler calls checkInTouch itself, after a refusal that says more.
 	skipsTouchCheck bool
+	// namesVersion is set for a write whose body says which state it changes, so that a late copy does nothing. It needs no write id.
+	namesVersion bool
 }
 
 // A router is where operations are served and described.
@@ -41,10 +43,15 @@ type router struct {
 	api    huma.API
 	routes map[string]route // by pattern
 	admit  func(route, http.HandlerFunc) http.HandlerFunc
+	// run calls the handlers that serve has added, once their input is decoded.
+	run func(ctx context.Context, to route, input any, handle func(context.Context) error) error
 }
 
 func newRouter(admit func(route, http.HandlerFunc) http.HandlerFunc) *router {
 	r := &router{mux: http.NewServeMux(), routes: map[string]route{}, admit: admit}
+	r.run = func(ctx context.Context, _ route, _ any, handle func(context.Context) error) error {
+		return handle(ctx)
+	}
 	schemas := huma.NewMapRegistry("#/components/schemas/", func(t reflect.Type, hint string) string {
 		name := huma.DefaultSchemaNamer(t, hint)
 		if item, ok := strings.CutPrefix(name, "Page"); ok {
@@ -120,8 +127,15 @@ func serve[In, Out any](r *router, to route, handle func(context.Context, *In) (
 	if _, hasBody := reflect.TypeFor[In]().FieldByName("Body"); !hasBody && op.Method != http.MethodGet {
 		op.Middlewares = huma.Middlewares{refuseFields}
 	}
+	if op.Method != http.MethodGet && !to.namesVersion {
+		op.Parameters, op.Middlewares = []*huma.Param{writeIDParameter}, append(op.Middlewares, readWriteID)
+	}
 	huma.Register(r.api, op, func(ctx context.Context, in *In) (*answer, error) {
-		out, err := handle(ctx, in)
+		var out Out
+		err := r.run(ctx, to, in, func(ctx context.Context) (err error) {
+			out, err = handle(ctx, in)
+			return err
+		})
 		if err != nil {
 			p := explain(err)
 			return nil, huma.ErrorWithHeaders(p, p.headers())

@@ -13,7 +13,7 @@ func (s *server) mountUpgrade(r *router) {
 	serve(r, route{pattern: "GET /v1/upgrade", id: "versions", role: client.Read, tag: "administration",
 		summary: "Show which release the nation, its replicas and its partners run"},
 		func(ctx context.Context, _ *struct{}) (client.Versions, error) { return s.versions(ctx) })
-	serve(r, route{pattern: "POST /v1/upgrade", id: "upgrade", role: client.Administer, tag: "administration",
+	serve(r, route{pattern: "POST /v1/upgrade", id: "upgrade", role: client.Administer, namesVersion: true, tag: "administration",
 		summary: "Restart every replica as the program that is installed",
 		details: "The restart breaks the connection. Send the same request again: it is answered once the nation serves again, and restarts nothing more."},
 		s.upgrade)

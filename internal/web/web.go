@@ -10,7 +10,7 @@
 //
 // To add an operation, give it a route in one of the mount methods that newHandler calls. Use
 // serve, or serveRaw if it streams or must be fast; both put it behind admit. What needs no
-// token can go straight on the router's mux.
+// token can go straight on the router's mux. Only serve makes a write take effect once (once.go).
 package web
 
 import (
@@ -108,6 +108,7 @@ func newServer(n *node.Node, config Config, loopback bool) *server {
 
 func (s *server) newHandler() (http.Handler, error) {
 	r := newRouter(s.admit)
+	r.run = s.once
 	s.mountOrders(r)
 	s.mountWatch(r)
 	s.mountFleet(r)

@@ -314,6 +314,120 @@ func (x *Act) GetAfterOrder() uint64 {
 	return 0
 }
 
+// A Write says which client's request a command comes from. See writes.go.
+type Write struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`                // SHA-256 of the token's name and of the client's name for the write
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`        // SHA-256 of the request
+	Continues     bool                   `protobuf:"varint,3,opt,name=continues,proto3" json:"continues,omitempty"` // more of its commands follow, so this one doesn't end it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Write) Reset() {
+	*x = Write{}
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Write) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Write) ProtoMessage() {}
+
+func (x *Write) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Write.ProtoReflect.Descriptor instead.
+func (*Write) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Write) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Write) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Write) GetContinues() bool {
+	if x != nil {
+		return x.Continues
+	}
+	return false
+}
+
+// Written is how a write ended.
+type Written struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Refusal       []byte                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"` // what its client was told, unless it succeeded
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Written) Reset() {
+	*x = Written{}
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Written) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Written) ProtoMessage() {}
+
+func (x *Written) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Written.ProtoReflect.Descriptor instead.
+func (*Written) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Written) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Written) GetRefusal() []byte {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 var File_internal_rules_ledger_admin_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_admin_proto_rawDesc = "" +
@@ -344,7 +458,14 @@ const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrderB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"afterOrder\"M\n" +
+	"\x05Write\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
+	"\tcontinues\x18\x03 \x01(\bR\tcontinues\";\n" +
+	"\aWritten\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\fR\arefusalB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_admin_proto_rawDescOnce sync.Once
@@ -359,12 +480,14 @@ func file_internal_rules_ledger_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rules_ledger_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rules_ledger_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_rules_ledger_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_rules_ledger_admin_proto_goTypes = []any{
 	(Token_Role)(0), // 0: boreal.ledger.Token.Role
 	(*Policy)(nil),  // 1: boreal.ledger.Policy
 	(*Token)(nil),   // 2: boreal.ledger.Token
 	(*Act)(nil),     // 3: boreal.ledger.Act
+	(*Write)(nil),   // 4: boreal.ledger.Write
+	(*Written)(nil), // 5: boreal.ledger.Written
 }
 var file_internal_rules_ledger_admin_proto_depIdxs = []int32{
 	0, // 0: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
@@ -386,7 +509,7 @@ func file_internal_rules_ledger_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_admin_proto_rawDesc), len(file_internal_rules_ledger_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,7 @@ const (
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
 	earmarkPrefix        = '1' // borrower: Earmarked
 	epochPrefix          = '2' // nothing: the WordID that the nation's words begin from
+	writtenPrefix        = '!' // 0, a write's id: Written. The Settled time at which it ended, its id: nothing
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix         = 'c' // record: Certificate

@@ -158,14 +158,17 @@ func (x *Batch) GetFreshS() int64 {
 	return 0
 }
 
-// A Command is one event for the ledger. Each is safe to repeat, except a Give without an id.
+// A Command is one event for the ledger. A client's is safe to repeat if it has a write or an id of its own.
+// So is each of the node's own, except a Give without an id.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	By    string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"` // the name of the token behind it, if any
+	Write *Write                 `protobuf:"bytes,1120,opt,name=write,proto3" json:"write,omitempty"`
 	// Types that are valid to be assigned to Does:
 	//
 	//	*Command_Submit
 	//	*Command_Cancel
+	//	*Command_EndWrite
 	//	*Command_Tick
 	//	*Command_Downlink
 	//	*Command_Timetable
@@ -244,6 +247,13 @@ func (x *Command) GetBy() string {
 	return ""
 }
 
+func (x *Command) GetWrite() *Write {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
 func (x *Command) GetDoes() isCommand_Does {
 	if x != nil {
 		return x.Does
@@ -267,6 +277,15 @@ func (x *Command) GetCancel() string {
 		}
 	}
 	return ""
+}
+
+func (x *Command) GetEndWrite() *Written {
+	if x != nil {
+		if x, ok := x.Does.(*Command_EndWrite); ok {
+			return x.EndWrite
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetTick() *Tick {
@@ -605,6 +624,10 @@ type Command_Cancel struct {
 	Cancel string `protobuf:"bytes,3,opt,name=cancel,proto3,oneof"` // an order's id
 }
 
+type Command_EndWrite struct {
+	EndWrite *Written `protobuf:"bytes,1121,opt,name=end_write,json=endWrite,proto3,oneof"` // ends a write that changed nothing. Its digest is the write's
+}
+
 type Command_Tick struct {
 	Tick *Tick `protobuf:"bytes,4,opt,name=tick,proto3,oneof"`
 }
@@ -754,6 +777,8 @@ type Command_Restate struct {
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
+
+func (*Command_EndWrite) isCommand_Does() {}
 
 func (*Command_Tick) isCommand_Does() {}
 
@@ -1323,11 +1348,13 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
 	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xea\x0e\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xcf\x0f\n" +
 	"\aCommand\x12\x0e\n" +
-	"\x02by\x18\x01 \x01(\tR\x02by\x12/\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12+\n" +
+	"\x05write\x18\xe0\b \x01(\v2\x14.boreal.ledger.WriteR\x05write\x12/\n" +
 	"\x06submit\x18\x02 \x01(\v2\x15.boreal.ledger.SubmitH\x00R\x06submit\x12\x18\n" +
-	"\x06cancel\x18\x03 \x01(\tH\x00R\x06cancel\x12)\n" +
+	"\x06cancel\x18\x03 \x01(\tH\x00R\x06cancel\x126\n" +
+	"\tend_write\x18\xe1\b \x01(\v2\x16.boreal.ledger.WrittenH\x00R\bendWrite\x12)\n" +
 	"\x04tick\x18\x04 \x01(\v2\x13.boreal.ledger.TickH\x00R\x04tick\x125\n" +
 	"\bdownlink\x18\x05 \x01(\v2\x17.boreal.ledger.DownlinkH\x00R\bdownlink\x121\n" +
 	"\ttimetable\x18\x06 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x12)\n" +
@@ -1435,89 +1462,93 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Hear)(nil),                   // 7: boreal.ledger.Hear
 	(*Drain)(nil),                  // 8: boreal.ledger.Drain
 	(*Upgrade)(nil),                // 9: boreal.ledger.Upgrade
-	(*Submit)(nil),                 // 10: boreal.ledger.Submit
-	(*msg.Timetable)(nil),          // 11: boreal.Timetable
-	(*Give)(nil),                   // 12: boreal.ledger.Give
-	(*Publish)(nil),                // 13: boreal.ledger.Publish
-	(*msg.Signed)(nil),             // 14: boreal.Signed
-	(*Policy)(nil),                 // 15: boreal.ledger.Policy
-	(*Token)(nil),                  // 16: boreal.ledger.Token
-	(*msg.Certificate)(nil),        // 17: boreal.Certificate
-	(*msg.Assents)(nil),            // 18: boreal.Assents
-	(*msg.RosterChain)(nil),        // 19: boreal.RosterChain
-	(*msg.SignedRosterChange)(nil), // 20: boreal.SignedRosterChange
-	(*msg.FleetChange)(nil),        // 21: boreal.FleetChange
-	(*Recover)(nil),                // 22: boreal.ledger.Recover
-	(*Resight)(nil),                // 23: boreal.ledger.Resight
-	(*Close)(nil),                  // 24: boreal.ledger.Close
-	(*Reopen)(nil),                 // 25: boreal.ledger.Reopen
-	(*LoadOrbits)(nil),             // 26: boreal.ledger.LoadOrbits
-	(*msg.Replans)(nil),            // 27: boreal.Replans
-	(*Rechecks)(nil),               // 28: boreal.ledger.Rechecks
-	(*Witness)(nil),                // 29: boreal.ledger.Witness
-	(*msg.Word)(nil),               // 30: boreal.Word
-	(*Fetched)(nil),                // 31: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 32: boreal.ledger.Asked
-	(*Admit)(nil),                  // 33: boreal.ledger.Admit
-	(*Decide)(nil),                 // 34: boreal.ledger.Decide
-	(*Restate)(nil),                // 35: boreal.ledger.Restate
-	(*PassOutcome)(nil),            // 36: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 37: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 38: boreal.Report
-	(*Pass)(nil),                   // 39: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 40: boreal.Chunk
+	(*Write)(nil),                  // 10: boreal.ledger.Write
+	(*Submit)(nil),                 // 11: boreal.ledger.Submit
+	(*Written)(nil),                // 12: boreal.ledger.Written
+	(*msg.Timetable)(nil),          // 13: boreal.Timetable
+	(*Give)(nil),                   // 14: boreal.ledger.Give
+	(*Publish)(nil),                // 15: boreal.ledger.Publish
+	(*msg.Signed)(nil),             // 16: boreal.Signed
+	(*Policy)(nil),                 // 17: boreal.ledger.Policy
+	(*Token)(nil),                  // 18: boreal.ledger.Token
+	(*msg.Certificate)(nil),        // 19: boreal.Certificate
+	(*msg.Assents)(nil),            // 20: boreal.Assents
+	(*msg.RosterChain)(nil),        // 21: boreal.RosterChain
+	(*msg.SignedRosterChange)(nil), // 22: boreal.SignedRosterChange
+	(*msg.FleetChange)(nil),        // 23: boreal.FleetChange
+	(*Recover)(nil),                // 24: boreal.ledger.Recover
+	(*Resight)(nil),                // 25: boreal.ledger.Resight
+	(*Close)(nil),                  // 26: boreal.ledger.Close
+	(*Reopen)(nil),                 // 27: boreal.ledger.Reopen
+	(*LoadOrbits)(nil),             // 28: boreal.ledger.LoadOrbits
+	(*msg.Replans)(nil),            // 29: boreal.Replans
+	(*Rechecks)(nil),               // 30: boreal.ledger.Rechecks
+	(*Witness)(nil),                // 31: boreal.ledger.Witness
+	(*msg.Word)(nil),               // 32: boreal.Word
+	(*Fetched)(nil),                // 33: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 34: boreal.ledger.Asked
+	(*Admit)(nil),                  // 35: boreal.ledger.Admit
+	(*Decide)(nil),                 // 36: boreal.ledger.Decide
+	(*Restate)(nil),                // 37: boreal.ledger.Restate
+	(*PassOutcome)(nil),            // 38: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 39: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 40: boreal.Report
+	(*Pass)(nil),                   // 41: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 42: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
 	8,  // 1: boreal.ledger.Batch.drain:type_name -> boreal.ledger.Drain
 	9,  // 2: boreal.ledger.Batch.upgrade:type_name -> boreal.ledger.Upgrade
-	10, // 3: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
-	4,  // 4: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
-	6,  // 5: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
-	11, // 6: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
-	7,  // 7: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
-	12, // 8: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
-	13, // 9: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
-	14, // 10: boreal.ledger.Command.vote:type_name -> boreal.Signed
-	14, // 11: boreal.ledger.Command.checked_vote:type_name -> boreal.Signed
-	14, // 12: boreal.ledger.Command.own_head:type_name -> boreal.Signed
-	15, // 13: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
-	16, // 14: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
-	17, // 15: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
-	14, // 16: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
-	18, // 17: boreal.ledger.Command.partner_assents:type_name -> boreal.Assents
-	18, // 18: boreal.ledger.Command.assent:type_name -> boreal.Assents
-	19, // 19: boreal.ledger.Command.roster:type_name -> boreal.RosterChain
-	20, // 20: boreal.ledger.Command.own_roster_change:type_name -> boreal.SignedRosterChange
-	21, // 21: boreal.ledger.Command.fleet_vote:type_name -> boreal.FleetChange
-	3,  // 22: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	2,  // 23: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	22, // 24: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
-	23, // 25: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	24, // 26: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
-	25, // 27: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
-	26, // 28: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
-	27, // 29: boreal.ledger.Command.replans:type_name -> boreal.Replans
-	28, // 30: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
-	29, // 31: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	30, // 32: boreal.ledger.Command.word:type_name -> boreal.Word
-	31, // 33: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	32, // 34: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	33, // 35: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	34, // 36: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	35, // 37: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	14, // 38: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 39: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	36, // 40: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	37, // 41: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	38, // 42: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	39, // 43: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	40, // 44: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	10, // 3: boreal.ledger.Command.write:type_name -> boreal.ledger.Write
+	11, // 4: boreal.ledger.Command.submit:type_name -> boreal.ledger.Submit
+	12, // 5: boreal.ledger.Command.end_write:type_name -> boreal.ledger.Written
+	4,  // 6: boreal.ledger.Command.tick:type_name -> boreal.ledger.Tick
+	6,  // 7: boreal.ledger.Command.downlink:type_name -> boreal.ledger.Downlink
+	13, // 8: boreal.ledger.Command.timetable:type_name -> boreal.Timetable
+	7,  // 9: boreal.ledger.Command.hear:type_name -> boreal.ledger.Hear
+	14, // 10: boreal.ledger.Command.give:type_name -> boreal.ledger.Give
+	15, // 11: boreal.ledger.Command.publish:type_name -> boreal.ledger.Publish
+	16, // 12: boreal.ledger.Command.vote:type_name -> boreal.Signed
+	16, // 13: boreal.ledger.Command.checked_vote:type_name -> boreal.Signed
+	16, // 14: boreal.ledger.Command.own_head:type_name -> boreal.Signed
+	17, // 15: boreal.ledger.Command.policy:type_name -> boreal.ledger.Policy
+	18, // 16: boreal.ledger.Command.add_token:type_name -> boreal.ledger.Token
+	19, // 17: boreal.ledger.Command.certificate:type_name -> boreal.Certificate
+	16, // 18: boreal.ledger.Command.partner_vote:type_name -> boreal.Signed
+	20, // 19: boreal.ledger.Command.partner_assents:type_name -> boreal.Assents
+	20, // 20: boreal.ledger.Command.assent:type_name -> boreal.Assents
+	21, // 21: boreal.ledger.Command.roster:type_name -> boreal.RosterChain
+	22, // 22: boreal.ledger.Command.own_roster_change:type_name -> boreal.SignedRosterChange
+	23, // 23: boreal.ledger.Command.fleet_vote:type_name -> boreal.FleetChange
+	3,  // 24: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 25: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	24, // 26: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
+	25, // 27: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	26, // 28: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
+	27, // 29: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
+	28, // 30: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
+	29, // 31: boreal.ledger.Command.replans:type_name -> boreal.Replans
+	30, // 32: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
+	31, // 33: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	32, // 34: boreal.ledger.Command.word:type_name -> boreal.Word
+	33, // 35: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	34, // 36: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	35, // 37: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	36, // 38: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	37, // 39: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	16, // 40: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 41: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	38, // 42: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	39, // 43: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	40, // 44: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	41, // 45: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	42, // 46: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1536,6 +1567,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 	file_internal_rules_ledger_ledger_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Submit)(nil),
 		(*Command_Cancel)(nil),
+		(*Command_EndWrite)(nil),
 		(*Command_Tick)(nil),
 		(*Command_Downlink)(nil),
 		(*Command_Timetable)(nil),

@@ -31,6 +31,7 @@ func (l *Ledger) sweep(limit int) (swept int) {
 		l.totals.SweptThrough = o.Filed()
 		swept++
 	}
+	swept += l.sweepWrites(limit - swept)
 	l.totals.SweepAfter = l.Now() + escrow.HourS/60
 	if swept == limit {
 		l.totals.SweepAfter = 0

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
@@ -49,12 +48,16 @@ const (
 	earmarkedBy  account = "e" // today's earmarks of a borrower's
 	refusedTo    account = "r" // a token's orders that never got a window
 	cancelledBy  account = "c"
+	writtenBy    account = "x" // the ids of a token's other writes
 )
+
+// tokensAccounts says what each kind of a token's account holds.
+var tokensAccounts = map[account]string{refusedTo: "refused orders", cancelledBy: "cancelled orders", writtenBy: "the ids of writes"}
 
 func (kind account) of(nation int) account { return kind + account(strconv.Itoa(nation)) }
 
 func (a account) isTokens() bool {
-	return strings.HasPrefix(string(a), string(refusedTo)) || strings.HasPrefix(string(a), string(cancelledBy))
+	return tokensAccounts[a[:1]] != ""
 }
 
 // A usage says how many bytes each account has on the disk.
@@ -200,11 +203,7 @@ func (l *Ledger) roomFor(kind account, by string) error {
 	if l.usage.bytes[kind+account(by)] < tokensRoomBytes-l.usage.allTokens {
 		return nil
 	}
-	what := "refused"
-	if kind == cancelledBy {
-		what = "cancelled"
-	}
-	return fmt.Errorf("token %s: %w for %s orders, until older ones are forgotten", by, ErrNoRoomForToken, what)
+	return fmt.Errorf("token %s: %w for %s, until older ones are forgotten", by, ErrNoRoomForToken, tokensAccounts[kind])
 }
 
 // chargeOrder counts an order that has ended without using quota, and notes it if that fills the token's room.

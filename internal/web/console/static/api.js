@@ -21,11 +21,13 @@ export class Problem extends Error {
 
 async function call(path, options) {
   const secret = token.get();
+  // The id keeps a copy that the browser or a proxy makes from taking effect again.
+  const write = options?.method && { 'Boreal-Write-Id': crypto.getRandomValues(new Uint32Array(4)).join('-') };
   let response, body;
   try {
     response = await fetch(`/v1/${path}`, {
       ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000),
-      headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json', 'Boreal-Time': Math.floor(Date.now() / 1000) },
+      headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json', 'Boreal-Time': Math.floor(Date.now() / 1000), ...write },
     });
     body = await response.json();
   } catch {

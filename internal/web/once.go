@@ -1,0 +1,83 @@
+package web
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/go-json-experiment/json"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/rules/ledger"
+)
+
+type writeIDKey struct{}
+
+var writeIDParameter = &huma.Param{
+	Name: client.WriteHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeString},
+	Description: "A name for this write, of the same form as an order's id. Requests that share it and their token take effect once at most",
+}
+
+// readWriteID leaves a write's id in its context, for once to find.
+func readWriteID(ctx huma.Context, next func(huma.Context)) {
+	request, w := humago.Unwrap(ctx)
+	ids := request.Header[client.WriteHeader]
+	if ids == nil {
+		next(ctx)
+	} else if len(ids) > 1 {
+		writeProblem(w, invalid.about(client.WriteHeader, "give it only once"))
+	} else if wrong := checkName(client.WriteHeader, ids[0]); wrong != nil {
+		writeProblem(w, wrong)
+	} else {
+		next(huma.WithValue(ctx, writeIDKey{}, ids[0]))
+	}
+}
+
+// once runs a handler. If the request has a write id, it gets a final answer only after the ledger has recorded how that write
+// ended, so that no copy can take effect later. That includes a write that was refused, or found nothing to change.
+func (s *server) once(ctx context.Context, to route, input any, handle func(context.Context) error) error {
+	name, marked := ctx.Value(writeIDKey{}).(string)
+	if !marked {
+		return handle(ctx)
+	}
+	id, digest := sha256.Sum256([]byte(callerOf(ctx).Name+"\n"+name)), sha256.New()
+	if err := json.MarshalWrite(digest, []any{to.pattern, input}, json.Deterministic(true), leniently); err != nil {
+		return malformed.say("the request can't be recorded: %.200s", err)
+	}
+	write := &ledger.Write{Id: id[:], Digest: digest.Sum(nil)}
+	ctx = node.WithWrite(ctx, write)
+
+	end := new(ledger.Written)
+	if err := handle(ctx); err != nil {
+		wrong := explain(err)
+		if wrong.Status >= http.StatusTooManyRequests {
+			return wrong
+		}
+		end.Refusal, _ = json.Marshal(wrong, leniently)
+	}
+	ended := s.node.Written(write.Id)
+	if ended == nil {
+		_, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_EndWrite{EndWrite: end}})
+		if ended = s.node.Written(write.Id); ended == nil { // another copy may have ended it meanwhile
+			return cmp.Or(err, node.ErrUnavailable)
+		}
+	}
+	switch {
+	case !bytes.Equal(ended.Digest, write.Digest):
+		return idReused.about(client.WriteHeader, "%s is the id of a different write, and this one changed nothing", name)
+	case len(ended.Refusal) > 0:
+		refusal := new(problem)
+		if err := json.Unmarshal(ended.Refusal, refusal); err != nil {
+			return err
+		}
+		return refusal
+	case len(end.Refusal) > 0:
+		return alreadyDone.say("this write has taken effect, but its answer can't be given again: read how things stand now")
+	}
+	return nil
+}

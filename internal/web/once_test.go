@@ -1,0 +1,162 @@
+package web
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/orbit"
+)
+
+// sendWrite sends "METHOD PATH BODY" with a write id, until the answer is final.
+func (d *loneNation) sendWrite(t *testing.T, id, request string) (w *httptest.ResponseRecorder) {
+	t.Helper()
+	parts := append(strings.SplitN(request, " ", 3), "")
+	marked := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Set(client.WriteHeader, id)
+		d.handler.ServeHTTP(w, r)
+	})
+	launchtest.Await(t, time.Minute, func(context.Context) error {
+		if w = ask(t.Context(), marked, parts[0], parts[1], parts[2]); w.Code >= http.StatusTooManyRequests {
+			return fmt.Errorf("%s got %d %s", request, w.Code, w.Body)
+		}
+		return nil
+	})
+	return w
+}
+
+// decisions returns all that the token has changed, by the audit trail.
+func (d *loneNation) decisions(t *testing.T) []client.Act {
+	t.Helper()
+	var page client.Page[client.Act]
+	if w := d.sendWrite(t, "read", "GET /v1/audit?limit=1000"); w.Code != http.StatusOK || json.Unmarshal(w.Body.Bytes(), &page) != nil {
+		t.Fatal(w.Body)
+	}
+	return slices.DeleteFunc(page.Items, func(act client.Act) bool { return act.By != "bootstrap" })
+}
+
+// A lateCopy is a write that gets its answer, some later writes, and then a copy of the first.
+type lateCopy struct {
+	operation string
+	before    []string
+	write     string
+	status    int
+	later     []string
+}
+
+func lateCopies(c *charter.Charter) []lateCopy {
+	orbits := func(moveDeg float64) string {
+		entry := orbit.Entry{Name: c.Satellites[0].Name, Elements: c.Satellites[0].Orbit}
+		entry.Elements.InclinationDeg += moveDeg
+		body, _ := json.Marshal(client.OrbitFile{Text: string(orbit.OMM([]orbit.Entry{entry})), Force: true})
+		return "POST /v1/orbits " + string(body)
+	}
+	const (
+		closeSatellite, openSatellite = `POST /v1/satellites/0/close {"reason":"burn"}`, `POST /v1/satellites/0/open {}`
+		closeStation, openStation     = `POST /v1/stations/0/close {"reason":"ice"}`, `POST /v1/stations/0/open {}`
+		makeToken, revokeToken        = `POST /v1/tokens {"name":"desk","role":"task"}`, `DELETE /v1/tokens/desk`
+		revoke, grant                 = `POST /v1/motions {"kind":"revoke","nation":0}`, `POST /v1/motions {"kind":"grant","nation":0}`
+		cancel                        = `POST /v1/orders/a/cancel`
+	)
+	tomorrow := c.Start.Add(24 * time.Hour).Format(time.RFC3339)
+	order := fmt.Sprintf(`{"id":"a","satellite":0,"not_before":%q,"if_short":"queue"}`, tomorrow)
+	addStation := fmt.Sprintf(`POST /v1/roster/stations {"name":"New","position":[10,70],"mask_deg":5,"antennas":1,"address":"127.0.0.1:9","key":%q}`,
+		base64.StdEncoding.EncodeToString([]byte(strings.Repeat("k", 32))))
+	moveStation := func(port int) string {
+		return fmt.Sprintf(`PUT /v1/roster/stations/0 {"address":"127.0.0.1:%d"}`, port)
+	}
+	return []lateCopy{
+		{"submit-order", nil, "POST /v1/orders " + order, 201, []string{cancel}},
+		{"submit-batch", nil, `POST /v1/batches {"orders":[` + order + `]}`, 200, []string{cancel}},
+		{"cancel-order", nil, cancel, 404, []string{"POST /v1/orders " + order}},
+		{"close-satellite", nil, closeSatellite, 200, []string{openSatellite}},
+		{"open-satellite", []string{closeSatellite}, openSatellite, 200, []string{closeSatellite}},
+		{"close-station", nil, closeStation, 200, []string{openStation}},
+		{"open-station", []string{closeStation}, openStation, 200, []string{closeStation}},
+		{"load-orbits", nil, orbits(0.01), 200, []string{orbits(0.02)}},
+		{"set-policy", nil, `PUT /v1/policy {"reserve_percent":5}`, 200, []string{`PUT /v1/policy {"reserve_percent":6}`}},
+		{"create-token", nil, makeToken, 201, []string{revokeToken}},
+		{"revoke-token", nil, revokeToken, 404, []string{makeToken}},
+		{"change-replica", nil, `PUT /v1/roster/replicas/0 {"api":"127.0.0.1:7"}`, 200, []string{`PUT /v1/roster/replicas/0 {"api":"127.0.0.1:8"}`}},
+		{"change-station", nil, moveStation(7), 200, []string{moveStation(8)}},
+		{"change-station", []string{moveStation(7)}, moveStation(7), 200, []string{moveStation(8)}}, // it found nothing to change
+		{"add-station", nil, addStation, 200, []string{"DELETE /v1/roster/stations/4"}},
+		{"remove-station", nil, "DELETE /v1/roster/stations/4", 422, []string{addStation}},
+		{"propose", nil, revoke, 200, []string{grant}},
+		{"recover", nil, "POST /v1/recover", 409, []string{revoke}},
+		{"propose-fleet-change", nil, `POST /v1/fleet-changes {"retire":[1]}`, 200, nil},
+		// A nation alone can't set these up so that a copy would do harm. The test still sees that the ledger has ended each.
+		{"vote", nil, "POST /v1/motions/none/votes", 404, []string{revoke}},
+		{"vote-on-fleet", nil, "POST /v1/fleet-changes/none/votes", 404, nil},
+		{"give", nil, fmt.Sprintf(`POST /v1/deeds {"id":"g","receiver":0,"satellite":0,"hour":%q,"seconds":1}`, tomorrow), 422, nil},
+		{"set-time", nil, fmt.Sprintf(`POST /v1/time {"now":%q,"reason":"checked"}`, c.Start.Format(time.RFC3339)), 200, nil},
+	}
+}
+
+func TestALateCopyOfAnyWriteChangesNothing(t *testing.T) {
+	t.Parallel()
+	size := charter.Size{Nations: 1, Stations: 4, Satellites: 2}
+	first := startLoneNation(t, size, 0)
+	cases := lateCopies(first.node.Charter())
+	described, _, _ := answerTo[struct {
+		Paths map[string]map[string]struct {
+			ID string `json:"operationId"`
+		} `json:"paths"`
+	}](t, first, http.MethodGet, "/openapi.json", "")
+	if len(described.Paths) == 0 {
+		t.Fatal("no operation is described")
+	}
+	for path, methods := range described.Paths {
+		for method, op := range methods {
+			// An upgrade names the restart that it means, and ends the process. TestTheNextRelease repeats it.
+			if method != "get" && op.ID != "upgrade" && !slices.ContainsFunc(cases, func(c lateCopy) bool { return c.operation == op.ID }) {
+				t.Errorf("%s %s writes, and lateCopies has no case for it", method, path)
+			}
+		}
+	}
+	for _, c := range cases {
+		t.Run(c.operation, func(t *testing.T) {
+			d := startLoneNation(t, size, 0)
+			sendAll := func(name string, requests []string) {
+				for i, request := range requests {
+					if w := d.sendWrite(t, fmt.Sprint(name, i), request); w.Code >= 300 {
+						t.Fatalf("%s got %d %s", request, w.Code, w.Body)
+					}
+				}
+			}
+			sendAll("before", c.before)
+			answer := d.sendWrite(t, "twice", c.write)
+			if answer.Code/100 != c.status/100 {
+				t.Fatalf("the write got %d %s, want %d", answer.Code, answer.Body, c.status)
+			}
+			sendAll("later", c.later)
+			decided := d.decisions(t)
+
+			again := d.sendWrite(t, "twice", c.write)
+			if now := d.decisions(t); !slices.Equal(now, decided) {
+				t.Errorf("the copy took effect: %+v", now[0])
+			}
+			done := again.Code < 300 || strings.Contains(again.Body.String(), client.CodeAlreadyDone)
+			if answer.Code < 300 && !done || answer.Code >= 300 && again.Body.String() != answer.Body.String() {
+				t.Errorf("the write got %d %s, and its copy %d %s", answer.Code, answer.Body, again.Code, again.Body)
+			}
+			if strings.HasPrefix(c.operation, "submit-") {
+				return // orders have ids of their own
+			}
+			if other := d.sendWrite(t, "twice", `PUT /v1/policy {"reserve_percent":99}`); !strings.Contains(other.Body.String(), client.CodeIDReused) {
+				t.Errorf("another write with its id got %d %s", other.Code, other.Body)
+			}
+		})
+	}
+}

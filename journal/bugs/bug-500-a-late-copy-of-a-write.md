@@ -1,0 +1,33 @@
+# Bug 500: a late copy of a write undid a later decision
+
+Fixed. Found by models that tested the API's doors and a desk's commands.
+
+## How it showed
+`boreal open` was run once, and its replica was paused as the request arrived. The client sent a copy to another replica, and succeeded. A blackout was then announced.
+When the first replica woke, it lifted that blackout. In the same way a `close` came back for good, and a cancellation ended an order's next attempt.
+
+## Cause
+Only orders and gifts had ids. Every other write acted on whatever stood when it was applied. Such a write is idempotent only while nothing comes between its copies.
+
+## The fix
+A request names its write in the header `Boreal-Write-Id`. The Go client, and so the command line, and the console draw one for each write.
+The ledger records how each write ended, in the same step as its effect, and ignores later commands of that write (`ledger/writes.go`).
+`web/once.go` wraps every operation that `serve` adds, and gives no final answer until that record exists.
+
+Three cases need more than a record of what took effect:
+- A write that finds nothing to change proposes nothing, as with a roster change that is in force. Its copy could find something. So it is recorded by a command of its own.
+- So is a refusal, with its words. Otherwise a cancellation that got 404 could end an order that was sent afterwards.
+- A large file of orbits takes several commands, and two copies may split it differently. Only the last command ends the write.
+
+## Rejected
+- *Send such writes once.* That leaves proxies and other clients exposed, and gives up failing over.
+- *An expected version.* It costs a read before each write and a version for each kind of state, and refuses writes that merely overlap.
+- *The header `Idempotency-Key`.* Go's HTTP transport takes it as leave to resend a request silently, which would hide an attempt in doubt from the client, and repeat a write at a replica of an earlier release.
+- *Require the id.* Programs written for earlier releases would stop working. A copy of a request without one can't be told from a new request, so it is taken for one.
+
+## Cost
+About 200 bytes for each write, for as long as an order's id is kept, counted in the token's room. A write that is refused or changes nothing takes one more commit. Orders pay nothing.
+
+## Tests
+`TestALateCopyOfAnyWriteChangesNothing` walks every described operation that writes, and fails for one that has no case. `TestEveryCopyOfAWriteHasTheSameIDAndNoOtherWriteHasIt`
+holds the client to its part, and `ledger/writes_test.go` the ledger.
