@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
@@ -20,6 +21,21 @@ const (
 // hears its leader, and is not told how far behind it is.
 func (n *Node) current() bool {
 	return n.ConfirmedWithin(currentFor) && n.replica.Status().Ready
+}
+
+var errBehind = fmt.Errorf("%w, or is behind the other replicas", ErrUnavailable)
+
+// CheckCurrent fails unless the replica is current, or can confirm at once that it is.
+func (n *Node) CheckCurrent(ctx context.Context) error {
+	if n.current() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmEvery)
+	defer cancel()
+	if !n.replica.Status().Ready || n.Barrier(ctx) != nil {
+		return errBehind
+	}
+	return nil
 }
 
 // ConfirmedWithin reports whether the replica is known to have all that its group had committed that long ago.

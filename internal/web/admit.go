@@ -151,20 +151,6 @@ func clientsClock(header http.Header) (time.Time, *problem) {
 	return sent, nil
 }
 
-// trustTokensFor is how long a replica that has lost its majority goes by the tokens that it knows.
-// It outlasts several elections.
-const trustTokensFor = 10 * time.Second
-
-// checkInTouch bounds how long a revoked token can read what needs no barrier, such as partners' orders.
-func (s *server) checkInTouch(ctx context.Context) error {
-	if s.node.ConfirmedWithin(trustTokensFor) {
-		return s.stillLive(ctx)
-	}
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
-	return s.catchUp(ctx)
-}
-
 // A caller is the token that a request was admitted with.
 type caller struct {
 	*ledger.Token

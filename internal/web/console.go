@@ -43,7 +43,7 @@ func (s *server) mountConsole(r *router) {
 
 func (s *server) getTracks(ctx context.Context, _ *struct{}) (client.Tracks, error) {
 	now, err := s.node.AwaitNow(ctx)
-	if err != nil {
+	if err := cmp.Or(err, s.catchUp(ctx)); err != nil {
 		return client.Tracks{}, err
 	}
 	// Starting a step early serves a page whose clock is a little behind ours.

@@ -29,7 +29,7 @@ func (s *server) mountFleet(r *router) {
 
 func (s *server) listSatellites(ctx context.Context, _ *struct{}) (page client.Page[client.Satellite], _ error) {
 	now, err := s.node.AwaitNow(ctx)
-	if err != nil {
+	if err := cmp.Or(err, s.catchUp(ctx)); err != nil {
 		return page, err
 	}
 	for i, satellite := range s.node.Edition().Satellites {
@@ -50,7 +50,10 @@ func (s *server) listSatellites(ctx context.Context, _ *struct{}) (page client.P
 	})
 }
 
-func (s *server) listStations(context.Context, *struct{}) (page client.Page[client.Station], err error) {
+func (s *server) listStations(ctx context.Context, _ *struct{}) (page client.Page[client.Station], err error) {
+	if err := s.catchUp(ctx); err != nil {
+		return page, err
+	}
 	reachable, err := s.reachableStations()
 	for i, station := range s.node.Rosters().Charter().StationsInService() {
 		page.Items = append(page.Items, client.Station{

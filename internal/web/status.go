@@ -41,8 +41,13 @@ func (s *server) readiness() client.Readiness {
 	return client.Readiness{Ready: status.Ready, Leader: status.Role == replica.Leader, Waiting: status.Waiting}
 }
 
-func (s *server) sayIfReady(w http.ResponseWriter, _ *http.Request) {
+func (s *server) sayIfReady(w http.ResponseWriter, r *http.Request) {
 	readiness, status := s.readiness(), http.StatusOK
+	if readiness.Ready {
+		if err := s.node.CheckCurrent(r.Context()); err != nil {
+			readiness.Ready, readiness.Waiting = false, err.Error()
+		}
+	}
 	if !readiness.Ready {
 		status = http.StatusServiceUnavailable
 	}

@@ -92,12 +92,12 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 		}
 		select {
 		case orders, open = <-changes:
-			open = open && s.stillLive(r.Context()) == nil
 		case <-beat.C:
-			// A replica that has lost touch would show a nation in which nothing happens.
-			orders, open = nil, s.stillLive(r.Context()) == nil && s.node.Replica().Status().Ready
+			orders = nil
 			fmt.Fprint(out, ": alive\n\n")
 		}
+		// A replica that has lost touch or fallen behind would show a nation in which nothing happens, and no token is revoked.
+		open = open && s.node.CheckCurrent(r.Context()) == nil && s.stillLive(r.Context()) == nil
 	}
 }
 

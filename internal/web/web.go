@@ -108,7 +108,11 @@ func newServer(n *node.Node, config Config, loopback bool) *server {
 
 func (s *server) newHandler() (http.Handler, error) {
 	r := newRouter(s.admit)
-	r.run = s.once
+	r.run = func(ctx context.Context, to route, input any, handle func(context.Context) error) error {
+		return s.once(ctx, to, input, func(ctx context.Context) error {
+			return s.onCurrentFleet(ctx, func() error { return handle(ctx) })
+		})
+	}
 	s.mountOrders(r)
 	s.mountWatch(r)
 	s.mountFleet(r)

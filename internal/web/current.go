@@ -1,0 +1,46 @@
+package web
+
+// A replica may lack what its nation has committed, and not know it. This file says what it may answer all the same.
+
+import (
+	"context"
+	"time"
+
+	"accord.example/boreal/client"
+)
+
+// onCurrentFleet runs a handler that checks its input against this replica's fleet and rosters. The satellite or station that it
+// finds missing may have been added at other replicas. So an input is called invalid only after a barrier, and if that brings
+// news the handler runs again. A valid request pays nothing.
+func (s *server) onCurrentFleet(ctx context.Context, handle func() error) error {
+	known := s.node.Rosters()
+	err := handle()
+	if !isInvalid(err) {
+		return err
+	}
+	soon, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	if err := s.node.Barrier(soon); err != nil {
+		return err
+	}
+	if s.node.Rosters() != known {
+		return handle()
+	}
+	return err
+}
+
+func isInvalid(err error) bool { return err != nil && explain(err).Code == client.CodeInvalid }
+
+// trustTokensFor is how long a replica that has lost its majority goes by the tokens that it knows.
+// It outlasts several elections.
+const trustTokensFor = 10 * time.Second
+
+// checkInTouch bounds how long a revoked token can read what needs no barrier, such as partners' orders.
+func (s *server) checkInTouch(ctx context.Context) error {
+	if s.node.ConfirmedWithin(trustTokensFor) {
+		return s.stillLive(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	return s.catchUp(ctx)
+}
