@@ -46,6 +46,34 @@ func (d *loneNation) decisions(t *testing.T) []client.Act {
 	return slices.DeleteFunc(page.Items, func(act client.Act) bool { return act.By != "bootstrap" })
 }
 
+// An operation is a route as /openapi.json describes it.
+type operation struct {
+	ID           string      `json:"operationId"`
+	Parameters   []parameter `json:"parameters"`
+	method, path string
+}
+
+type parameter struct {
+	Name string `json:"name"`
+	In   string `json:"in"`
+}
+
+func operations(t *testing.T, handler http.Handler) (all []operation) {
+	var described struct {
+		Paths map[string]map[string]operation `json:"paths"`
+	}
+	if err := json.Unmarshal(ask(t.Context(), handler, http.MethodGet, "/openapi.json", "").Body.Bytes(), &described); len(described.Paths) == 0 {
+		t.Fatalf("no operation is described (%v)", err)
+	}
+	for path, methods := range described.Paths {
+		for method, op := range methods {
+			op.method, op.path = strings.ToUpper(method), path
+			all = append(all, op)
+		}
+	}
+	return all
+}
+
 // A lateCopy is a write that gets its answer, some later writes, and then a copy of the first.
 type lateCopy struct {
 	operation string
@@ -109,20 +137,10 @@ func TestALateCopyOfAnyWriteChangesNothing(t *testing.T) {
 	size := charter.Size{Nations: 1, Stations: 4, Satellites: 2}
 	first := startLoneNation(t, size, 0)
 	cases := lateCopies(first.node.Charter())
-	described, _, _ := answerTo[struct {
-		Paths map[string]map[string]struct {
-			ID string `json:"operationId"`
-		} `json:"paths"`
-	}](t, first, http.MethodGet, "/openapi.json", "")
-	if len(described.Paths) == 0 {
-		t.Fatal("no operation is described")
-	}
-	for path, methods := range described.Paths {
-		for method, op := range methods {
-			// An upgrade names the restart that it means, and ends the process. TestTheNextRelease repeats it.
-			if method != "get" && op.ID != "upgrade" && !slices.ContainsFunc(cases, func(c lateCopy) bool { return c.operation == op.ID }) {
-				t.Errorf("%s %s writes, and lateCopies has no case for it", method, path)
-			}
+	for _, op := range operations(t, first.handler) {
+		// An upgrade names the restart that it means, and ends the process. TestTheNextRelease repeats it.
+		if op.method != http.MethodGet && op.ID != "upgrade" && !slices.ContainsFunc(cases, func(c lateCopy) bool { return c.operation == op.ID }) {
+			t.Errorf("%s %s writes, and lateCopies has no case for it", op.method, op.path)
 		}
 	}
 	for _, c := range cases {

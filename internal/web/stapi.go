@@ -155,6 +155,9 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.catchUp(c.Context()); err != nil { // the fleet decides what is valid, and what the defaults are
+		return nil, err
+	}
 	r := search.Request
 	r.ID, r.NotBefore, r.NotAfter = "trial", time.Time{}, time.Time{}
 	trial, wrong := checkRequest(s.node.Edition(), &r)
@@ -200,13 +203,9 @@ func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, wrong := checkRequest(s.node.Edition(), &in)
-	if wrong != nil {
-		return nil, wrong
-	}
-	order, err := s.node.Submit(c.Context(), request, callerOf(c.Context()).Name)
+	order, err := s.place(c.Context(), &in)
 	if err != nil {
-		return nil, explainID(err, in.ID)
+		return nil, err
 	}
 	view := s.shown(order, viewOrderWithHistory(order, s.nation, s.node.Now()))
 	if err := checkKnown(view); err != nil {

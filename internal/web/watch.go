@@ -42,7 +42,7 @@ func (f watchFilter) matches(o *ledger.Order) bool {
 	return (f.id == "" || f.id == o.Request.Id) && (f.satellite.matches(int(o.Satellite)) || o.QueuedOn != nil && f.satellite.matches(int(*o.QueuedOn)))
 }
 
-func (s *server) parseWatchFilter(query url.Values) (f watchFilter, _ *problem) {
+func (s *server) parseWatchFilter(ctx context.Context, query url.Values) (f watchFilter, _ error) {
 	for name, values := range query {
 		switch name {
 		case "id":
@@ -60,13 +60,18 @@ func (s *server) parseWatchFilter(query url.Values) (f watchFilter, _ *problem) 
 			f.satellite = pick{index, true}
 		}
 	}
-	return f, f.satellite.check("satellite", len(s.node.Edition().Satellites))
+	return f, s.onCurrentFleet(ctx, func() error {
+		if wrong := f.satellite.check("satellite", len(s.node.Edition().Satellites)); wrong != nil {
+			return wrong
+		}
+		return nil
+	})
 }
 
 func (s *server) watch(w http.ResponseWriter, r *http.Request) {
-	filter, wrong := s.parseWatchFilter(r.URL.Query())
-	if wrong != nil {
-		writeProblem(w, wrong)
+	filter, err := s.parseWatchFilter(r.Context(), r.URL.Query())
+	if err != nil {
+		writeProblem(w, explain(err))
 		return
 	}
 	orders, changes, err := s.watchFrom(r.Context(), filter)
