@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -48,8 +49,14 @@ func (w *watcher) Write(event []byte) (int, error) {
 }
 
 // A new reason is no step in a queued order's history, so its length says no more here than when it is full.
+// The leader sets the reason when it next looks at the queue, and virtual time makes sure that it has.
 func TestAWatchShowsNothingOlderThanItsFirstState(t *testing.T) {
-	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 6, Satellites: 2}, 0)
+	memnet.Test(t, watchAnOrderWhoseReasonChanges)
+}
+
+func watchAnOrderWhoseReasonChanges(t *testing.T) {
+	leader, _ := startThree(t)
+	d := &loneNation{node: leader.node, handler: leader.handler, start: leader.node.Charter().Start}
 	post := func(path, body string) {
 		if _, status, text := answerTo[client.Order](t, d, "POST", path, body); status >= 300 {
 			t.Fatal(text)
@@ -70,9 +77,11 @@ func TestAWatchShowsNothingOlderThanItsFirstState(t *testing.T) {
 	defer stop()
 	r := httptest.NewRequestWithContext(heldUpRequest{ctx, sync.OnceFunc(func() {
 		cancel("first") // it now lacks only storage
+		time.Sleep(2 * time.Second)
 		order("second", share.EnergyJ, 0)
 		order("third", 0, 0)
 		cancel("third") // it is tried again, and lacks energy as at first
+		time.Sleep(2 * time.Second)
 	})}, "GET", "http://localhost/v1/watch?id=watched", nil)
 	r.Header.Set("Authorization", "Bearer "+testToken)
 	w := &watcher{ResponseRecorder: httptest.NewRecorder(), saw: func(o client.Order) {
