@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/platform/replica/replicapb"
 )
 
 // forkHistory has a group save five orders after a backup, lose its disks, and go on from the backup.
@@ -258,9 +260,16 @@ func TestASecondRestoreNamesTheReplicasThatWaitForTheFirst(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		g.add(0, "orders", 3)
 		backup := g.backup(0)
-		g.restoreAtFirst(backup, func(c *Config) { // it answers, but reaches nobody
-			c.Dial = func(int) (*grpc.ClientConn, error) {
-				return dialAs(0, "passthrough:///nowhere", grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }))
+		g.restoreAtFirst(backup, func(c *Config) { // it answers roll calls, but its own reaches nobody
+			loseRollCalls := func(ctx context.Context, method string, in, out any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				if method == replicapb.Replica_CallRoll_FullMethodName {
+					return net.ErrClosed
+				}
+				return invoke(ctx, method, in, out, conn, options...)
+			}
+			c.Dial = func(to int) (*grpc.ClientConn, error) {
+				return dialAs(0, "passthrough:///sibling", grpc.WithUnaryInterceptor(loseRollCalls),
+					grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return g.network.dial(0, to) }))
 			}
 		})
 		g.await("the others have joined", func() bool {

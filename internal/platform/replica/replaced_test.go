@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,5 +51,36 @@ func TestNoPairFormsOnPollsDuringWhichKeysWereReplaced(t *testing.T) {
 		if pass(time.Minute); !g.at(0).Status().Paired {
 			t.Error("it has not paired up once the keys stayed as they were")
 		}
+	})
+}
+
+// A name that moves to a new machine leaves the old one its connections, on which it goes on acknowledging.
+func TestAReplicaThatStartsBeforeItsOldProcessStopsDoesNotVoteTwice(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		moved, others := g.cast()
+		sound, behind := others[0], others[1]
+		old, oldDisk := g.at(moved), g.disks[moved]
+		g.wipe(moved)
+		g.start(moved)
+		pass(5 * time.Second)
+		if why := g.at(moved).Status().Waiting; !strings.Contains(why, "another process is running") {
+			t.Errorf("the new process says %q", why)
+		}
+		g.network.cut(behind, moved, sound)
+		for range 600 { // more than the wire holds for behind
+			if _, err := old.add("orders"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		g.network.cut(sound, moved)
+		fresh, freshDisk := g.lives[moved].Swap(old), g.disks[moved]
+		g.disks[moved] = oldDisk
+		g.crash(moved)
+		g.disks[moved] = freshDisk
+		g.lives[moved].Store(fresh)
+		g.network.join(behind, moved)
+		g.expectSilence(behind, moved)
+		g.network.heal()
+		g.expect("orders", 600, g.all()...)
 	})
 }

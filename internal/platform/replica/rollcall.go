@@ -10,6 +10,9 @@ package replica
 //   - The best log that it hears of is its floor. Until its own log is that good it doesn't campaign, and it votes only
 //     for logs that are.
 //
+// The floor holds only if the member's last process acknowledges nothing afterwards. So a roll call is answered only once
+// the answerer's own connection to that member leads to the caller. A process that gets no messages acknowledges none.
+//
 // fence.go deals with what it said before it started, history.go with disks from before a restore, and pair.go with
 // a start while others are dead. spec/rejoin.pml is the model.
 
@@ -21,6 +24,9 @@ import (
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/replica/replicapb"
@@ -31,6 +37,18 @@ type rejoin struct {
 	floor        position
 	appliedFloor uint64 // the replica isn't ready while it has applied less than another had
 	settled      bool   // the log has reached the floor
+}
+
+var errTwoProcesses = status.Error(codes.AlreadyExists, "another process is running as this replica, at its listed address: stop one of the two")
+
+// checkIsCaller fails unless the process that gets this replica's messages to a peer is the one that calls the roll.
+func (p *peer) checkIsCaller(ctx context.Context, call *replicapb.RollCall) error {
+	p.conn.ResetConnectBackoff()
+	reached, err := p.client.Poll(ctx, new(replicapb.Done), grpc.WaitForReady(true))
+	if err == nil && reached.Process != 0 && reached.Process != call.Nonce {
+		return errTwoProcesses
+	}
+	return err
 }
 
 // answerRollCall says what this replica knows. It reports the log that is on disk, not the one in memory: no more has
@@ -59,7 +77,7 @@ func (l *loop) ownAnswer() *replicapb.Answer {
 		History: head.History, Bound: l.node != nil || holdsHistory(head, last),
 		Followed: head.Seed && head.Term > head.BaseTerm, // a term rises only after a majority's pre-votes
 		Running:  l.node != nil, Session: l.session, SavedTerm: head.Term,
-		Pair: l.pair, Company: uint32(l.company), Stopping: l.stopping,
+		Pair: l.pair, Company: uint32(l.company), Stopping: l.stopping, Process: l.nonce,
 	}
 }
 
@@ -145,12 +163,16 @@ func lastOf(answer *replicapb.Answer) position {
 func (l *loop) callRoll(ctx context.Context) {
 	for pause := l.tickEvery(); ; pause = min(2*pause, l.config.ElectionTimeout) {
 		roster := l.config.Roster()
-		answers := l.gatherAnswers(ctx)
+		answers, doubled := l.gatherAnswers(ctx)
 		settled, err := ask(ctx, l.Replica, func() bool {
 			// If a key was replaced meanwhile, an answer may be from a machine that the group has gone on without.
 			if !l.settled && l.config.Roster() == roster {
 				answers[l.config.Self] = l.ownAnswer()
-				l.actOn(judge(answers, l.config.Self))
+				v := judge(answers, l.config.Self)
+				if doubled {
+					v.unheard = status.Convert(errTwoProcesses).Message()
+				}
+				l.actOn(v)
 			}
 			return l.settled
 		})
@@ -161,40 +183,41 @@ func (l *loop) callRoll(ctx context.Context) {
 }
 
 // gatherAnswers returns when everybody has answered, or a majority that has caught up, or the rest of a pair, or after a while.
-func (l *loop) gatherAnswers(ctx context.Context) round {
+// It also reports whether any of them still works with another process in this one's place.
+func (l *loop) gatherAnswers(ctx context.Context) (_ round, doubled bool) {
 	ctx, cancel := context.WithTimeout(ctx, 3*l.config.ElectionTimeout)
 	defer cancel()
 	answers := make(round, l.config.Members)
 	call := l.rollCall()
 	var asking sync.WaitGroup
-	var mu sync.Mutex // guards answers
+	var mu sync.Mutex // guards answers and doubled
 	for _, p := range l.peers {
 		asking.Go(func() {
-			answer := l.askPeer(ctx, p, call)
+			answer, err := l.askPeer(ctx, p, call)
 			mu.Lock()
 			defer mu.Unlock()
-			answers[p.member] = answer
+			answers[p.member], doubled = answer, doubled || errors.Is(err, errTwoProcesses)
 			if answers.settled().size() > l.config.Members/2 || answers.covers(l.config.Self) {
 				cancel()
 			}
 		})
 	}
 	asking.Wait()
-	return answers
+	return answers, doubled
 }
 
 func (l *loop) rollCall() *replicapb.RollCall {
 	return &replicapb.RollCall{Nonce: l.nonce, Members: uint32(l.config.Members)}
 }
 
-func (l *loop) askPeer(ctx context.Context, p *peer, call *replicapb.RollCall) *replicapb.Answer {
+func (l *loop) askPeer(ctx context.Context, p *peer, call *replicapb.RollCall) (*replicapb.Answer, error) {
 	for {
 		answer, err := p.client.CallRoll(ctx, call)
 		if err == nil && answer.Nonce == call.Nonce {
-			return answer
+			return answer, nil
 		}
-		if !l.awaitRetry(ctx, p, err) {
-			return nil
+		if errors.Is(err, errTwoProcesses) || !l.awaitRetry(ctx, p, err) {
+			return nil, err
 		}
 	}
 }

@@ -194,6 +194,9 @@ func (s service) CallRoll(ctx context.Context, call *replicapb.RollCall) (*repli
 	if members := s.r.config.Members; int(call.Members) != members {
 		return nil, status.Errorf(codes.FailedPrecondition, "this group has %d replicas, not %d", members, call.Members)
 	}
+	if err := from.checkIsCaller(ctx, call); err != nil {
+		return nil, err
+	}
 	return ask(ctx, s.r, func() *replicapb.Answer { return s.r.loop.answerRollCall(from, call) })
 }
 

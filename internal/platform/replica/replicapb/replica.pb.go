@@ -458,7 +458,9 @@ type Answer struct {
 	// As in an Envelope.
 	Session uint64 `protobuf:"fixed64,384,opt,name=session,proto3" json:"session,omitempty"`
 	// The term that is on disk.
-	SavedTerm     uint64 `protobuf:"varint,385,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
+	SavedTerm uint64 `protobuf:"varint,385,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
+	// The nonce of the answerer's own roll call, which names its process. Ledger 42 and earlier give none.
+	Process       uint64 `protobuf:"fixed64,1200,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,13 @@ func (x *Answer) GetSession() uint64 {
 func (x *Answer) GetSavedTerm() uint64 {
 	if x != nil {
 		return x.SavedTerm
+	}
+	return 0
+}
+
+func (x *Answer) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
 	}
 	return 0
 }
@@ -812,7 +821,7 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06PAIRED\x10\x03\"@\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\amembers\x18\x02 \x01(\rR\amembersJ\x04\b\x03\x10\x04\"\xc4\x03\n" +
+	"\amembers\x18\x02 \x01(\rR\amembersJ\x04\b\x03\x10\x04\"\xdf\x03\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -832,7 +841,8 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bstopping\x18\xff\x02 \x01(\bR\bstopping\x12\x19\n" +
 	"\asession\x18\x80\x03 \x01(\x06R\asession\x12\x1e\n" +
 	"\n" +
-	"saved_term\x18\x81\x03 \x01(\x04R\tsavedTermJ\x04\b\v\x10\f\"I\n" +
+	"saved_term\x18\x81\x03 \x01(\x04R\tsavedTerm\x12\x19\n" +
+	"\aprocess\x18\xb0\t \x01(\x06R\aprocessJ\x04\b\v\x10\f\"I\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +

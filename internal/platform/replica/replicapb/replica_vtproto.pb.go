@@ -355,6 +355,14 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Process != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Process))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.SavedTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedTerm))
 		i--
@@ -799,6 +807,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.SavedTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedTerm))
+	}
+	if m.Process != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1837,6 +1848,16 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1200:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Process", wireType)
+			}
+			m.Process = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Process = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
