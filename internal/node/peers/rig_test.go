@@ -24,6 +24,8 @@ type rig struct {
 	*testing.T
 	*links.Network
 	charter  *charter.Charter
+	keys     *charter.Keyring
+	direct   bool // no replica uses its nation's proxy
 	replicas [][]*replica
 	leaders  []atomic.Int32
 }
@@ -33,6 +35,7 @@ type replica struct {
 	*Peers
 	*memnet.Network
 	lost    sync.Map    // the addresses that it can't dial
+	renamed sync.Map    // from an address to the one that it now resolves to
 	garbles atomic.Bool // what it writes on connections that it dials from now on
 	stop    func()
 	term    atomic.Uint64
@@ -47,6 +50,9 @@ func (r *replica) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.Reading,
 func (r *replica) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if _, lost := r.lost.Load(address); lost {
 		return nil, errors.New("no route to host")
+	}
+	if other, renamed := r.renamed.Load(address); renamed {
+		address = other.(string)
 	}
 	conn, err := r.Network.Dial(ctx, address)
 	if err == nil && r.garbles.Load() {
@@ -70,7 +76,7 @@ func (c replaying) Write(p []byte) (int, error) {
 func simulate(t *testing.T, nations int, prepare, test func(*rig)) {
 	run := func(t *testing.T) {
 		c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: nations, Satellites: 1})
-		r, under := &rig{T: t, charter: c, replicas: make([][]*replica, nations), leaders: make([]atomic.Int32, nations)}, new(memnet.Network)
+		r, under := &rig{T: t, charter: c, keys: keys, replicas: make([][]*replica, nations), leaders: make([]atomic.Int32, nations)}, new(memnet.Network)
 		r.must(err)
 		for n := range c.Nations {
 			c.Stations[n].Address = under.Address()
@@ -86,8 +92,12 @@ func simulate(t *testing.T, nations int, prepare, test func(*rig)) {
 			prepare(r)
 		}
 		for n := range r.replicas {
+			proxy := r.Proxy(n)
+			if r.direct {
+				proxy = ""
+			}
 			for i, rep := range r.replicas[n] {
-				endpoint, err := wire.NewEndpoint(c, wire.Identity{Role: wire.Replica, Nation: n, Index: i}, keys.Replicas[n][i], r.Proxy(n))
+				endpoint, err := wire.NewEndpoint(c, wire.Identity{Role: wire.Replica, Nation: n, Index: i}, keys.Replicas[n][i], proxy)
 				r.must(err)
 				r.start(rep, endpoint)
 				defer rep.stop()

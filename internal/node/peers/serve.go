@@ -104,7 +104,7 @@ func (p *Peers) leadersHeard() (leaders []*wire.Leader) {
 	return leaders
 }
 
-// Carry connects only to processes of the charter. A partner is carried only to a leader that this replica hears.
+// Carry connects only to processes of the charter. A partner is carried only to a leader that this replica hears, at the place where it hears it.
 func (s *service) Carry(stream wire.Route_CarryServer) error {
 	p := s.peers
 	caller, _ := wire.Caller(stream.Context())
@@ -124,7 +124,11 @@ func (s *service) Carry(stream wire.Route_CarryServer) error {
 	if to.Role == 0 {
 		return status.Error(codes.FailedPrecondition, "this replica carries no connection of yours to there")
 	}
-	conn, err := p.config.Endpoint.Path(to)(stream.Context())
+	path := p.config.Endpoint.ProvenPath(to)
+	if caller.Nation == p.self.Nation {
+		path = p.config.Endpoint.Path(to)
+	}
+	conn, err := path(stream.Context())
 	if err != nil {
 		return status.Errorf(codes.Unavailable, "this replica can't reach %v either", to)
 	}
