@@ -73,7 +73,7 @@ func (n *Node) showDeeds(ctx context.Context, deeds []*msg.Signed) error {
 }
 
 func (n *Node) raftBarrier(ctx context.Context) error {
-	return cmp.Or(translate(n.replica.Barrier(ctx)), n.machine.checkOpen())
+	return cmp.Or(translate(n.replica.Barrier(ctx)), n.checkServing())
 }
 
 // checked reports whether this start has compared the ledger with the nation's copy.

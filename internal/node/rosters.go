@@ -51,6 +51,9 @@ func (n *Node) ChangeRoster(ctx context.Context, change *msg.RosterChange, by st
 	k := rosterKeeper{node: n}
 	defer k.publish()
 	change.Nation = int32(n.Nation())
+	if change.GetReplica() != nil && n.ReplacedAlone() && n.endpoint.Rosters().InForce(change) {
+		return nil // a repeat of the change that replaced it
+	}
 	for {
 		if err := k.change(ctx, change, by); !errors.Is(err, roster.ErrOutranked) {
 			return err
@@ -196,4 +199,19 @@ func (k rosterKeeper) sign(ctx context.Context, proposal *msg.Signed) (*msg.Sign
 	return n.accord.Sign(n.config.Key, change), nil
 }
 
-var errKeyReplaced = errors.New("the nation's roster has replaced this replica's key: start it with the new one")
+var errKeyReplaced = errors.New("the nation's roster has replaced this replica's key or address: start it with the new one")
+
+// checkServing fails if the ledger is closed, or if another process may have taken this one's place. A nation's
+// only replica has no siblings to shut it out.
+func (n *Node) checkServing() error {
+	if n.endpoint.Replaced() {
+		return fmt.Errorf("%w: %w", ErrUnavailable, errKeyReplaced)
+	}
+	return n.machine.checkOpen()
+}
+
+// ReplacedAlone reports whether this was the nation's only replica, and has been replaced. Then no other can hand out
+// the roster that its successor needs.
+func (n *Node) ReplacedAlone() bool {
+	return len(n.charter.Nations[n.Nation()].Replicas) == 1 && n.endpoint.Replaced()
+}

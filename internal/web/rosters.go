@@ -17,7 +17,7 @@ func (s *server) mountRosters(r *router) {
 	const tag, alone = "administration", "It needs no vote and no partner, and is safe to repeat."
 	serve(r, route{pattern: "GET /v1/rosters", id: "list-rosters", role: client.Read, tag: tag,
 		summary: "List every nation's replicas and stations"}, s.listRosters)
-	serve(r, route{pattern: "GET /v1/rosters/signed", id: "signed-rosters", role: client.Read, gate: s.listGate, tag: tag,
+	serve(r, route{pattern: "GET /v1/rosters/signed", id: "signed-rosters", role: client.Read, skipsTouchCheck: true, gate: s.listGate, tag: tag,
 		summary: "Get the rosters as a charter's file keeps them"}, s.signedRosters)
 	serve(r, route{pattern: "GET /v1/roster/heard", id: "roster-heard", role: client.Administer, gate: s.listGate, tag: tag,
 		summary: "Call every replica and station, and say which have the nation's newest roster"}, s.rosterHeard)
@@ -93,6 +93,10 @@ func (s *server) listRosters(ctx context.Context, _ *struct{}) (page client.Page
 
 func (s *server) signedRosters(ctx context.Context, _ *struct{}) (client.SignedRosters, error) {
 	all := new(msg.Rosters)
+	if s.node.ReplacedAlone() {
+		all.Chains = s.node.NewestRosters().All()
+		return client.SignedRosters{Rosters: msg.Encode(all)}, nil
+	}
 	err := s.read(ctx, func(l *ledger.Ledger) {
 		all.Chains = l.Rosters().All()
 		for nation := range s.charter.Nations {

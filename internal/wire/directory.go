@@ -9,8 +9,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"accord.example/boreal/internal/platform/durable"
 	"accord.example/boreal/internal/rules/roster"
@@ -18,12 +20,15 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A directory is the rosters that a process has heard of, and its open connections, which last only while those list their keys.
+// A directory is the rosters that a process has heard of, and its open connections, which last only while those list their keys and addresses.
 type directory struct {
 	path     string     // where the rosters are saved, if anywhere
 	learning sync.Mutex // one change at a time
 	saving   sync.Mutex
 	futile   sync.Map // by Identity, a time; see futileFor
+	// moved is set once a roster has given this replica another address than it started with. Another process may have run there,
+	// so this one stays out until it has started again, even if the address comes back.
+	moved atomic.Bool
 
 	mu      sync.Mutex // guards the rest. Whoever sees a roster finds the connections that it ends closed
 	rosters *roster.Set
@@ -114,10 +119,23 @@ func (e *Endpoint) Rosters() *roster.Set {
 // Charter returns the charter as those rosters have changed it.
 func (e *Endpoint) Charter() *charter.Charter { return e.Rosters().Charter() }
 
-// Replaced reports whether the rosters no longer list this process's own key, so that others refuse it.
-func (e *Endpoint) Replaced() bool { return !lists(e.Charter(), e.Self(), e.self.key) }
+// Replaced reports whether the rosters have put another process in this one's place: by a new key, or a replica by a new address.
+func (e *Endpoint) Replaced() bool {
+	return e.directory.moved.Load() || !lists(e.Charter(), e.Self(), e.self.key)
+}
 
-// Learn takes in what is news among some rosters, closes the connections of the keys that they end, and has peers told.
+// hasMoved reports whether later rosters have given a process another address, if only for a while.
+func hasMoved(id Identity, before, after *roster.Set) bool {
+	was, _ := lookUp(before.Charter(), id) // one that isn't listed has no address
+	now, _ := lookUp(after.Charter(), id)
+	if id.Role != Replica || now.address != was.address {
+		return now.address != was.address
+	}
+	known, all := before.History(id.Nation, id.Index), after.History(id.Nation, id.Index)
+	return slices.ContainsFunc(all[min(len(known), len(all)):], func(r charter.Replica) bool { return r.Address != was.address })
+}
+
+// Learn takes in what is news among some rosters, closes the connections of the processes that they replace, and has peers told.
 // It waits for no peer. The error says why some were left out.
 func (e *Endpoint) Learn(chains ...*msg.RosterChain) (refused error) {
 	if len(chains) == 0 {
@@ -141,8 +159,11 @@ func (e *Endpoint) Learn(chains ...*msg.RosterChain) (refused error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.rosters = next
+	if e.self.Role == Replica && hasMoved(e.Self(), before, next) {
+		d.moved.Store(true)
+	}
 	for c := range d.open {
-		if lists(next.Charter(), c.peer, c.key) {
+		if d.allows(c) && !hasMoved(c.peer, before, next) {
 			e.spread(c)
 		} else {
 			c.raw.Close() // its reader then closes the rest
@@ -154,16 +175,21 @@ func (e *Endpoint) Learn(chains ...*msg.RosterChain) (refused error) {
 
 func (e *Endpoint) warnIfReplaced() {
 	if e.Replaced() {
-		slog.Error("the nation's roster no longer lists this process's key, so others refuse it: stop it, or start it with its new key", "process", e.Self().String())
+		slog.Error("the nation's roster has replaced this process: stop it, or start it again with its new key or address", "process", e.Self().String())
 	}
 }
 
-// track reports whether the rosters list a connection's key. If so, it is closed once they no longer do.
+// allows needs mu. A replica that has moved still has its key, so it must keep quiet by itself. Its handshakes pass the roster on.
+func (d *directory) allows(c *connection) bool {
+	return lists(d.rosters.Charter(), c.peer, c.key) && (c.path == nil || !d.moved.Load())
+}
+
+// track reports whether the rosters allow a connection. If so, it is closed once they no longer do.
 func (e *Endpoint) track(c *connection) bool {
 	d := &e.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !lists(d.rosters.Charter(), c.peer, c.key) {
+	if !d.allows(c) {
 		return false
 	}
 	c.closed, c.noteClosed = context.WithCancel(context.Background())

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/lab/rostertest"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func moveTo(replica int, address string) *msg.RosterChange {
+	return &msg.RosterChange{Does: &msg.RosterChange_Replica{Replica: &msg.Listing{Number: int32(replica), Address: address}}}
+}
+
+func TestANationsOnlyReplicaAnswersNothingOnceItIsReplaced(t *testing.T) {
+	const elsewhere = "127.0.0.1:9"
+	for name, change := range map[string]func(n *rostertest.Nation, address string){
+		"by a key":      func(n *rostertest.Nation, _ string) { n.Make(n.NewReplicaKey(0)) },
+		"by an address": func(n *rostertest.Nation, _ string) { n.Make(moveTo(0, elsewhere)) },
+		"for a while":   func(n *rostertest.Nation, back string) { n.Make(moveTo(0, elsewhere)); n.Make(moveTo(0, back)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, 2, 1, func(a *virtualAccord) {
+				old, signers := a.nodes[0][0], rostertest.New(a, a.charter, a.keys, 0)
+				change(signers, a.charter.Nations[0].Replicas[0].Address)
+				a.must(old.endpoint.Learn(signers.Set.All()...))
+				from := a.charter.Start.Unix()
+				order, err := old.Submit(a.Context(), &ledger.Request{Id: "late", NotBefore: from, NotAfter: from + 86400, DurationS: 1}, "")
+				if !errors.Is(err, ErrUnavailable) {
+					a.Errorf("it answered %v, %v", order, err)
+				}
+				if err := old.Barrier(a.Context()); !errors.Is(err, ErrUnavailable) {
+					a.Errorf("a read got %v", err)
+				}
+				if time.Sleep(5 * time.Second); a.nodes[1][0].endpoint.Rosters().Digest() != signers.Set.Digest() {
+					a.Error("it has not passed the roster on")
+				}
+			})
+		})
+	}
+}
+
+func TestAReplicaThatIsMovedGivesWayToItsNewProcessThoughItStillRuns(t *testing.T) {
+	inVirtualTime(t, 2, 3, func(a *virtualAccord) {
+		old := a.nodes[0][a.nodes[0][0].Status().Leader]
+		a.must(old.ChangeRoster(a.Context(), moveTo(old.config.Replica, a.hosts[old].Address()), ""))
+		config := old.config
+		config.Charter, config.Dir = a.charter.Edition(), a.TempDir()
+		config.Charter.Rosters = msg.Encode(&msg.Rosters{Chains: old.Rosters().All()})
+		fresh := a.run(a.hosts[old], config)
+		time.Sleep(10 * time.Second)
+		if s := fresh.Status(); !s.Ready {
+			a.Errorf("the new process waits: %s", s.Waiting)
+		}
+		if err := old.replica.Barrier(a.Context()); !errors.Is(err, replica.ErrNoLeader) {
+			a.Errorf("the old process is still of the group: %v", err)
+		}
+	})
+}
