@@ -119,15 +119,19 @@ func byAngle(search imaging.Search, within escrow.Run) iter.Seq2[uint64, orbit.O
 }
 
 func viewOpportunity(search imaging.Search, o orbit.Opportunity, offer node.Offer) client.Opportunity {
-	view := client.Opportunity{Satellite: o.Satellite, Start: moment(o.Start), End: moment(o.End), Availability: "none", Reason: offer.Reason.Word(), Silent: offer.Silent}
+	view := client.Opportunity{Satellite: o.Satellite, Start: moment(o.Start), End: moment(o.End), Availability: availabilityOf(offer), Reason: offer.Reason.Word(), Silent: offer.Silent}
 	best, deg := search.Sky.Nearest(o, search.LonDeg, search.LatDeg)
 	view.Best, view.View = moment(best), viewAt(client.Point{search.LonDeg, search.LatDeg}, best, deg)
 	view.Sensor = client.Sensor(search.Charter.Satellites[o.Satellite].Sensor.Word())
+	return view
+}
+
+func availabilityOf(offer node.Offer) string {
 	switch {
 	case offer.Reason == msg.Reason_NO_REASON:
-		view.Availability = "own"
+		return "own"
 	case offer.Lendable:
-		view.Availability = "borrow"
+		return "borrow"
 	}
-	return view
+	return "none"
 }

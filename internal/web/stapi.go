@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"iter"
@@ -11,9 +12,11 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/web/console"
 	"accord.example/boreal/internal/web/stapi"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 const (
@@ -33,14 +36,13 @@ type stapiCall struct {
 type stapiHandler func(stapiCall) (stapi.Document, error)
 
 func (s *server) mountSTAPI(r *router) {
-	mount := func(method, path string, to route, mediaType string, handle stapiHandler) {
-		var known []string
+	mount := func(method, path string, to route, mediaType string, handle stapiHandler, known ...string) {
 		if method == http.MethodGet {
-			known = []string{"limit", "next"}
+			known = append(known, "limit", "next")
 		}
 		checked := func(c stapiCall) (stapi.Document, error) {
 			if wrong := checkQuery(c.URL.RawQuery, known...); wrong != nil {
-				return nil, wrong
+				return nil, queryFault{wrong}
 			}
 			return handle(c)
 		}
@@ -74,7 +76,7 @@ func (s *server) mountSTAPI(r *router) {
 	mount("GET", product+"/conformance", read, stapi.JSON, fixed(stapi.ProductConformance))
 	mount("GET", product+"/queryables", read, stapi.JSON, fixed(stapi.Queryables))
 	mount("GET", product+"/order-parameters", read, stapi.JSON, fixed(stapi.OrderParameters))
-	mount("POST", product+"/opportunities", list, stapi.GeoJSON, s.searchSTAPI)
+	mount("POST", product+"/opportunities", list, stapi.GeoJSON, s.searchSTAPI, "prefer") // for waiting or not; a search always waits
 	mount("POST", product+"/orders", route{role: client.Task, gate: s.orderGate, status: http.StatusCreated}, stapi.GeoJSON, s.submitSTAPI)
 	mount("GET", product+"/orders", list, stapi.GeoJSON, s.listSTAPI)
 	mount("GET", stapiPath+"/orders", list, stapi.GeoJSON, s.listSTAPI)
@@ -86,14 +88,22 @@ func (s *server) mountSTAPI(r *router) {
 		return c.site.Order(order, s.horizon()), nil
 	})
 	mount("GET", stapiPath+"/orders/{id}/statuses", read, stapi.JSON, func(c stapiCall) (stapi.Document, error) {
+		if id := c.URL.Query()["order_id"]; id != nil && id[0] != c.PathValue("id") {
+			return nil, invalid.about("order_id", "give the id that the path has, or leave it out")
+		}
 		page, wrong := c.page()
 		order, err := s.findSTAPI(c)
 		if err := cmp.Or(wrong, err); err != nil {
 			return nil, err
 		}
 		return c.site.Statuses(order, page.Cursor, page.Limit)
-	})
+	}, "order_id")
 }
+
+// A queryFault is a problem with the query of a request, which may have a body too.
+type queryFault struct{ error }
+
+func (f queryFault) Unwrap() error { return f.error }
 
 // answerSTAPI gives a 422 the form that STAPI lays down. It is silent on other
 // errors, so they are the same as under /v1.
@@ -104,13 +114,13 @@ func answerSTAPI(status int, mediaType string, handle stapiHandler) http.Handler
 		if overTLS(r) || strings.HasPrefix(strings.ToLower(r.Header.Get("X-Forwarded-Proto")), "https") {
 			scheme = "https://"
 		}
-		if r.Method == http.MethodPost {
-			in = "body"
-		}
 		document, err := handle(stapiCall{r, stapi.Site(scheme + r.Host + stapiPath), w.Header()})
 		if err == nil {
 			writeJSON(w, status, []string{mediaType}, document)
 			return
+		}
+		if _, ofQuery := errors.AsType[queryFault](err); r.Method == http.MethodPost && !ofQuery {
+			in = "body"
 		}
 		if wrong, ok := errors.AsType[*stapi.InvalidError](err); ok {
 			err = invalid.about(wrong.Field, "%s", wrong.Why)
@@ -169,6 +179,10 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 		return nil, wrong
 	}
 	search.Request.EnergyJ, search.Request.StorageMB = trial.EnergyJ, trial.StorageMb // links show what they would book
+	sky := trial.Search(s.node.Fleet())
+	search.ViewAt = func(satellite int, at time.Time) client.View {
+		return viewOpportunity(sky, orbit.Opportunity{Satellite: satellite, Start: at.Unix(), End: at.Unix()}, node.Offer{}).View
+	}
 	during := SpanQuery{From: cmp.Or(search.Request.NotBefore, s.charter.Start), To: cmp.Or(search.Request.NotAfter, moment(endOfTime-1))}
 	found := client.Page[client.Opportunity]{Next: search.Next}
 	for rounds := 1; rounds <= maxSearchRounds || len(found.Items) == 0; rounds++ {
@@ -177,7 +191,9 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 			return nil, err
 		}
 		for i, o := range round.Items {
-			if !search.Wants(o) {
+			if o, err = s.weighLink(c.Context(), search, trial, o); err != nil {
+				return nil, err
+			} else if !search.Wants(o) {
 				continue
 			}
 			if len(found.Items) == search.Limit {
@@ -191,6 +207,26 @@ func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
 		}
 	}
 	return c.site.Opportunities(search, found), nil
+}
+
+// weighLink gives an opportunity the availability of the seconds that its link would order.
+func (s *server) weighLink(ctx context.Context, search stapi.Search, trial *ledger.Request, o client.Opportunity) (client.Opportunity, error) {
+	if !search.Wants(o) {
+		return o, nil
+	}
+	part := search.Narrow(o)
+	if part == o {
+		return o, nil
+	}
+	seconds := orbit.Opportunity{Satellite: o.Satellite, Start: part.Start.Unix(), End: part.End.Unix()}
+	if o.Availability = "none"; seconds.End-seconds.Start < trial.DurationS {
+		return o, nil
+	}
+	offers, err := s.node.Weigh(ctx, trial, []orbit.Opportunity{seconds})
+	if err == nil {
+		o.Availability = availabilityOf(offers[0])
+	}
+	return o, err
 }
 
 // submitSTAPI answers 201 for a refusal too: it is saved, and STAPI calls it rejected.

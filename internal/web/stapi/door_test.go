@@ -144,6 +144,30 @@ func TestDoor(t *testing.T) {
 	}
 	same(t, "opportunities by pages", each(search(3), "id"), each(found, "id"))
 
+	t.Run("a link orders only seconds that pass the filter", func(t *testing.T) {
+		is := func(op string, args ...any) object { return object{"op": op, "args": args} }
+		angle := object{"property": "view:off_nadir"}
+		links := func(filter object) (spans [][]string) {
+			body := object{"datetime": span(12 * time.Hour), "geometry": place, "filter": filter, "order_parameters": object{"acknowledge": "in_turn", "prefer": "earliest"}}
+			for _, o := range v.gather(t, with(linkOf(product, "opportunities"), body), "OpportunityCollection", "features") {
+				spans = append(spans, strings.Split(at(linkOf(o, "create-order"), "body", "datetime").(string), "/"))
+			}
+			return spans
+		}
+		steep := links(is("<=", angle, 31)) // the sighting itself keeps to this one. The extra degree is for its rounding to seconds
+		for _, filter := range []object{is("or", is("<=", angle, 15), is("<=", angle, 30)), is("not", is(">", angle, 30))} {
+			offered := links(filter)
+			if len(offered) == 0 {
+				t.Errorf("%v finds nothing", filter)
+			}
+			for _, link := range offered {
+				if !slices.ContainsFunc(steep, func(s []string) bool { return s[0] <= link[0] && link[1] <= s[1] }) {
+					t.Errorf("%v links to %v, which is in none of %v", filter, link, steep)
+				}
+			}
+		}
+	})
+
 	// The later one goes first. Only in_turn leaves the lane open for the other.
 	v.key = "later"
 	v.follow(t, linkOf(found[len(found)-1], "create-order"), 201, "Order")
@@ -158,6 +182,17 @@ func TestDoor(t *testing.T) {
 	later, err := desk.Order(t.Context(), "later")
 	check(t, err)
 	same(t, "the same order under /v1", later.State, client.Held)
+
+	t.Run("the parameters that the schema requires are taken", func(t *testing.T) {
+		asking := func(link object, query string) object {
+			return object{"href": link["href"].(string) + "?" + query, "method": link["method"], "body": object{"datetime": span(time.Hour), "geometry": place}}
+		}
+		v.follow(t, asking(linkOf(product, "opportunities"), "prefer=wait"), 200, "OpportunityCollection")
+		v.follow(t, asking(linkOf(order, "monitor"), "order_id=sooner"), 200, "OrderStatuses")
+		v.follow(t, asking(linkOf(order, "monitor"), "order_id=later"), 422, "HTTPValidationError")
+		wrong := v.follow(t, asking(linkOf(product, "opportunities"), "sensor=radar"), 422, "HTTPValidationError")
+		same(t, "where a stray one is", at(wrong["detail"].([]any)[0], "loc"), []any{"query", "sensor"})
+	})
 
 	v.key = "too-soon"
 	rejected := v.follow(t, with(create, object{"datetime": span(time.Minute), "geometry": place, "order_parameters": object{}}), 201, "Order")

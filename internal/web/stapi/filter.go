@@ -74,6 +74,12 @@ func (e expression) property() (name string) {
 	return name
 }
 
+// namesAngle reports whether a filter could pass some seconds of a sighting, and not others.
+func namesAngle(filter any) bool {
+	e := expressionOf(filter)
+	return e.property() == offNadir || e.property() == sunElevation || slices.ContainsFunc(e.args, namesAngle)
+}
+
 // bounds returns the values that a comparison of an angle lets through, ends included.
 func (e expression) bounds() (low, high float64, ok bool) {
 	if name := e.property(); name != offNadir && name != sunElevation || len(e.args) < 2 {

@@ -3,6 +3,7 @@ package stapi
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"accord.example/boreal/client"
 )
@@ -13,6 +14,8 @@ type Search struct {
 	Request client.Request
 	Limit   int
 	Next    string
+	// ViewAt says how a satellite sees the target in some second.
+	ViewAt func(satellite int, at time.Time) client.View
 
 	filter  predicate
 	payload payload
@@ -34,6 +37,28 @@ func ParseSearch(body []byte) (search Search, err error) {
 // Wants leaves out what can't be had or would not run, since to STAPI an opportunity is an offer.
 func (s Search) Wants(o client.Opportunity) bool {
 	return o.Availability != "none" && !o.Silent && (s.filter == nil || s.filter(o))
+}
+
+// Narrow cuts an opportunity down to the seconds around its best one that pass the filter. An order can express only some
+// filters, but an order for these seconds keeps to any.
+func (s Search) Narrow(o client.Opportunity) client.Opportunity {
+	if !namesAngle(s.payload.Filter) {
+		return o
+	}
+	passes := func(at time.Time) bool {
+		then := o
+		then.View = s.ViewAt(o.Satellite, at)
+		return !at.Before(o.Start) && at.Before(o.End) && s.filter(then)
+	}
+	start, end := o.Best, o.Best
+	for passes(start.Add(-time.Second)) {
+		start = start.Add(-time.Second)
+	}
+	for passes(end) {
+		end = end.Add(time.Second)
+	}
+	o.Start, o.End = start, end
+	return o
 }
 
 func satelliteIs(satellite int) map[string]any {
@@ -59,11 +84,12 @@ func (s Site) Opportunities(search Search, page client.Page[client.Opportunity])
 		if o.Sensor != "" {
 			properties["sensor"] = o.Sensor
 		}
+		offered := search.Narrow(o)
 		features = append(features, Document{
 			"type": "Feature", "stapi_type": "Opportunity", "stapi_version": version,
 			"id": fmt.Sprintf("%d-%d", o.Satellite, o.End.Unix()), "geometry": pointAt(*r.Target), "bbox": boxAt(*r.Target),
 			"properties": withView(properties, &o.View),
-			"links":      []Link{order(shown, interval(o.Start, o.End), satelliteIs(o.Satellite))},
+			"links":      []Link{order(shown, interval(offered.Start, offered.End), satelliteIs(o.Satellite))},
 		})
 	}
 	var links []Link
