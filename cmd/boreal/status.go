@@ -58,7 +58,7 @@ func showStatus(ctx context.Context, d *desk, _ []string) error {
 		s.row(row[0], row[1])
 	}
 	s.row("orders granted", status.Feeds.Orders)
-	s.row("asks sent", status.AsksSent)
+	s.row("asks sent", fmt.Sprint(status.AsksSent, " by this replica, since it started"))
 	for _, row := range d.fleetRows(ctx, status, names) {
 		s.row(row[0], row[1])
 	}

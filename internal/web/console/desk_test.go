@@ -1,7 +1,6 @@
 package console_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -11,9 +10,6 @@ func TestTheDeskSaysOnlyWhatIsTrue(t *testing.T) {
 	b := signedIn(t)
 	b.eval(t, "location.hash = 'map?lon=15&lat=82'")
 	b.see(t, "#opportunities .more", "There are no more in the next 12 hours.")
-	set := func(name, value string) {
-		b.eval(t, fmt.Sprintf(`(e => { e.value = %q; e.dispatchEvent(new Event('change', { bubbles: true })); })(document.querySelector('[name=%s]'))`, value, name))
-	}
 	// Orders wait for window.gate, and are lost while window.down. The status is laid over with window.seeming.
 	b.eval(t, `(real => window.fetch = async (path, options) => {
 		if (path.startsWith('/v1/status')) return Response.json({ ...await (await real(path, options)).json(), ...window.seeming });
@@ -25,13 +21,13 @@ func TestTheDeskSaysOnlyWhatIsTrue(t *testing.T) {
 	t.Run("a search says where it ends, and can go on", func(t *testing.T) {
 		b.press(t, ".more button", kb.Enter)
 		b.see(t, ".more", "These are the first 80.")
-		set("duration_s", "900")
+		b.set(t, "duration_s", "900")
 		b.see(t, "#opportunities", "s at a time as far as orders reach. Ask for fewer seconds.")
 	})
 
 	t.Run("a row orders its own satellite, with the energy of its duration", func(t *testing.T) {
-		set("acknowledge", "in_turn")
-		set("duration_s", "2")
+		b.set(t, "acknowledge", "in_turn")
+		b.set(t, "duration_s", "2")
 		b.press(t, "tr.own button", kb.Enter)
 		b.see(t, ".facts", "400 J, 200 MB")
 		b.see(t, ".facts", b.eval(t, "document.activeElement.closest('tr').querySelector('a').textContent"))

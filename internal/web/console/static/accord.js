@@ -2,7 +2,7 @@
 
 import { first, get, list, poll, post } from './api.js';
 import { field, form, h, panel, select, show, svg, table } from './dom.js';
-import { linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
+import { countReachable, isStale, linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
 import { badge, count, energy, failure, length, nationName, nationTag, plural, satelliteName, sentence, storage, time, tint, together } from './words.js';
 
 export const title = 'Accord';
@@ -43,7 +43,7 @@ export function open(root, _, signal) {
     panel('lending', 'Who has lent what', lending, lent), panel('trail', 'Audit trail', trail));
   tick(signal, 500, () => {
     const { replica, replicas, leader, term } = live.status.raft;
-    show(group, `seen from replica ${replica} of ${replicas}; ${leader < 0 ? 'no leader' : `replica ${leader} leads`} in term ${term}; ${plural(live.status.asks_sent, 'ask')} sent`);
+    show(group, `seen from replica ${replica} of ${replicas}; ${leader < 0 ? 'no leader' : `replica ${leader} leads`} in term ${term}; ${plural(live.status.asks_sent, 'ask')} sent by this replica`);
     show(partners, nationTable(mandates), h('dl.facts', h('dt', 'Our copy'), h('dd', describeCopy(live.status.copy)), versions && [h('dt', 'Release'), h('dd', describeRelease(versions))]));
   });
 }
@@ -57,12 +57,12 @@ function describeRelease({ ledger, replicas }) {
 }
 
 function nationTable(mandates) {
-  const links = { self: badge('self', 'this nation'), direct: badge('own', 'direct'), relayed: badge('borrow', 'relayed'), none: badge('lost', 'out of reach') };
+  const links = { self: badge('self', 'this nation'), direct: badge('own', 'direct'), relayed: badge('borrow', 'relayed'), none: badge('lost', 'out of reach'), unknown: badge('doubt', 'not known') };
   const peak = Math.max(5, ...live.rates.flat());
   return table(['Nation', 'Link', '#Last heard', '#Stations', 'Mandate', '#Deeds given', '#Granted', 'Grants, last minute'], nations().map(nation => {
     const { feeds, age_ms: ageMs } = partner(nation) ?? live.status;
-    const stations = live.stations.filter(station => station.nation === nation), reachable = stations.filter(station => station.reachable).length;
-    const age = ageMs == null ? '–' : ageMs < 0 ? 'not since start' : ageMs < 10000 ? `${(ageMs / 1000).toFixed(1)} s ago` : `${length(ageMs / 1000)} ago`;
+    const stations = live.stations.filter(station => station.nation === nation), reachable = countReachable(stations) ?? '?';
+    const age = ageMs == null || isStale() ? '–' : ageMs < 0 ? 'not since start' : ageMs < 10000 ? `${(ageMs / 1000).toFixed(1)} s ago` : `${length(ageMs / 1000)} ago`;
     return h('tr', h('td', nationTag(nation)), h('td', links[linkTo(nation)].cloneNode(true)),
       h('td.number.age', { class: linkTo(nation) === 'none' && 'wrong' }, age),
       h('td.number', { class: reachable < stations.length && 'wrong' }, `${reachable} / ${stations.length}`),

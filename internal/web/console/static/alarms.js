@@ -1,16 +1,15 @@
 // What nobody in the room may miss, each with what still works.
 
 import { failures } from './api.js';
-import { isCutOff, live, silentForMs } from './live.js';
+import { isCutOff, isStale, live } from './live.js';
 import { length, nationName, plural, satelliteName, sentence, stationName, together } from './words.js';
 
-const staleAfterMs = 6000;
 const copyLagsAfterS = 60; // of wall time
 
 export function alarms() {
   const { status, satellites } = live;
   const us = nationName(status.nation);
-  if (silentForMs() > staleAfterMs) {
+  if (isStale()) {
     return [{
       level: 'grave', title: 'Not live', what: 'This replica has stopped answering, so all that is shown is out of date.',
       works: 'the nation’s other replicas, if they are up. Each serves this console.',
@@ -24,7 +23,7 @@ export function alarms() {
     });
   } else if (!status.ready) {
     raised.push({
-      level: 'warning', title: 'Not ready', what: sentence(status.waiting ?? 'this replica is not in touch with its majority'),
+      level: 'grave', title: 'Not ready', what: sentence(status.waiting ?? 'this replica is not in touch with its majority'),
       works: 'commands that are on board. No saved order is lost.',
     });
   } else if (failures.size) {

@@ -67,7 +67,7 @@ export const failures = new Map();
 
 // poll repeats work until signal aborts, and returns a function that hurries
 // the next round. It rests while the tab is hidden, and for longer after a slow
-// round, so that a busy node is asked less.
+// round, so that a busy node is asked less. A round that failed is soon repeated, since its alarm stands until then.
 export function poll(signal, everyMs, work) {
   let hurried, wake;
   const hurry = () => {
@@ -87,7 +87,7 @@ export function poll(signal, everyMs, work) {
         if (!(error instanceof Problem)) reportError(error);
         failures.set(work, error);
       }
-      const restMs = Math.max(everyMs, Math.min(10 * (performance.now() - began), 4 * everyMs));
+      const restMs = failures.has(work) ? Math.min(everyMs, 2000) : Math.max(everyMs, Math.min(10 * (performance.now() - began), 4 * everyMs));
       if (!hurried) await new Promise(resolve => setTimeout(wake = resolve, restMs));
     }
     failures.delete(work);

@@ -5,7 +5,7 @@ import { field, form, h, panel, select, show, table } from './dom.js';
 import { mayTask, now, remember, seconds, stamp, tick } from './live.js';
 import { followOrder } from './order.js';
 import * as outbox from './outbox.js';
-import { badge, degrees, place, satelliteLink, spaced, time } from './words.js';
+import { badge, degrees, place, satelliteLink, sentence, spaced, time } from './words.js';
 
 const firstReach = { rows: 40, spanS: 12 * 3600, words: 'in the next 12 hours' };
 const wholeReach = { spanS: 366 * 86400, words: 'as far as orders reach' }; // the node stops at its horizon
@@ -35,10 +35,12 @@ export function openDesk(root, parameters, scene, signal) {
   tick(signal, 100, () => show(unanswered, outbox.describe()));
   root.append(panel('desk', 'Task a place', [request, unanswered]), detail, panel('found', 'Opportunities', found, where));
 
-  let from, id = parameters.order, reach = firstReach;
+  let from, searchedFor, id = parameters.order, reach = firstReach;
   const inputs = request.elements;
   const needs = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb', 'sensor', 'min_sun_deg', 'max_off_nadir_deg', 'prefer']
     .map(name => inputs[name]).filter(({ value }) => value).map(({ name, type, value }) => [name, type === 'number' ? +value : value]));
+  // Each row offers what it was found for, so none may outlast a change of this.
+  const question = () => JSON.stringify([scene.target, needs(), request.checkValidity()]);
   const keep = () => remember('map', { lon: scene.target?.[0], lat: scene.target?.[1], order: id });
   const watch = followOrder(detail, signal, order => {
     [id, scene.followed] = [order?.id, order?.satellite];
@@ -46,6 +48,16 @@ export function openDesk(root, parameters, scene, signal) {
   });
 
   const search = poll(signal, 3000, async () => {
+    const before = question();
+    try {
+      await find(() => before === question());
+    } catch (problem) {
+      if (before === question()) show(found, h('p.wrong', { role: 'alert' }, sentence(problem.message)));
+      if (!problem.final) throw problem;
+    }
+  });
+
+  async function find(isWanted) {
     const { target } = scene;
     if (!target || !request.checkValidity()) return;
     // Rows must not slide from under a hand that is about to order.
@@ -53,7 +65,7 @@ export function openDesk(root, parameters, scene, signal) {
     const wanted = { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + reach.spanS), ...needs() }, asked = reach;
     const opportunities = await first('opportunities', { ...wanted, limit: asked.rows + 1 });
     const briefer = opportunities.length || wanted.duration_s === 1 ? [] : await list('opportunities', { ...wanted, duration_s: 1, limit: 1000 });
-    if (target !== scene.target) return;
+    if (!isWanted()) return;
     const isFirst = !found.querySelector('table'), hasMore = opportunities.length > asked.rows;
     const longestS = briefer.reduce((most, o) => Math.max(most, seconds(o.end) - seconds(o.start)), 0);
     const none = longestS ? `Imagers see this place for at most ${longestS} s at a time ${asked.words}. Ask for fewer seconds.`
@@ -63,7 +75,7 @@ export function openDesk(root, parameters, scene, signal) {
         (hasMore || asked === firstReach) && h('button', { onclick: lookFurther }, 'Look further')));
     // The soonest are often out of reach. Start just above the first that isn't.
     if (isFirst) found.querySelector('tr.own, tr.borrow')?.previousElementSibling?.scrollIntoView({ container: 'nearest' });
-  });
+  }
 
   function lookFurther() {
     reach = { ...wholeReach, rows: reach.rows + firstReach.rows };
@@ -94,20 +106,25 @@ export function openDesk(root, parameters, scene, signal) {
   }
 
   function pick(point) {
-    scene.target = point.map(deg => +deg.toFixed(2));
+    scene.target = point;
     [inputs.lon.value, inputs.lat.value] = scene.target;
     [from, reach] = [null, firstReach];
     show(where, place(scene.target));
-    show(found, h('p.empty', 'Searching…'));
     keep();
+    searchAnew();
+  }
+
+  function searchAnew() {
+    const wrong = request.querySelector(':invalid');
+    searchedFor = question();
+    show(found, wrong ? h('p.wrong', `${wrong.closest('label').textContent}: ${wrong.validationMessage}`) : h('p.empty', 'Searching…'));
     search();
   }
 
-  // Each row orders the place that it was found for, so none may outlast a change of the place.
   request.addEventListener('change', () => {
     const typed = [+inputs.lon.value, +inputs.lat.value];
     if (request.checkValidity() && `${typed}` !== `${scene.target}`) pick(typed);
-    else search();
+    else if (scene.target && question() !== searchedFor) searchAnew();
   });
   show(found, h('p.empty', 'Click the map, or give a place above, to see when it can be imaged and on whose quota.'));
   if (request.checkValidity()) pick([+parameters.lon, +parameters.lat]);

@@ -3,6 +3,7 @@
 import { get, list, poll, query } from './api.js';
 
 const historyLength = 60;
+const staleAfterMs = 6000;
 
 export const live = {
   me: null, status: null, satellites: [], stations: [],
@@ -10,16 +11,21 @@ export const live = {
   lab: null, // under `boreal up`, for administrators
 };
 
-let heardAtMs = 0;
+let heardAtMs = 0, stationsAtMs = 0;
 let clock = { missionS: 0, atMs: 0, speed: 0 };
 
 export async function connect() {
-  [live.me, live.satellites, live.stations] = await Promise.all([get('whoami'), list('satellites'), list('stations'), readStatus()]);
+  [live.me, live.satellites] = await Promise.all([get('whoami'), list('satellites'), readStations(), readStatus()]);
 }
 
 export function follow(signal) {
   poll(signal, 1000, readStatus);
-  poll(signal, 2000, async () => { live.stations = await list('stations'); });
+  poll(signal, 2000, readStations);
+}
+
+async function readStations() {
+  live.stations = await list('stations');
+  stationsAtMs = performance.now();
 }
 
 async function readStatus() {
@@ -46,13 +52,15 @@ function orderCounts(status) {
 }
 
 export const now = () => clock.missionS + (performance.now() - clock.atMs) / 1000 * clock.speed;
-export const silentForMs = () => performance.now() - heardAtMs;
+export const isStale = () => performance.now() - heardAtMs > staleAfterMs;
+// countReachable gives nothing once that is no longer known.
+export const countReachable = stations => performance.now() - stationsAtMs > 2 * staleAfterMs || isStale() ? null : stations.filter(station => station.reachable).length;
 export const seconds = text => Date.parse(text) / 1000;
 export const stamp = missionS => new Date(Math.floor(missionS) * 1000).toISOString().replace('.000', '');
 
 export const nations = () => Array.from({ length: live.status.partners.length + 1 }, (_, nation) => nation);
 export const partner = nation => live.status.partners.find(p => p.nation === nation);
-export const linkTo = nation => partner(nation)?.link ?? 'self';
+export const linkTo = nation => !partner(nation) ? 'self' : isStale() ? 'unknown' : partner(nation).link;
 export const isCutOff = () => live.status.partners.length > 0 && live.status.partners.every(p => p.link === 'none');
 export const isSilent = satellite => live.status.silent_satellites?.includes(satellite) ?? false;
 // A pass is only a plan. A partner's station that we can't reach may still be flying it.

@@ -9,6 +9,7 @@ import { openLab } from './lab.js';
 import { connect, follow, linkTo, live, nations, now, stamp, tick } from './live.js';
 import * as map from './map.js';
 import * as orders from './orders.js';
+import * as outbox from './outbox.js';
 import * as passes from './passes.js';
 import * as fleet from './fleet.js';
 import * as roster from './roster.js';
@@ -60,6 +61,7 @@ async function signIn(secret) {
   }
   if (signal.aborted) return;
   follow(signal);
+  outbox.resume();
   openLab(part('lab'), signal);
   route();
   tick(signal, 250, drawFrame);
@@ -88,7 +90,7 @@ function route() {
 function drawFrame() {
   const { nation, speed } = live.status;
   const clock = stamp(now());
-  const linkWords = { self: 'this nation', direct: 'reachable', relayed: 'heard through a partner', none: 'out of reach' };
+  const linkWords = { self: 'this nation', direct: 'reachable', relayed: 'heard through a partner', none: 'out of reach', unknown: 'not known' };
   show(part('top'),
     h('h1', { style: tint(nation) }, h('img', { src: 'mark.svg', alt: '' }), 'Boreal', h('strong', nationName(nation))),
     h('nav', Object.entries(pages).map(([name, page], i) =>
@@ -109,7 +111,7 @@ function drawFrame() {
 
 // Digits go to pages, and the up and down arrows through a table's rows.
 function onKey(event) {
-  if (!live.me || event.ctrlKey || event.metaKey || event.altKey || event.target.matches('input, select')) return;
+  if (!live.me || event.ctrlKey || event.metaKey || event.altKey || event.target.matches('input, select, textarea')) return;
   const page = Object.keys(pages)[event.key - 1];
   if (page) location.hash = page;
   const step = { ArrowDown: 'nextElementSibling', ArrowUp: 'previousElementSibling' }[event.key];

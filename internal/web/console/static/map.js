@@ -4,7 +4,7 @@ import { first, get, list, poll } from './api.js';
 import { openDesk } from './desk.js';
 import { h, panel, show, table } from './dom.js';
 import { Globe, flat, polar, position } from './globe.js';
-import { address, isFlown, live, now, seconds, stamp, tick } from './live.js';
+import { address, countReachable, isFlown, live, now, seconds, stamp, tick } from './live.js';
 import { orderLink, stateOf } from './order.js';
 import { count, place, satelliteLink, spaced, time, tint } from './words.js';
 
@@ -15,7 +15,7 @@ const clamp = (value, limit) => Math.max(-limit, Math.min(limit, value));
 
 export function open(root, parameters, signal) {
   const scene = { tracks: null, positions: [], contacts: [], orders: [], pointed: {}, followed: null, target: null, cursor: null };
-  let passes = [];
+  let passes = [], knownUntilS = 0;
 
   const world = new Globe(h('canvas', { id: 'world', tabindex: 0, role: 'application', 'aria-label': 'World map. Arrow keys move the cursor, and Enter picks the place.' }), flat);
   const poles = [['North', 1], ['South', -1]].map(([name, sign]) => new Globe(h('canvas', { role: 'img', 'aria-label': `Contacts around the ${name} Pole` }), polar(sign)));
@@ -37,7 +37,8 @@ export function open(root, parameters, signal) {
     }
   });
   poll(signal, 3000, async () => {
-    passes = await list('passes', { from: stamp(now()), to: stamp(now() + Math.min(60 + 6 * live.status.speed, 3600)), limit: 5000 });
+    const toS = now() + Math.min(60 + 6 * live.status.speed, 3600);
+    [passes, knownUntilS] = [await list('passes', { from: stamp(now()), to: stamp(toS), limit: 5000 }), toS];
     for (const pass of passes) [pass.startS, pass.endS] = [seconds(pass.start), seconds(pass.end)];
   });
   poll(signal, 2000, async () => {
@@ -58,7 +59,7 @@ export function open(root, parameters, signal) {
   };
   tick(signal, calm ? 500 : 80, draw);
   for (const type of ['keydown', 'click']) world.canvas.addEventListener(type, draw);
-  tick(signal, 1000, () => show(figures, summary(scene)));
+  tick(signal, 1000, () => show(figures, summary(now() < knownUntilS ? scene.contacts : null)));
 }
 
 function legend() {
@@ -68,11 +69,11 @@ function legend() {
     key('busy', 'wanted in the lab’s crisis'), key('granted', 'target granted'), key('denied', 'not granted'));
 }
 
-function summary({ contacts }) {
-  const figure = (label, value, whole, wrong) => h('div', h('dt', label), h('dd', { class: wrong && 'wrong' }, count(value), whole && h('small', ` / ${count(whole)}`)));
-  const reachable = live.stations.filter(station => station.reachable).length;
+function summary(contacts) {
+  const figure = (label, value, whole, wrong) => h('div', h('dt', label), h('dd', { class: wrong && 'wrong' }, value == null ? '?' : count(value), whole && h('small', ` / ${count(whole)}`)));
+  const reachable = countReachable(live.stations);
   return [
-    figure('In contact', new Set(contacts.map(contact => contact.satellite)).size, live.satellites.length),
+    figure('In contact', contacts && new Set(contacts.filter(contact => contact.reachable).map(contact => contact.satellite)).size, live.satellites.length),
     figure('Stations reachable', reachable, live.stations.length, reachable < live.stations.length),
     figure('Orders granted', live.status.feeds.orders),
   ];
@@ -90,7 +91,7 @@ function steer(world, scene, pick) {
   // Satellites pass under the cursor all the time, so a plain click is always for the place.
   const choose = ({ shiftKey }) => {
     if (shiftKey && scene.pointed.satellite >= 0) location.hash = address('satellite', { satellite: scene.pointed.satellite });
-    else pick(scene.cursor);
+    else pick(scene.cursor.map(deg => +deg.toFixed(2))); // a pixel is far wider
   };
   const mouse = event => pointAt([clamp(event.offsetX / canvas.clientWidth * 360 - 180, 180), clamp(90 - event.offsetY / canvas.clientHeight * 180, 90)]);
   canvas.onmousemove = mouse;

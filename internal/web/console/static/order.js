@@ -33,7 +33,7 @@ export const stateOf = order => [
 // followOrder keeps root showing an order. It returns the function that says
 // which, or none, with a complaint to show above it if there is one.
 export function followOrder(root, signal, onChange) {
-  let id, order, complaint;
+  let id, order, complaint, hasTakenEffect;
 
   const hurry = poll(signal, 1000, async () => {
     const wanted = id;
@@ -41,7 +41,7 @@ export function followOrder(root, signal, onChange) {
     try {
       const fresh = await get(`orders/${encodeURIComponent(wanted)}`);
       if (wanted !== id || signal.aborted) return;
-      if (!order) complaint = null;
+      if (!order || hasTakenEffect?.(fresh)) complaint = null;
       onChange(order = fresh);
     } catch (problem) {
       if (!problem.final) throw problem;
@@ -50,19 +50,24 @@ export function followOrder(root, signal, onChange) {
     draw();
   });
 
-  async function cancel() {
-    if (!confirm(`Cancel order ${id}?`)) return;
-    complaint = await post(`orders/${encodeURIComponent(id)}/cancel`).then(() => null, failure);
+  // A write's failure is shown until the order passes isDone.
+  async function write(path, body, isDone) {
+    const about = id, trouble = await post(path, body).then(() => null, failure);
+    [complaint, hasTakenEffect] = about === id ? [trouble, isDone] : [trouble && `Order ${about}: ${trouble}`, null];
+    draw();
     hurry();
   }
 
-  async function tryAgain() {
+  function cancel() {
+    if (confirm(`Cancel order ${id}?`)) write(`orders/${encodeURIComponent(id)}/cancel`, {}, now => now.cancelling || now.state === 'cancelled');
+  }
+
+  function tryAgain() {
     const { target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt = 0 } = order;
     const { sensor, min_sun_deg, max_off_nadir_deg, prefer } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    complaint = await post('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer }).then(() => null, failure);
-    hurry();
+    write('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer }, now => now.attempt > attempt);
   }
 
   function draw() {

@@ -1,10 +1,10 @@
 // The nation's orders, newest first.
 
-import { get, poll } from './api.js';
+import { failures, get, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
-import { live, remember } from './live.js';
+import { isStale, live, remember, tick } from './live.js';
 import { endings, followOrder, stateOf } from './order.js';
-import { badge, count, energy, place, satelliteLink, satelliteName, spaced, storage, time } from './words.js';
+import { badge, count, energy, noAnswer, place, satelliteLink, satelliteName, spaced, storage, time } from './words.js';
 
 export const title = 'Orders';
 
@@ -22,19 +22,20 @@ export function open(root, parameters, signal) {
   const rows = h('div.scroll'), paging = h('div.tools.end'), detail = h('section.panel.order');
   root.append(panel('list', 'Orders', rows, filters, paging), detail);
 
-  let page = { items: [] }, cursor = null, chosen = parameters.order;
+  let page = null, cursor = null, chosen = parameters.order;
   const filter = () => ({ state: filters.elements.state.value, satellite: filters.elements.satellite.value });
   const keep = () => remember('orders', { ...filter(), order: chosen });
   const turnTo = next => {
-    cursor = next;
+    [cursor, page] = [next, null];
     keep();
+    draw();
     hurry();
   };
 
   const hurry = poll(signal, 2000, async () => {
-    const asked = cursor;
-    const fresh = await get('orders', { ...filter(), newest: true, limit: pageSize, cursor });
-    if (asked === cursor) page = fresh;
+    const wanted = () => ({ ...filter(), newest: true, limit: pageSize, cursor }), asked = wanted();
+    const fresh = await get('orders', asked);
+    if (JSON.stringify(asked) === JSON.stringify(wanted())) page = fresh;
     draw();
   });
   const watch = followOrder(detail, signal, order => {
@@ -44,11 +45,17 @@ export function open(root, parameters, signal) {
     draw();
   });
 
+  function drawPaging() {
+    const freshness = isStale() || failures.size ? badge('doubt', 'not live') : badge('executed', 'live');
+    show(paging, cursor ? h('button', { 'data-key': 'newest', onclick: () => turnTo(null) }, 'Back to live') : freshness,
+      h('button', { disabled: !page?.next, 'data-repeats': true, onclick: () => turnTo(page.next) }, 'Older'));
+  }
+  tick(signal, 500, drawPaging);
+
   function draw() {
-    show(paging, cursor ? h('button', { 'data-key': 'newest', onclick: () => turnTo(null) }, 'Back to live') : badge('executed', 'live'),
-      h('button', { disabled: !page.next, 'data-repeats': true, onclick: () => turnTo(page.next) }, 'Older'));
+    drawPaging();
     show(rows, table(['#Serial', 'Order', 'State', 'Satellite', 'Window', '#Length', '#Energy', '#Storage', '#Lane', 'Why, or what for'],
-      page.items.map(row), page.next ? 'None among the latest. There may be older ones.' : 'No order matches.'));
+      page?.items.map(row) ?? [], !page ? noAnswer : page.next ? 'None among the latest. There may be older ones.' : 'No order matches.'));
   }
 
   const row = order => h('tr', { 'data-key': order.id, class: order.id === chosen && 'chosen' },
@@ -61,7 +68,7 @@ export function open(root, parameters, signal) {
   filters.addEventListener('change', event => event.target.name === 'id' || turnTo(null));
   // In a crisis a page goes by in a second, so it stands still once someone is in it.
   rows.addEventListener('focusin', () => {
-    cursor ??= page.items[0]?.serial;
+    cursor ??= page?.items[0]?.serial;
     draw();
   });
   watch(chosen);

@@ -2,25 +2,58 @@
 
 import { get, pause, post, token } from './api.js';
 import { h } from './dom.js';
-import { now, seconds } from './live.js';
+import { live, now, seconds } from './live.js';
 import { satelliteName, sentence, time } from './words.js';
 
 const entries = new Set();
+const recalled = 200; // answered orders
+
+// The tab keeps the orders that it has sent, so that a reload neither drops one nor forgets that it was made.
+const sent = () => JSON.parse(sessionStorage.getItem('sent')) ?? [];
+const forget = id => sessionStorage.setItem('sent', JSON.stringify(sent().filter(({ body }) => body.id !== id)));
+
+function note(body, answered) {
+  const others = sent().filter((old, i, all) => old.body.id !== body.id && (!old.answered || i >= all.length - recalled));
+  sessionStorage.setItem('sent', JSON.stringify([...others, { body, answered, by: live.me?.name }]));
+}
+
+// A pass that is under way starts later at each search, so its start says nothing.
+const wish = request => JSON.stringify({ ...request, id: undefined, not_before: undefined });
+const sighting = ({ satellite, target, not_after }) => `${satellite} ${target} ${not_after}`;
 
 // send returns the order as it was saved. Without one it returns nothing, and describe says why until the next is sent.
+// A request that is still on its way is joined. Another image of the same place in the same pass takes a confirmation.
 export async function send(request) {
-  for (const entry of entries) if (entry.over) entries.delete(entry);
+  for (const entry of entries) if (entry.over || entry.secret !== token.get()) entries.delete(entry);
+  const pending = [...entries].find(({ body }) => wish(body) === wish(request));
+  if (pending) return pending.answer;
+  const earlier = sent().findLast(({ body }) => sighting(body) === sighting(request));
+  if (earlier && !confirm(`This place was ordered in this pass already, as ${earlier.body.id}. Order a second image?`)) return { id: earlier.body.id };
   const id = `console-${Array.from(crypto.getRandomValues(new Uint8Array(6)), byte => byte.toString(16).padStart(2, '0')).join('')}`;
-  const entry = { body: { id, ...request }, secret: token.get(), trouble: null, over: false };
+  return start({ id, ...request }, false);
+}
+
+// resume goes on with the orders that this token had on their way when the page was left.
+export function resume() {
+  const isUnderWay = id => [...entries].some(entry => entry.body.id === id && !entry.over);
+  for (const { body, answered, by } of sent()) if (!answered && by === live.me.name && !isUnderWay(body.id)) start(body, true);
+}
+
+function start(body, inDoubt) {
+  const entry = { body, inDoubt, secret: token.get(), trouble: null, over: false };
   entries.add(entry);
-  const order = await deliver(entry);
-  entry.over = true;
-  if (order) entries.delete(entry);
-  return order;
+  note(body, false);
+  return entry.answer = deliver(entry).then(order => {
+    entry.over = true;
+    if (order) entries.delete(entry);
+    if (order && order.state !== 'refused') note(body, true);
+    else if (order || token.get() === entry.secret) forget(body.id);
+    return order;
+  });
 }
 
 async function deliver(entry) {
-  for (let inDoubt = false; token.get() === entry.secret; await pause(1000)) {
+  for (let { inDoubt } = entry; token.get() === entry.secret; await pause(1000)) {
     try {
       return await post('orders', entry.body);
     } catch (problem) {

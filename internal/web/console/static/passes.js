@@ -4,7 +4,7 @@ import { list, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { isFlown, isSilent, live, nations, now, remember, seconds, stamp, tick } from './live.js';
 import { satelliteChoice } from './orders.js';
-import { badge, length, meter, nationName, nationTag, plural, satelliteLink, stationName, time, tint } from './words.js';
+import { badge, length, meter, nationName, nationTag, noAnswer, plural, satelliteLink, stationName, time, tint } from './words.js';
 
 export const title = 'Passes';
 
@@ -18,22 +18,25 @@ export function open(root, parameters, signal) {
   const coming = h('div.scroll'), underWay = h('div.scroll'), tally = h('span.readout');
   root.append(panel('coming', 'Next cutoffs', coming, filters), panel('under-way', 'Sealed and in contact', underWay, tally));
 
-  let passes = [];
+  let passes = [], knownUntilS = 0;
   const { nation, satellite } = filters.elements;
   const hurry = poll(signal, 2000, async () => {
     // Enough to fill the page, and no more: a large fleet has thousands an hour.
     const crowd = satellite.value ? 1 : live.satellites.length / (nation.value ? nations().length : 1);
     const aheadS = Math.min(maxRows * 600 / crowd + 4 * live.status.speed, 6 * 3600);
-    passes = await list('passes', { satellite: satellite.value, from: stamp(now()), to: stamp(now() + 300 + aheadS), limit: 5000 });
+    const toS = now() + 300 + aheadS, asked = satellite.value;
+    const fresh = await list('passes', { satellite: asked, from: stamp(now()), to: stamp(toS), limit: 5000 });
+    if (asked === satellite.value) [passes, knownUntilS] = [fresh, toS];
     draw();
   });
   filters.addEventListener('change', () => {
     remember('passes', { nation: nation.value || 'all', satellite: satellite.value });
+    [passes, knownUntilS] = [[], 0];
     hurry();
   });
 
   function draw() {
-    const nowS = now();
+    const nowS = now(), isKnown = nowS < knownUntilS;
     const shown = passes.filter(pass => (!nation.value || pass.nation === +nation.value) && seconds(pass.end) > nowS);
     const sealed = shown.filter(pass => seconds(pass.cutoff) <= nowS).reverse();
     show(coming, table(['#Cutoff in', '', 'Starts', '#Lasts', 'Satellite', 'Station', ''],
@@ -41,12 +44,13 @@ export function open(root, parameters, signal) {
         const leftS = seconds(pass.cutoff) - nowS;
         return row(pass, h('td.number.countdown', { class: leftS < closeS && 'close' }, length(leftS)), h('td', meter(leftS, 3 * closeS, { class: leftS < closeS && 'close' })),
           h('td.time', time(pass.start)), h('td.number', length(seconds(pass.end) - seconds(pass.start))));
-      }), 'No pass is coming up.'));
+      }), isKnown ? 'No pass is coming up.' : noAnswer));
     show(underWay, table(['Stage', '#Ends in', 'Satellite', 'Station', 'Segments in'], sealed.slice(0, maxRows).map(pass => {
       const [startS, endS] = [seconds(pass.start), seconds(pass.end)];
-      return row(pass, h('td', nowS < startS ? badge('sealed') : !isFlown(pass) ? badge('lost', 'no contact') : meter(nowS - startS, endS - startS, { style: tint(pass.nation) })), h('td.number.countdown', length(endS - nowS)));
-    }), 'No pass is under way.'));
-    show(tally, plural(sealed.filter(pass => seconds(pass.start) <= nowS && isFlown(pass)).length, 'contact'));
+      return row(pass, h('td', nowS < startS ? badge('sealed') : !isFlown(pass) ? badge('lost', 'no contact') : !pass.reachable ? badge('doubt', 'out of reach')
+        : meter(nowS - startS, endS - startS, { style: tint(pass.nation) })), h('td.number.countdown', length(endS - nowS)));
+    }), isKnown ? 'No pass is under way.' : noAnswer));
+    show(tally, isKnown && plural(sealed.filter(pass => seconds(pass.start) <= nowS && isFlown(pass) && pass.reachable).length, 'contact'));
   }
   tick(signal, 500, draw);
 }

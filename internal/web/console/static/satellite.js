@@ -5,7 +5,7 @@ import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { address, live, nations, now, remember, seconds, stamp, tick } from './live.js';
 import { mayHaveRun } from './order.js';
 import { satelliteChoice } from './orders.js';
-import { badge, count, energy, length, meter, nationName, nationTag, spaced, stationName, storage, time, tint } from './words.js';
+import { badge, count, energy, length, meter, nationName, nationTag, noAnswer, spaced, stationName, storage, time, tint } from './words.js';
 
 export const title = 'Satellite';
 
@@ -20,21 +20,23 @@ export function open(root, parameters, signal) {
     fixedS = part ? startS() + part * span.value : null;
     change();
   };
-  const tools = form('tools', () => {}, field('Satellite', satelliteChoice(parameters.satellite ?? live.lab?.crisis?.satellites[0])),
+  const chosen = parameters.satellite ?? live.lab?.crisis?.satellites[0];
+  const tools = form('tools', () => {}, field('Satellite', satelliteChoice(chosen, ...chosen && !live.satellites[chosen] ? [[chosen, `no. ${chosen}`]] : [])),
     field('Span', select({ name: 'span' }, spans, parameters.span ?? 14400)),
     [['Earlier', -0.5], ['Now', 0], ['Later', 0.5]].map(([label, part]) => h('button', { type: 'button', 'data-repeats': true, onclick: move(part) }, label)));
   const chart = h('div.scroll'), budgets = h('div.scroll'), about = h('span.readout');
   root.append(panel('timeline', 'Timeline', chart, tools, legend()), panel('budgets', 'Energy and storage, claimed of held', budgets, about));
 
   const { satellite, span } = tools.elements;
-  let fixedS = +parameters.from || null, view;
+  let fixedS = +parameters.from || null, view, changes = 0;
   // Following the clock, it moves in steps, since a chart that slides can't be read.
   const startS = () => fixedS ?? Math.floor(now() / (span.value / 4)) * (span.value / 4);
 
   poll(signal, 5000, async () => { live.satellites = await list('satellites'); });
   const ownOrders = orderReader();
   const hurry = poll(signal, 2000, async () => {
-    const number = +satellite.value, fromS = startS(), toS = fromS + +span.value;
+    const number = +satellite.value, fromS = startS(), toS = fromS + +span.value, asked = changes;
+    if (!live.satellites[number]) return show(chart, h('p.empty', `The fleet has no satellite ${satellite.value}.`));
     const within = { satellite: number, from: stamp(fromS), to: stamp(toS), limit: 5000 };
     const hours = Math.max(budgetHours, Math.ceil(toS / 3600) - Math.floor(fromS / 3600));
     // Passes and our own orders don't come from the mirror, so they are drawn while it refills.
@@ -56,6 +58,7 @@ export function open(root, parameters, signal) {
       get(`satellites/${number}/quota`, { from: stamp(fromS), hours }).catch(meanwhile({ hours: [] })), list('passes', within),
       ownOrders(within).catch(meanwhile([])), theirs(`${waiting},executed`), theirs('expired'),
     ]);
+    if (asked !== changes) return;
     view = { fromS, toS, hours: quota.hours, passes, lacking, claims: [...claims, ...expired.filter(mayHaveRun), ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, sensor, slew_s, energy_j, storage_mb, altitude_km, last_heard, missed_passes, silent } = live.satellites[number];
     show(about, silent && [badge('lost', `silent for ${missed_passes} passes`), ' '], last_heard ? `Last heard ${time(last_heard)}; ` : 'Not heard yet; ',
@@ -68,8 +71,15 @@ export function open(root, parameters, signal) {
 
   function change() {
     remember('satellite', { satellite: satellite.value, span: span.value, from: fixedS });
+    clear();
     hurry();
   }
+  function clear() {
+    [view, changes] = [null, changes + 1];
+    for (const part of [chart, budgets]) show(part, h('p.empty', noAnswer));
+    show(about);
+  }
+  clear();
   function draw() {
     if (view) show(chart, timeline(view, chart.clientWidth));
   }

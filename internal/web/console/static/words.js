@@ -53,3 +53,6 @@ export const failure = ({ message, status }) =>
   sentence(message) + (status >= 400 && status < 500 ? '' : ' It may have taken effect all the same, so look before trying again.');
 
 export const degrees = angle => `${angle.toFixed(1)}°`;
+
+// noAnswer stands where an empty list, or an old one, would pass for the truth.
+export const noAnswer = 'Can’t tell until this replica has answered.';
