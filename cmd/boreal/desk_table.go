@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"regexp"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -42,7 +43,17 @@ func printable(text string) string {
 	}, text)
 }
 
-func (d *desk) printJSON(value any) error { return json.NewEncoder(d.out).Encode(value) }
+// rawControls are those that JSON may leave unescaped, and that a terminal would obey.
+var rawControls = regexp.MustCompile(`[\x7f-\x9f]`)
+
+func (d *desk) printJSON(value any) error {
+	text, err := json.Marshal(value)
+	if err == nil {
+		escape := func(control string) string { return fmt.Sprintf(`\u%04x`, []rune(control)[0]) }
+		_, err = fmt.Fprintln(d.out, rawControls.ReplaceAllStringFunc(string(text), escape))
+	}
+	return err
+}
 
 // showRows prints items as a table under columns, or as JSON.
 func showRows[T any](d *desk, columns string, cells func(T) []any, items ...T) error {

@@ -74,6 +74,9 @@ func (s *server) loadOrbits(ctx context.Context, in *struct{ Body client.OrbitFi
 	answer.Unknown, answer.Absent = unknown, len(f.Satellites)-len(offers)
 	var taken []*msg.Orbit
 	for _, offer := range offers {
+		if offer.Err != nil {
+			return client.OrbitResults{}, invalid.about("text", "%v", offer.Err)
+		}
 		result := s.judgeOffer(f, offer, in.Body.Force)
 		if answer.Results = append(answer.Results, result); result.Outcome == client.OrbitLoaded || result.Outcome == client.OrbitPublished {
 			taken = append(taken, &msg.Orbit{Satellite: int32(offer.Satellite), Elements: pilot.Pack(offer.Elements)})

@@ -13,6 +13,7 @@ import (
 type Offer struct {
 	Satellite int
 	Elements  orbit.Elements
+	Err       error // of an entry for it that can't be read, and may be its newest
 }
 
 // Match finds the fleet's satellites in a file, and counts the entries that are for none. An entry is for the satellite that
@@ -28,6 +29,7 @@ func Match(c *charter.Charter, entries []orbit.Entry, now int64) (offers []Offer
 		}
 		return e.Epoch.UnixMicro()
 	}
+	unread := map[int]error{}
 	for _, entry := range entries {
 		i := slices.IndexFunc(entry.Aliases, func(name string) bool { _, known := byName[strings.ToLower(name)]; return known })
 		if i < 0 {
@@ -35,12 +37,15 @@ func Match(c *charter.Charter, entries []orbit.Entry, now int64) (offers []Offer
 			continue
 		}
 		satellite := byName[strings.ToLower(entry.Aliases[i])]
+		if entry.Err != nil {
+			unread[satellite] = entry.Err
+		}
 		if had, again := best[satellite]; !again || rank(entry.Elements) >= rank(had) {
 			best[satellite] = entry.Elements
 		}
 	}
 	for _, satellite := range slices.Sorted(maps.Keys(best)) {
-		offers = append(offers, Offer{satellite, best[satellite]})
+		offers = append(offers, Offer{satellite, best[satellite], unread[satellite]})
 	}
 	return offers, unknown
 }

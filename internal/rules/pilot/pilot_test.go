@@ -74,7 +74,7 @@ func TestTheNewestUsableEntryOfAFileCounts(t *testing.T) {
 	}
 	file := []orbit.Entry{entry(satellite.Name, 1), entry(strings.ToUpper(satellite.Name), 3), entry(satellite.Name, 2), entry(satellite.Name, 99), entry("debris", 4)}
 	offers, unknown := Match(c, file, satellite.Orbit.Epoch.Unix())
-	if len(offers) != 1 || offers[0] != (Offer{5, file[1].Elements}) || unknown != 1 {
+	if len(offers) != 1 || offers[0] != (Offer{Satellite: 5, Elements: file[1].Elements}) || unknown != 1 {
 		t.Errorf("got %v, and %d unknown", offers, unknown)
 	}
 }

@@ -45,9 +45,12 @@ func parseMessages(messages []message, err error) ([]elementSet, error) {
 	}
 	var sets []elementSet
 	for i, m := range messages {
-		set, err := m.elementSet()
-		if err != nil {
-			return nil, fmt.Errorf("OMM %d (%.64q): %w", i+1, cmp.Or(m["OBJECT_NAME"], m["NORAD_CAT_ID"]), err)
+		set := elementSet{name: m["OBJECT_NAME"], number: catalogueNumber(m.whole("NORAD_CAT_ID"))}
+		set.elements, err = m.elements()
+		if set.name == "" && set.number == "" {
+			return nil, fmt.Errorf("OMM %d: %w", i+1, cmp.Or(err, errors.New("it needs an OBJECT_NAME or a NORAD_CAT_ID")))
+		} else if err != nil {
+			set.err = fmt.Errorf("OMM %d (%.64q): %w", i+1, cmp.Or(set.name, set.number), err)
 		}
 		sets = append(sets, set)
 	}
@@ -65,23 +68,21 @@ func parseEpoch(text string) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("EPOCH must be a time such as 2027-01-31T12:00:00, and is %.40q", text)
 }
 
-func (m message) elementSet() (elementSet, error) {
+// whole drops the fraction with which data frames write a whole number.
+func (m message) whole(keyword string) string { return strings.TrimSuffix(m[keyword], ".0") }
+
+func (m message) elements() (Elements, error) {
 	// Elements of another theory or frame look the same, and would fly wrongly.
 	for _, rule := range [][]string{
 		{"MEAN_ELEMENT_THEORY", "SGP4", "SGP/SGP4"}, {"REF_FRAME", "TEME"}, {"TIME_SYSTEM", "UTC"}, {"CENTER_NAME", "EARTH"},
 	} {
 		if value := m[rule[0]]; value != "" && !slices.Contains(rule[1:], strings.ToUpper(value)) {
-			return elementSet{}, fmt.Errorf("%s is %q, and only %s is supported", rule[0], value, rule[1])
+			return Elements{}, fmt.Errorf("%s is %q, and only %s is supported", rule[0], value, rule[1])
 		}
 	}
-	whole := func(keyword string) string { return strings.TrimSuffix(m[keyword], ".0") } // as data frames write one
 	epoch, err := parseEpoch(m["EPOCH"])
-	if err := cmp.Or(checkEphemerisType(whole("EPHEMERIS_TYPE")), err); err != nil {
-		return elementSet{}, err
-	}
-	name, number := m["OBJECT_NAME"], catalogueNumber(whole("NORAD_CAT_ID"))
-	if name == "" && number == "" {
-		return elementSet{}, errors.New("it needs an OBJECT_NAME or a NORAD_CAT_ID")
+	if err := cmp.Or(checkEphemerisType(m.whole("EPHEMERIS_TYPE")), err); err != nil {
+		return Elements{}, err
 	}
 	var numbers numberReader
 	read := func(keyword string) float64 {
@@ -93,7 +94,7 @@ func (m message) elementSet() (elementSet, error) {
 		Eccentricity: read("ECCENTRICITY"), PerigeeDeg: read("ARG_OF_PERICENTER"), AnomalyDeg: read("MEAN_ANOMALY"),
 		MotionRevDay: read("MEAN_MOTION"), Drag: read("BSTAR"),
 	}
-	return elementSet{name, number, elements}, numbers.err
+	return elements, numbers.err
 }
 
 // jsonMessages takes objects, or lists of them. Numbers may be quoted.

@@ -21,12 +21,17 @@ type Entry struct {
 	Elements Elements
 	// Aliases has every name that it would get, in this file or in another, the most exact first.
 	Aliases []string
+	// Err says why it has no elements.
+	Err error
 }
 
 // Parse is Read for a file that is refused if any of its orbits can't be flown.
 func Parse(text []byte) ([]Entry, error) {
 	entries, err := Read(text)
 	for _, entry := range entries {
+		if entry.Err != nil {
+			return nil, entry.Err
+		}
 		if err := entry.Elements.Validate(); err != nil {
 			return nil, fmt.Errorf("%s: %w", entry.Name, err)
 		}
@@ -36,12 +41,13 @@ func Parse(text []byte) ([]Entry, error) {
 
 // Read reads two-line element sets, with or without name lines, or CCSDS orbit
 // mean-elements messages (OMM) as JSON, XML, CSV or keyword = value text. It tells which from the text.
+// An OMM that has a name but can't be read spoils only its own entry, since a catalogue has many that nobody here flies.
 func Read(text []byte) ([]Entry, error) {
 	text, err := Decode(text)
 	if err != nil {
 		return nil, err
 	}
-	sets, err := parseSets(bytes.Map(plainSpace, bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))))
+	sets, err := parseSets(bytes.Map(plainSpace, []byte(lineEnds.Replace(string(text)))))
 	if err != nil {
 		return nil, err
 	}
@@ -67,12 +73,16 @@ func Decode(file []byte) ([]byte, error) {
 type elementSet struct {
 	name, number string
 	elements     Elements
+	err          error
 }
 
+var lineEnds = strings.NewReplacer("\r\n\uFEFF", "\n", "\r\n", "\n", "\n\uFEFF", "\n")
+
 // plainSpace undoes the no-break spaces with which web pages keep a TLE's columns, and the line ends of old spreadsheets.
+// A byte-order mark within the text is where a file that was joined to another begins.
 func plainSpace(r rune) rune {
 	switch {
-	case r == '\r':
+	case r == '\r', r == '\uFEFF':
 		return '\n'
 	case unicode.Is(unicode.Zs, r):
 		return ' '
@@ -113,7 +123,7 @@ func nameSets(sets []elementSet) (entries []Entry) {
 		} else if shared[strings.ToLower(set.name)] && set.number != "" {
 			set.name += "-" + set.number
 		}
-		entries = append(entries, Entry{set.name, set.elements, append(aliases, set.name)})
+		entries = append(entries, Entry{set.name, set.elements, append(aliases, set.name), set.err})
 	}
 	return entries
 }

@@ -78,6 +78,22 @@ func TestEveryFormGivesTheSameElements(t *testing.T) {
 	}
 }
 
+func TestFilesThatWereJoinedWithTheirByteOrderMarksLoseNoEntry(t *testing.T) {
+	for _, end := range []string{"", "\n", "\r\n"} {
+		file := "\uFEFFTERN-1\n" + tleFirst + "\n" + tleSecond + end
+		if entries, err := Parse([]byte(file + file)); err != nil || len(entries) != 2 || entries[1].Name != "TERN-1" {
+			t.Errorf("with the ending %q: %+v, %v", end, entries, err)
+		}
+	}
+}
+
+func TestAnEmptyOMMSpoilsOnlyItsOwnEntry(t *testing.T) {
+	entries, err := Read([]byte(keywords + "\nCCSDS_OMM_VERS = 2.0\nOBJECT_NAME = DEBRIS\n"))
+	if err != nil || len(entries) != 2 || entries[0].Elements != tern || entries[0].Err != nil || entries[1].Err == nil {
+		t.Errorf("got %+v, %v", entries, err)
+	}
+}
+
 func TestBadFilesSayWhatIsWrong(t *testing.T) {
 	for _, bad := range []struct{ text, want string }{
 		{"", "no TLE or OMM"},

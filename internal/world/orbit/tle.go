@@ -25,7 +25,7 @@ func parseTLEs(text []byte) ([]elementSet, error) {
 			if err != nil {
 				return nil, fmt.Errorf("the TLE that ends on line %d: %w", number, err)
 			}
-			sets = append(sets, elementSet{name, catalogueNumber(first[2:7]), elements})
+			sets = append(sets, elementSet{name: name, number: catalogueNumber(first[2:7]), elements: elements})
 			name, first = "", ""
 		case strings.HasPrefix(line, "1 ") && len(line) > 24: // a name has at most 24 characters
 			first = line
