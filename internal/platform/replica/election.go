@@ -18,6 +18,8 @@ const (
 	gapDecay = 0.996
 	// rivalTicks is how long a replica that has lost its leader stands before those with a weaker claim.
 	rivalTicks = 3
+	// A leader is steady once it has been heard for so long.
+	steadyTicks = 10 * electionTicks
 )
 
 // A leaderWatch is a follower's measure of how punctual its leader is.
@@ -25,11 +27,14 @@ type leaderWatch struct {
 	heardAt    time.Time
 	heardTick  int
 	longestGap time.Duration
+	beganTick  int
+	// unsteady counts the leaders since the last that was steady or hung up, the present one included.
+	unsteady int
 }
 
 // begin knows nothing of a new leader, so a crowded machine can't go from one early election to the next.
 func (w *leaderWatch) begin(tick int, timeout time.Duration) {
-	w.heardAt, w.heardTick, w.longestGap = time.Now(), tick, max(w.longestGap, timeout)
+	w.heardAt, w.heardTick, w.beganTick, w.longestGap = time.Now(), tick, tick, max(w.longestGap, timeout)
 }
 
 func (w *leaderWatch) hear(tick int, timeout time.Duration) {
@@ -45,12 +50,23 @@ func (w *leaderWatch) silent(tick int, every time.Duration) bool {
 }
 
 func (l *loop) tickElection() {
-	if l.leaderWatch.silent(l.now, l.tickEvery()) && l.adaptive && len(l.calls) == 0 && l.view.RaftState == raft.StateFollower && l.view.Lead != raft.None {
+	w := &l.leaderWatch
+	if l.view.RaftState == raft.StateLeader {
+		w.heardTick = l.now
+	}
+	if w.heardTick-w.beganTick >= steadyTicks {
+		w.unsteady = 0
+	}
+	if w.silent(l.now, l.tickEvery()) && l.adaptive && len(l.calls) == 0 && l.follows() && l.slowdown() == 1 {
 		l.suspect(memberOf(l.view.Lead))
 	}
 	if l.now == l.campaignAt && l.leaderless() {
 		_ = l.node.Campaign() // never fails
 	}
+}
+
+func (l *loop) follows() bool {
+	return l.view.RaftState == raft.StateFollower && l.view.Lead != raft.None
 }
 
 // leaderless reports whether the replica knows of no leader, and has not got as far as asking for votes.
@@ -62,7 +78,15 @@ func (l *loop) leaderless() bool {
 // campaignSoon cuts the election timeout short. Members take turns, so that they don't split the vote.
 func (l *loop) campaignSoon() { l.campaignAt = l.now + 1 + 2*l.config.Self }
 
-// suspect is called when a member hangs up, starts again or falls silent. If it led, this replica stands at once.
+// lose is called when a member hangs up or starts again. If it led, it was not just slow, so its successor needs no more time.
+func (l *loop) lose(member int) {
+	if l.view.Lead == raftID(member) {
+		l.leaderWatch.unsteady = 0
+	}
+	l.suspect(member)
+}
+
+// suspect is called when a member is lost or falls silent. If it led, this replica stands at once.
 func (l *loop) suspect(member int) {
 	if l.node != nil && l.node.BasicStatus().Lead == raftID(member) {
 		_, _ = l.node.ForgetLeader(), l.node.Campaign() // they never fail

@@ -22,7 +22,7 @@ const (
 	heartbeatTicks = 2
 	// patienceTicks is how long callers are kept waiting for a leader: enough for the slowest election.
 	patienceTicks = 25
-	// After quickElections that bring no leader, each further one is given twice as long, at most mostDoublings times.
+	// After quickElections that bring no leader, or none that lasts, each further one is given twice as long, at most mostDoublings times.
 	quickElections, mostDoublings = 2, 4
 )
 
@@ -181,8 +181,15 @@ func (l *loop) tick() {
 // slowdown is how many of our ticks make one of Raft's. A vote counts only once it is saved, so if disks are slower than
 // the election timeout, every candidate gives up just too soon. PreVote keeps the term still while no majority can be
 // reached, so a partition slows nothing down.
+//
+// A follower goes by the leaders in a row that fell silent soon after their election. On a full machine a new leader's
+// first work can silence it for longer than the timeout, and each election would then cause the next.
 func (l *loop) slowdown() int {
-	return 1 << min(max(int(l.view.GetTerm())-int(l.ledIn)-quickElections, 0), mostDoublings)
+	elections := int(l.view.GetTerm()) - int(l.ledIn)
+	if l.follows() {
+		elections = l.leaderWatch.unsteady
+	}
+	return 1 << min(max(elections-quickElections, 0), mostDoublings)
 }
 
 // handOver asks the follower that has most of the log to take the lead, or another if that one was asked in vain.
@@ -225,6 +232,9 @@ func (l *loop) observe() {
 		l.doubtProposals()
 		l.offeredTo = raft.None
 		l.leaderWatch.begin(l.now, l.config.ElectionTimeout)
+		if l.view.Lead != raft.None {
+			l.leaderWatch.unsteady++
+		}
 	}
 	if l.view.Lead != raft.None {
 		l.ledIn = l.view.GetTerm()

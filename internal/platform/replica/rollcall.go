@@ -57,7 +57,7 @@ func (l *loop) answerRollCall(from *peer, call *replicapb.RollCall) *replicapb.A
 	if from.nonce != call.Nonce {
 		from.nonce = call.Nonce
 		l.changeSession()
-		l.suspect(from.member)
+		l.lose(from.member)
 	}
 	answer := l.ownAnswer()
 	answer.Nonce = call.Nonce

@@ -210,7 +210,7 @@ func (s service) Send(stream replicapb.Replica_SendServer) error {
 	go func() { ended <- s.receiveAll(stream, from) }()
 	select {
 	case err := <-ended:
-		_ = s.r.post(context.Background(), func() { s.r.loop.suspect(from.member) }) // moot if it has stopped
+		_ = s.r.post(context.Background(), func() { s.r.loop.lose(from.member) }) // moot if it has stopped
 		return err
 	case <-s.r.stopped:
 		return errStopped
