@@ -68,8 +68,7 @@ type lane struct {
 	lines          allowance // for the new commands in this mandate's segments
 
 	openVotes []*msg.OpenVote // in the last segment that named this boot
-	stands    bool            // no certificate that a lost disk held can have ended this mandate
-	resumed   bool            // it stands, and its owner has been heard
+	resumed   bool            // its owner stands, and has been heard under this mandate
 
 	vouch    vouch
 	gap      uint64 // the last in the owner's time

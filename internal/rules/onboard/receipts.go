@@ -17,6 +17,7 @@ type owner struct {
 	blackouts    blackouts
 	generation   uint64
 	knowsRulings bool // its last segment was under its live mandate, and came after the last ruling on it
+	stands       bool // no certificate that a lost disk held can have ended its mandate, or a later one
 	// putOff says that commands came while the time might go back, and may have had no answer.
 	putOff bool
 

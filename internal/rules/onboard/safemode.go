@@ -15,6 +15,7 @@ import (
 // that its sender has, and the sender's open votes: those for which it has seen no certificate. A
 // certificate needs the votes of a majority. So a mandate stands once, for every motion to end it,
 // those who say that they voted for it and those who have not been heard are no majority together.
+// That counts the motions to end later mandates too, so one that is granted afterwards stands at once.
 //
 // A revoked nation is heard like any other, since it too may have voted. To claim a vote falsely
 // does no more than to keep silent.
@@ -61,14 +62,14 @@ func (c *Computer) resume() {
 		}
 	}
 	majority := c.config.Charter.Majority()
-	if len(c.owners)-unheard < majority {
-		return
-	}
 	for nation := range c.owners {
 		mandate, live := c.mandates.Current(nation, c.config.Satellite)
-		l := c.owners[nation].lane(mandate)
-		l.stands = l.stands || unheard+c.hiddenVotes(unheard)+mostVotesToEnd(c.mandates.Continues(nation, c.config.Satellite, mandate), votes[nation]) < majority
-		if live && l.stands && l.heard && !l.resumed {
+		owner := &c.owners[nation]
+		l := owner.lane(mandate)
+		if !owner.stands && len(c.owners)-unheard >= majority {
+			owner.stands = unheard+c.hiddenVotes(unheard)+mostVotesToEnd(c.mandates.Continues(nation, c.config.Satellite, mandate), votes[nation]) < majority
+		}
+		if live && owner.stands && l.heard && !l.resumed {
 			l.resumed = true
 			c.log(Entry{Event: OwnerResumed, Nation: nation, Mandate: mandate})
 		}

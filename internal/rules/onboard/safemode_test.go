@@ -189,3 +189,25 @@ func TestAVoteForARulingOnBoardKeepsNobodyInSafeMode(t *testing.T) {
 		}
 	}
 }
+
+// Nations 0 and 1 have ended safe mode, and then both get new keys. Nation 1 falls silent, as nation 2 has been all along.
+func TestNewKeysDoNotBringSafeModeBack(t *testing.T) {
+	const boot = 1
+	g := newGround(t)
+	c, _ := g.boot(t, boot, g.start, nil)
+	var grants []*msg.Certificate
+	for nation := range 2 {
+		c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: int32(nation), Boot: boot, Written: g.start}))
+		grants = append(grants, g.carry(&msg.Motion{
+			Kind: msg.Motion_GRANT, Nation: int32(nation), Mandate: 2,
+			Key: g.key(nation, 2).Public().(ed25519.PublicKey), Replaces: [][]byte{g.charter.Nations[nation].Key},
+		}, 1, 2))
+	}
+	c.Receive(Moment{Now: g.start}, g.accord.Sign(g.key(0, 2), &msg.Segment{Mandate: 2, Boot: boot, Written: g.start, Certificates: grants}))
+	if mandate, _ := c.mandates.Current(1, 0); mandate != 2 || c.heard(1) {
+		t.Fatal("the satellite has not taken nation 1's new key")
+	}
+	if !c.owners[0].lane(2).resumed {
+		t.Error("nation 0 can run nothing, though the satellite has not restarted")
+	}
+}
