@@ -16,6 +16,9 @@ func (n *Node) Partners() []health.Partner {
 	return partners
 }
 
+// Redialing reports whether this replica's heartbeats to a partner have broken off, and have yet to come back.
+func (n *Node) Redialing(nation int) bool { return n.peers.Redialing(nation) }
+
 // leader is the replica that partners should call, or -1 if this one knows of none.
 func (n *Node) leader() int {
 	if !n.current() {

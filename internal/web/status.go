@@ -142,9 +142,11 @@ func (s *server) viewPartner(nation int) client.Partner {
 		},
 	}
 	// After a cut a partner's log may come in a moment before its heartbeats do. An order could not count on it yet.
-	if heard.Claims.Direct && s.node.Partners()[nation].State != health.Down {
+	switch {
+	case heard.Claims.Direct && s.node.Partners()[nation].State == health.Down:
+	case heard.Claims.Direct && !s.node.Redialing(nation):
 		partner.Link = "direct"
-	} else if heard.Claims.Reachable && !heard.Claims.Direct {
+	case heard.Claims.Reachable:
 		partner.Link = "relayed"
 	}
 	if !heard.Claims.AsOf.IsZero() {

@@ -48,3 +48,42 @@ a record that could not show it. The new one has the same case with turns, both 
 - The lender and the links live in the test's process. Stopping that for 2 s gives the same refusal, which is then the right answer.
 
 So the probable cause, not proven, is that the test's process stood still for 1.6 s while everything was being compiled. CI now compiles first, and runs ten packages at once, not 32. The test is unchanged.
+
+## The same refusal again, at `7eaff2d8`
+Compiling first was not enough. In the same run, `TestADeskGetsAnImageThatIsOfUse` got a worse angle from its own quota.
+We found two ways to that refusal. CI's logs can't tell which it met, and the trial itself did not fail again unless its cut was lengthened.
+
+### The status said `direct` too soon (fixed)
+The trial cuts the link while it swaps in the impostor. Such swaps took 0.5 to 2.5 s under load. Then it waits for `direct`, and orders.
+The feed and the heartbeats redial apart. If the feed came first while the lender was still Unknown, the status said `direct`.
+The lender could then turn Down before its first echo: in one trace 23 ms after the order was sent.
+
+| cuts | refused before | after |
+|---|---|---|
+| 0.8 to 2.1 s | 2 of 128, at 1.31 and 1.35 s | not run |
+| 1.2 to 1.6 s | 2 of 128, at 1.36 and 1.47 s | 0 of 128 |
+
+Those counts are too small to prove the fix, but all four refusals had the lender Down and its mirror Up.
+Now an overdue partner is `direct` only with a stream of heartbeats open (`Peers.Redialing`, tested in virtual time).
+Demanding Up would be shorter, but a link would then seem broken during each of the partner's elections.
+
+### The trials starve their own process
+Go runs a trial for each core, and each is an Accord, by default of 13 processes. Beside the other packages, 400 to 700 threads waited for 32 cores.
+The trials' process carries every link, and a 20 ms ticker in it stood still for up to 1.45 s. Echoes then took up to 2.5 s, and healthy partners turned Down.
+The nodes' own tickers kept going, so they rightly blamed the link.
+
+- Not `vfork`: in those gaps nine in ten of the threads that weren't asleep were waiting for a core, and one sample in all was waiting for a child. The main thread had once run for 0.4 s and waited for 7 s.
+- Not the disk: no `fsync` beside it took over 0.35 s.
+
+| try | the longest gap of each run |
+|---|---|
+| as it was | 1.45, 0.74 and 1.31 s |
+| children at niceness 5 | 0.53 s, but the nodes starved instead: 721 late ticks against 50 |
+| four Accords start at a time | 0.36 s |
+| 16 processes start at a time, over all Accords | 0.30, 0.36 and 1.21 s |
+| 12 trials at a time | 0.38 s, and under 0.25 s; the package took 48 s, against 55 s in CI |
+
+We first blamed the rush of starts, but the gaps came without it too. Most runs covered only the first 20 s, and other work shared the machine unevenly.
+
+The imaging trial failed once here, just as its lenders were Unknown for 0.15 s. An order for the best angle passes over a lender that is
+Unknown (`steepen`), so 0.7 s of silence is enough. That is unchanged.

@@ -10,6 +10,7 @@ package peers
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,6 +103,14 @@ func (p *Peers) Partners() []health.Partner {
 	}
 	all[p.self.Nation] = health.Partner{State: health.Up}
 	return all
+}
+
+// Redialing reports whether a partner is overdue, and every stream of heartbeats to it has broken.
+// It may then turn Down at any moment, even if its link is already whole again.
+func (p *Peers) Redialing(nation int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.detector.State(p.now(), nation) != health.Up && !slices.ContainsFunc(p.nations[nation].direct, func(l *link) bool { return l.echo != nil })
 }
 
 // Detours counts the partners that are reached only through a go-between.

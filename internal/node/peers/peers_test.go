@@ -132,6 +132,26 @@ func TestAPartnerThatCallsAfterACutIsExpectedForAMoment(t *testing.T) {
 	})
 }
 
+func TestAPartnerIsBeingRedialedFromWhenItIsOverdueUntilItsFirstEcho(t *testing.T) {
+	simulate(t, 2, nil, func(r *rig) {
+		want := func(state health.State, after time.Duration, redialing bool) {
+			r.Helper()
+			if r.want(state, after); r.replicas[0][0].Redialing(1) != redialing {
+				r.Fatalf("the partner is %v, and Redialing is %v", state, !redialing)
+			}
+		}
+		heal := r.fault(r.Cut(between(0, 1), links.Reset))
+		want(health.Unknown, 1200*time.Millisecond, true)
+		heal()
+		want(health.Unknown, 0, true)
+		want(health.Up, 2*time.Second, false)
+
+		r.replicas[1][0].stop() // an election leaves the other replicas' streams open
+		r.leaders[1].Store(-1)
+		want(health.Unknown, 2*time.Second, false)
+	})
+}
+
 func TestAGoBetweenMayFallSilentJustAfterItIsChosen(t *testing.T) {
 	simulate(t, 3, nil, func(r *rig) {
 		ours := r.replicas[0][0].Peers
