@@ -12,3 +12,6 @@ Seed 50003209 broke `transfers_are_whole`. Among three nations, both witnesses d
 One witness was then restored and halted, so the lender could never ask again. The debit and the credit both stand, so the transfer is whole.
 
 The check was older than direct delivery. It now passes such a deed only if the giver's witnesses that kept their ledgers are no quorum. That the credit had its witnesses is checked as before.
+
+## The simulator's satellites looked from their old orbits
+Seed 50006450 broke `enough_happened`: after a burn, orders that were granted by the true orbit expired as `out_of_view`. The simulator's radios followed a burn, but its imagers flew on by the charter. They now fly the true orbit too.

@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/orbit"
 )
 
 // graceS is two wall seconds, as in a real satellite's process.
@@ -43,6 +44,7 @@ type loading struct {
 }
 
 func (w *world) launch(config onboard.Config) *satellite {
+	config.Flight = func(t int64) *orbit.Propagator { return w.record.Run.Truth.Flight(w.charter, config.Satellite).At(t) }
 	s := &satellite{process: process{world: w, index: config.Satellite}, config: config, disk: onboard.Disk{}, loaded: map[loading]bool{}}
 	s.votedAgainst = map[int]bool{}
 	s.start(2) // later boots are odd
