@@ -17,7 +17,9 @@ const notice = 5 * time.Second
 // cutoffs counts the contacts whose cutoff came while the workload played, and
 // those whose plan lacked an order that had no other chance. It tells of the first few.
 func (e *evidence) cutoffs() (all, missed int, examples []string) {
+	var listedTo int64 // a later window may have chances that the record doesn't show
 	for _, c := range e.Contacts {
+		listedTo = max(listedTo, c.Start)
 		all += count(0 <= e.cutoff(c) && e.cutoff(c) <= e.Run.Ended)
 	}
 	if len(e.StationLog) == 0 {
@@ -32,7 +34,7 @@ func (e *evidence) cutoffs() (all, missed int, examples []string) {
 	for _, grants := range e.grants {
 		for _, s := range grants {
 			c, ok := e.lastChance(s)
-			if !ok || e.cutoff(c) > e.Run.Ended || s.grantedBy > e.cutoff(c)-notice || e.withdrawn(s) {
+			if !ok || s.last.Start > listedTo || e.cutoff(c) > e.Run.Ended || s.grantedBy > e.cutoff(c)-notice || e.withdrawn(s) {
 				continue
 			}
 			if !slices.ContainsFunc(plans[c], func(segment station.LoggedSegment) bool {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,6 +60,12 @@ func TestMissedCutoffs(t *testing.T) {
 		"in the plan": {20 * sec, func(sc *scene, a *actor) {
 			sc.StationLog[0].Plan = []station.LoggedSegment{{Orders: []uint64{a.Serial}}}
 		}, 0},
+		"the record's contacts end before its window": {20 * sec, func(sc *scene, a *actor) {
+			sc.Contacts = slices.DeleteFunc(sc.Contacts, func(c record.Contact) bool { return c.Start >= a.Start })
+		}, 0},
+		"only its own satellite has no later contact": {20 * sec, func(sc *scene, a *actor) {
+			sc.Contacts = slices.DeleteFunc(sc.Contacts, func(c record.Contact) bool { return c.Start >= a.Start && c.Satellite == a.Satellite })
+		}, 1},
 		"the station is out": {20 * sec, func(sc *scene, _ *actor) {
 			sc.fault(record.Fault{Do: record.Kill, Stations: []int{0}, From: 25 * sec, To: 30 * sec})
 		}, 0},

@@ -13,6 +13,17 @@ import (
 func lostLedgerHalts(e *evidence, f *Finding) {
 	for _, loss := range e.losses {
 		f.Judged++
+		knew := e.knewOf(loss)
+		for _, s := range e.stories {
+			if s.nation == loss.nation && s.grantedBy != never && s.sent != never && s.sent > knew {
+				f.violate("%v was granted, though its nation could know from %s on that it had lost orders", e.tell(s), moment(knew))
+			}
+		}
+	}
+}
+
+// knewOf is when a nation must have found out that it has lost its ledger, or never.
+func (e *evidence) knewOf(loss loss) time.Duration {
 		knew := never
 		for partner := range e.Charter.Nations {
 			broken := union(cutBetween(e.Faults, loss.nation, partner), e.nationOut[partner], e.nationUpset[loss.nation])
@@ -20,12 +31,7 @@ func lostLedgerHalts(e *evidence, f *Finding) {
 				knew = min(knew, told)
 			}
 		}
-		for _, s := range e.stories {
-			if s.nation == loss.nation && s.grantedBy != never && s.sent != never && s.sent > knew {
-				f.violate("%v was granted, though its nation could know from %s on that it had lost orders", e.tell(s), moment(knew))
-			}
-		}
-	}
+return knew
 }
 
 // witnessed reports whether a partner was seen to have something that was lost,

@@ -131,7 +131,16 @@ func (e *evidence) hostStalls() (stalls spans) {
 // awaitsReplans reports whether an order came within an hour of fresh elements for a satellite that it could go on.
 func (e *evidence) awaitsReplans(nation int, x *record.Exchange) bool {
 	return slices.ContainsFunc(e.Notices, func(n record.Notice) bool {
-		return n.Kind == record.Elements && (x.Request.Satellite == nil || *x.Request.Satellite == n.Subject) &&
-			n.Sent <= x.Answered && e.Run.Wall(e.Run.Mission(x.Sent)-3600) <= e.heardOf(nation, n)
+		if n.Kind != record.Elements || x.Request.Satellite != nil && *x.Request.Satellite != n.Subject || n.Sent > x.Answered {
+			return false
+		}
+		hourAgo := e.Run.Wall(e.Run.Mission(x.Sent) - 3600)
+		recent := func(from int, at time.Duration) bool {
+			return at <= x.Answered && hourAgo <= union(e.apart[from][nation], e.nationUpset[from], e.nationUpset[nation]).deadline(at, promised)
+		}
+		// A ruling on their sender may have held up its log, or let it go on.
+		return recent(n.Nation, min(max(n.Sent, n.Answered), x.Answered)) || slices.ContainsFunc(e.Certificates, func(c record.Certificate) bool {
+			return c.Nation == n.Nation && recent(c.Holder, c.Seen)
+		})
 	})
 }

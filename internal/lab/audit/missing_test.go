@@ -2,6 +2,7 @@ package audit
 
 import (
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/lab/record"
 )
@@ -46,5 +47,32 @@ func TestARefusalMayNameAPartnerThatIsCutOff(t *testing.T) {
 	refusedFor("partner_unreachable", true, record.Missing{Partners: []int{1}})(sc)
 	if sc.blames(t, namesTheMissing, "names") {
 		t.Error("it is blamed")
+	}
+}
+
+// Elements are published at 1 s. An hour takes 60 s, and news 10 s more.
+func TestFreshElementsExcuseAPendingTimetableOnlyForAnHour(t *testing.T) {
+	const sender = 2
+	for name, c := range map[string]struct {
+		refusedAt time.Duration
+		plant     func(*scene)
+		blamed    bool
+	}{
+		"within the hour":           {65 * sec, func(*scene) {}, false},
+		"after it":                  {75 * sec, func(*scene) {}, true},
+		"for another satellite":     {65 * sec, func(sc *scene) { sc.Notices[0].Subject = 1 }, true},
+		"they were never confirmed": {75 * sec, func(sc *scene) { sc.Notices[0].Answered = 0 }, true},
+		"long after a ruling":       {85 * sec, func(sc *scene) { sc.revoke(sender, 10*sec) }, true},
+		"soon after a ruling":       {75 * sec, func(sc *scene) { sc.revoke(sender, 10*sec) }, false},
+	} {
+		sc := newScene(t)
+		sc.Notices = []record.Notice{{Kind: record.Elements, Nation: sender, Sent: sec, Answered: sec, Elements: &sc.Charter.Satellites[0].Orbit}}
+		a := sc.draft(0, 0, sc.dealt(0, 1, 9000))
+		a.Retryable, a.Missing = true, record.Missing{Timetables: []int{1}}
+		a.refuse(c.refusedAt).becomes(record.Refused, "timetable_pending")
+		*a.answer().Order = a.Order
+		if c.plant(sc); sc.blames(t, namesTheMissing, "names the timetable") != c.blamed {
+			t.Errorf("%s: blamed is %v", name, !c.blamed)
+		}
 	}
 }

@@ -183,6 +183,10 @@ func TestWhatAKnownIssueExcusesIsStillReported(t *testing.T) {
 	start := sc.dealt(0, 0, 3000)
 	sc.lend(0, 1, start, 1, 0)
 	sc.order(1, 0, start, sec).logs(onboard.Refused, "not_holder", 20*sec).becomes(record.Expired, "not_holder")
+	if !sc.blames(t, "no_overlap", "had no room") {
+		t.Error("a refusal is excused though the rolled-back lender had nothing on board")
+	}
+	sc.draft(0, 0, start).logs(onboard.Loaded, "", 19*sec)
 	v := sc.audit(t)
 	var excused []Excused
 	for _, f := range v.Findings {

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // This file has what the audit lets pass only because a known bug is still open. A check that fails for
 // such a reason calls excuse, so the report still tells of it. Whoever fixes a bug deletes its part.
 
 // A rollback that nothing within reach shows lets a nation spend what it has given, which is a stated limit.
-// A record doesn't say what was within reach, so the audit excuses that after any rollback.
+// A record doesn't say what was within reach, so the audit excuses that whenever such a giver had a command of that hour on board.
 const bugRolledBack = 60
 
 // An Excused is the violations of one check that are put down to one of the README's known issues.
@@ -36,7 +37,7 @@ func (e *evidence) markTainted(h *hour, deeds []*deed) {
 	for more := true; more; {
 		more = false
 		for _, d := range deeds {
-			if !h.tainted[d.Receiver] && (h.tainted[d.Giver] || e.afterBackup(d)) {
+			if !h.tainted[d.Receiver] && (h.tainted[d.Giver] || e.afterBackup(d) && e.giverSpentOnBoard(d)) {
 				h.tainted[d.Receiver], more = true, true
 			}
 		}
@@ -51,6 +52,17 @@ func (e *evidence) tainted(s *story) bool {
 		}
 	}
 	return false
+}
+
+// giverSpentOnBoard reports whether a deed's satellite took a command of its giver's that claims some of its hour.
+func (e *evidence) giverSpentOnBoard(d *deed) bool {
+	return slices.ContainsFunc(e.logs[d.Satellite], func(entry *onboard.Entry) bool {
+		if entry.Nation != d.Giver || entry.Command == nil || entry.Event != onboard.Loaded && entry.Event != onboard.Executed {
+			return false
+		}
+		window := record.Grant{Satellite: d.Satellite, Start: entry.Command.Start, DurationS: entry.Command.DurationS}
+		return e.claimed(window).meets([2]int64{d.Hour * 3600, (d.Hour + 1) * 3600})
+	})
 }
 
 // afterBackup reports whether a deed's giver came back with disks that may not have known of it.

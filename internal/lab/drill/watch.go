@@ -119,7 +119,7 @@ func (d *drill) noteCertificates(ctx context.Context, k *desk, seen map[string]b
 		}
 		seen[m.ID] = true
 		c := record.Certificate{
-			Motion: record.Motion{Revokes: m.Kind == client.Revoke, Nation: m.Nation, Mandate: m.Mandate, Satellites: m.Satellites, Continues: m.Continues},
+			Motion: record.Motion{Revokes: m.Kind == client.Revoke, Nation: m.Nation, Mandate: m.Mandate, Satellites: m.Satellites, Continues: m.Continues, NewLife: m.NewLife != ""},
 			Holder: k.nation, Seen: d.now(), Voters: m.Voters, Follows: m.Follows, Signers: m.Signers,
 		}
 		d.note(func(r *record.Record) { r.Certificates = append(r.Certificates, c) })

@@ -158,7 +158,7 @@ func (n *nation) signRulings() {
 }
 
 func motionOf(m *msg.Motion) record.Motion {
-	motion := record.Motion{Revokes: m.Kind == msg.Motion_REVOKE, Nation: int(m.Nation), Mandate: m.Mandate, Continues: m.Continues}
+	motion := record.Motion{Revokes: m.Kind == msg.Motion_REVOKE, Nation: int(m.Nation), Mandate: m.Mandate, Continues: m.Continues, NewLife: m.Life != 0}
 	for _, satellite := range m.Satellites {
 		motion.Satellites = append(motion.Satellites, int(satellite))
 	}
