@@ -20,27 +20,37 @@ const (
 	fetchEvery   = time.Second
 	fetchSlots   = 16
 	fetchTimeout = 8 * time.Second
-	// unseenSlots is fewer than fetchSlots, since no order waits for those deeds, and after a cut their givers' logs bring most.
-	unseenSlots = 4
+	// unhurriedSlots is for deeds that are unseen or stuck. Their givers' logs bring most of the former, and nobody has most of the latter.
+	unhurriedSlots = 4
 	// fruitlessRest is how long a giver is left alone after a round that brought nothing.
 	fruitlessRest = 5 * time.Second
 )
 
-// fetchDeeds asks the givers of waiting deeds for what those rest on. Each giver is asked apart, so that a
-// silent one holds up no other.
+// fetchDeeds asks partners for the deeds that no log has brought. Those that orders may wait for don't queue behind the rest.
 func (n *Node) fetchDeeds(ctx context.Context) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	all.Go(func() { n.fetchLacks(ctx, (*ledger.Ledger).Lacking, fetchSlots) })
+	all.Go(func() { n.fetchLacks(ctx, (*ledger.Ledger).Stuck, unhurriedSlots) })
+	for receiver := range n.charter.Nations {
+		all.Go(func() { n.fetchUnseen(ctx, receiver) })
+	}
+}
+
+// fetchLacks asks for what the ledger lists, in rounds of at most so many slots. Each giver is asked apart, so that a
+// silent one holds up no other.
+func (n *Node) fetchLacks(ctx context.Context, list func(*ledger.Ledger) []ledger.Lack, most int) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	rounds := make([]chan []escrow.Slot, len(n.charter.Nations))
 	for giver := range rounds {
 		rounds[giver] = make(chan []escrow.Slot)
-		all.Go(func() { n.fetchFrom(ctx, giver, rounds[giver]) })
-		all.Go(func() { n.fetchUnseen(ctx, giver) })
+		all.Go(func() { n.fetchFrom(ctx, giver, rounds[giver], most) })
 	}
 	var before map[ledger.Lack]bool
 	clock.Every(ctx, fetchEvery, func() {
 		var lacks []ledger.Lack
-		n.look(func(l *ledger.Ledger) { lacks = l.Lacking() })
+		n.look(func(l *ledger.Ledger) { lacks = list(l) })
 		now, slots := map[ledger.Lack]bool{}, map[int][]escrow.Slot{}
 		for _, lack := range lacks {
 			if now[lack] = true; before[lack] && lack.Giver != n.Nation() {
@@ -58,7 +68,7 @@ func (n *Node) fetchDeeds(ctx context.Context) {
 }
 
 // fetchFrom makes a round of some of each list of slots. They take turns.
-func (n *Node) fetchFrom(ctx context.Context, giver int, rounds <-chan []escrow.Slot) {
+func (n *Node) fetchFrom(ctx context.Context, giver int, rounds <-chan []escrow.Slot, most int) {
 	var last escrow.Slot
 	for {
 		var slots []escrow.Slot
@@ -68,7 +78,7 @@ func (n *Node) fetchFrom(ctx context.Context, giver int, rounds <-chan []escrow.
 			return
 		}
 		next := max(slices.IndexFunc(slots, func(slot escrow.Slot) bool { return slot.Compare(last) > 0 }), 0)
-		slots = slices.Concat(slots[next:], slots[:next])[:min(len(slots), fetchSlots)]
+		slots = slices.Concat(slots[next:], slots[:next])[:min(len(slots), most)]
 		last = n.fetchRound(ctx, giver, slots)
 	}
 }
@@ -77,7 +87,7 @@ func (n *Node) fetchFrom(ctx context.Context, giver int, rounds <-chan []escrow.
 func (n *Node) fetchUnseen(ctx context.Context, receiver int) {
 	var last escrow.Slot
 	unseen := func() (slots []escrow.Slot) {
-		n.machine.view(func(r store.Reader) { slots = ledger.Archive{Reader: r}.Unseen(receiver, last, unseenSlots) })
+		n.machine.view(func(r store.Reader) { slots = ledger.Archive{Reader: r}.Unseen(receiver, last, unhurriedSlots) })
 		return slots
 	}
 	for ctx.Err() == nil {

@@ -54,3 +54,22 @@ func TestALenderThatRestartsWithAllItsDeedsGoesOn(t *testing.T) {
 		}
 	})
 }
+
+// The receiver, which is one of two witnesses, is gone for good. Only the third nation has the countersigned deed.
+func TestALenderFetchesItsPendingDeedFromAThirdNation(t *testing.T) {
+	inVirtualTime(t, 3, 1, func(a *virtualAccord) {
+		a.stop(1, 0)
+		lender, give := a.nodes[0][0], &ledger.Give{Receiver: 1, Hour: a.charter.Start.Unix()/escrow.HourS + 10, EnergyJ: 1000}
+		lent, err := lender.Do(a.Context(), &ledger.Command{Does: &ledger.Command_Give{Give: give}})
+		a.must(err)
+		fetched := &ledger.Fetched{Deeds: []*msg.Signed{escrow.SignAsAll(a.charter, a.keys, 0, a.keys.Nations[0], lent.Deed.Signed.Body)}}
+		_, err = a.nodes[2][0].Do(a.Context(), &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}})
+		a.must(err)
+		time.Sleep(10 * time.Second)
+		lender.look(func(l *ledger.Ledger) {
+			if !l.HasDeed(lent.Deed.Slot(), lent.Deed.ID) {
+				a.Error("a deed that counts is still pending at its giver")
+			}
+		})
+	})
+}

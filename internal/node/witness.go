@@ -96,14 +96,15 @@ func (n *Node) record(ctx context.Context, witness *ledger.Witness) (recorded []
 	return result.Witnessed, result.Err
 }
 
-// Deeds gives a partner the deeds that this nation has given or received, and what those rest on.
+// Deeds gives a partner the deeds that this nation has given or received, the partner's own, and what those rest on.
 func (s *partnerService) Deeds(ctx context.Context, request *wire.DeedsRequest) (*wire.Fetched, error) {
 	if err := s.spend(ctx, 4*deedsPerCall); err != nil {
 		return nil, err
 	}
+	caller, _ := wire.Caller(ctx)
 	fetched := new(wire.Fetched)
 	if err := s.node.Peek(func(l *ledger.Ledger) error {
-		fetched.Deeds = l.AnswerFetch(disk.Reader(s.node.machine.db), int(request.Satellite), request.Held)
+		fetched.Deeds = l.AnswerFetch(disk.Reader(s.node.machine.db), caller.Nation, int(request.Satellite), request.Held)
 		return nil
 	}); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

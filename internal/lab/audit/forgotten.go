@@ -63,9 +63,3 @@ func (e *evidence) lostBudget(s *story, key satelliteHour) (sum charter.Budget) 
 func (e *evidence) wasPromised(s *story, second int64) bool {
 	return slices.ContainsFunc(e.lostPromises(s, satelliteHour{s.last.Satellite, second / 3600}), func(d *deed) bool { return d.moves(second) })
 }
-
-// lostQuorum reports whether so many of a giver's witnesses have lost their ledgers that the rest are no quorum.
-func (e *evidence) lostQuorum(giver int) bool {
-	sound := slices.DeleteFunc(slices.Clone(e.Charter.Witnesses(giver)), func(witness int) bool { return e.lostLedger[witness] })
-	return len(sound) < e.Charter.Quorum()
-}

@@ -96,11 +96,6 @@ var innocent = map[string]func(*scene){
 		sc.Deeds[0].FundedBy = []record.DeedID{{Giver: 0, Number: 1}}
 		sc.draft(1, 0, sc.dealt(0, 1, 20000)).refuse(60 * sec)
 	},
-	"a deed reaches its receiver, and a witness loses its ledger before the giver has heard": func(sc *scene) {
-		lostLedger(sc)
-		sc.lend(1, 2, sc.dealt(0, 1, 9000), 1, 100)
-		sc.Deeds[0].Pending = true
-	},
 	"news takes 9 s from a link's return": func(sc *scene) {
 		sc.cut(0, 5*sec, 50*sec)
 		sc.sight(sc.own(9000, 6*sec), 1, 59*sec, false)

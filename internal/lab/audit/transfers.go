@@ -27,8 +27,7 @@ func transfersAreWhole(e *evidence, f *Finding) {
 		case e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]:
 		case !slices.Contains(d.listedBy, d.Giver) && !e.unread(d.Giver):
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
-		// Witnesses deliver to the receiver too. Their answers to the giver may have been lost, and it may have no quorum left to ask again.
-		case d.pending && len(d.listedBy) > 1 && !d.creditedLate && !e.lostQuorum(d.Giver):
+		case d.pending && len(d.listedBy) > 1 && !d.creditedLate:
 			f.violate("%s was credited, but its giver lists it as pending", e.deedName(d.Deed))
 		case e.unread(d.Receiver) || e.due(d, nil) >= lackedAt || e.due(d, e.earmarked(d)) >= lackedAt:
 		default:

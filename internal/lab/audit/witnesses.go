@@ -68,6 +68,12 @@ func (e *evidence) awaitsTestimony(nation, satellite int, from, to time.Duration
 	})
 }
 
+// lostQuorum reports whether so many of a giver's witnesses have lost their ledgers that the rest are no quorum.
+func (e *evidence) lostQuorum(giver int) bool {
+	sound := slices.DeleteFunc(slices.Clone(e.Charter.Witnesses(giver)), func(witness int) bool { return e.lostLedger[witness] })
+	return len(sound) < e.Charter.Quorum()
+}
+
 // madeTooLate reports whether a deed was made when its giver had no quorum of witnesses left that did not know
 // of its mandate's revocation, and nobody has voted for a later mandate there.
 func (e *evidence) madeTooLate(d *deed) bool {

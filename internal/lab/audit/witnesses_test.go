@@ -96,3 +96,13 @@ func TestAnHourMayStayUnclearedOnlyForWantOfWitnessesAfterARevocation(t *testing
 		}
 	}
 }
+
+// Nation 1 has no quorum left once nation 0 has lost its ledger. But it can fetch the countersignatures from its receiver.
+func TestALostWitnessExcusesNoDeedThatIsCreditedAndPending(t *testing.T) {
+	sc := newScene(t)
+	lostLedger(sc)
+	sc.lend(1, 2, sc.dealt(0, 1, 9000), 1, 100)
+	if sc.Deeds[0].Pending = true; !sc.blames(t, "transfers_are_whole", "lists it as pending") {
+		t.Error("it is not blamed")
+	}
+}

@@ -104,16 +104,17 @@ func (w *world) freedLate(d *escrow.Deed) bool {
 		slices.ContainsFunc(w.record.Votes, func(v record.Vote) bool { return !v.Motion.Revokes && v.Motion.Nation == d.ID.Giver })
 }
 
-// fetchDeeds asks the giver of each waiting deed for what that rests on, and receivers for the deeds that no log has brought.
+// fetchDeeds asks the giver of each waiting deed for what that rests on, receivers for the deeds that no log has brought,
+// and partners for the nation's own that are stuck.
 func (n *nation) fetchDeeds() {
-	lacks := n.ledger.Lacking()
+	lacks := append(n.ledger.Lacking(), n.ledger.Stuck()...)
 	for receiver := range n.nations {
 		for _, slot := range n.archive().Unseen(receiver, escrow.Slot{}, math.MaxInt) {
-			if lack := (ledger.Lack{Slot: slot, Giver: receiver}); !slices.Contains(lacks, lack) {
-				lacks = append(lacks, lack)
-			}
+			lacks = append(lacks, ledger.Lack{Slot: slot, Giver: receiver})
 		}
 	}
+	slices.SortFunc(lacks, ledger.Lack.Compare)
+	lacks = slices.Compact(lacks)
 	maps.DeleteFunc(n.lacked, func(lack ledger.Lack, _ bool) bool { return !slices.Contains(lacks, lack) })
 	for _, lack := range lacks {
 		if !n.lacked[lack] { // its giver's log will most likely bring it
@@ -122,7 +123,7 @@ func (n *nation) fetchDeeds() {
 		}
 		giver, held := n.nations[lack.Giver], n.ledger.HoldsIn(n.ledger.BookWith(n.archive().Reader, lack.Slot), lack.Slot)
 		n.send(n.index, giver.index, giver.whileUp(func() {
-			fetched := &ledger.Fetched{Deeds: giver.ledger.AnswerFetch(giver.archive().Reader, lack.Satellite, held)}
+			fetched := &ledger.Fetched{Deeds: giver.ledger.AnswerFetch(giver.archive().Reader, n.index, lack.Satellite, held)}
 			if n == n.treachery.lender { // a liar would not halt on its own rivals
 				fetched.Deeds = slices.DeleteFunc(fetched.Deeds, n.twin.HaltsOn)
 			}

@@ -73,3 +73,48 @@ func TestEveryNationLearnsOfADeedThatItsGiverLostBeforePublishing(t *testing.T) 
 		t.Error("nation 2 lacks the deed")
 	}
 }
+
+// Nation 0 misses the countersignatures of its deed. Nation 1 is delivered them, passes the deed to nation 2, and then loses
+// its ledger. It can neither give the deed back nor sign again, and among three nations a deed needs both witnesses.
+func TestAGiverGetsItsDeedFromAThirdNationOnceTheReceiverHasLostIt(t *testing.T) {
+	stall := func(w *world) {
+		w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Publish{Publish: &ledger.Publish{Stalled: []uint64{1}}}}).Err)
+	}
+	for name, before := range map[string]func(*world){
+		"it has heard of the arrival": func(w *world) { w.must(w.hear(0, 1, false)); stall(w) },
+		"it never hears of that":      stall,
+		"the hour is long over":       func(w *world) { stall(w); w.wait(w.start + 6*hourS) },
+		"it may not plead":            func(w *world) { w.carry(w.motion(msg.Motion_REVOKE, 0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := acquainted(t)
+			hour, backup := w.start/hourS+2, w.nations[1].store.Clone()
+			lent := w.do(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1000}}}).Deed
+			w.handDeeds(1, w.collude(0, lent.Signed.Body))
+			w.hearBorrower(2)
+			before(w)
+			w.restoreMarked(1, backup)
+			if len(w.nations[0].Pending()) != 1 || w.timesListed(2, lent.Signed) != 1 {
+				t.Fatal("the deed is not with the third nation alone")
+			}
+
+			for _, lack := range w.nations[0].Stuck() {
+				partner := w.nations[lack.Giver]
+				w.handDeeds(0, partner.AnswerFetch(partner.store, 0, lack.Satellite, w.nations[0].Holds(lack.Slot))...)
+			}
+			if giver := w.nations[0]; len(giver.Pending())+len(giver.Stuck()) > 0 {
+				t.Errorf("a deed that counts is still pending at its giver, which asks for %v", giver.Stuck())
+			}
+		})
+	}
+}
+
+func TestAHaltedGiverSeeksNoStuckDeed(t *testing.T) {
+	w := acquainted(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: w.start/hourS + 2, EnergyJ: 1000}}}).Err)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Publish{Publish: &ledger.Publish{Stalled: []uint64{1}}}}).Err)
+	before := w.nations[0].Stuck()
+	if w.restoreMarked(0, w.nations[0].store.Clone()); len(before) != 2 || len(w.nations[0].Stuck()) > 0 {
+		t.Errorf("it asks for %v, and after its halt for %v", before, w.nations[0].Stuck())
+	}
+}

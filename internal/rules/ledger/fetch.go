@@ -3,6 +3,7 @@ package ledger
 // A countersigned deed is good from anyone. So a giver that withholds its log stops no deed that rests on one of its own:
 // whoever has that deed waiting fetches the rest from the waiting deed's giver, which has them if it is honest.
 // And a giver that has missed the countersignatures of its own deed fetches them from the receiver, to which they were delivered.
+// The receiver may have lost its ledger since, after others had fetched the deed. So if pleading is of no use, the giver asks those too.
 
 import (
 	"bytes"
@@ -21,13 +22,16 @@ const (
 )
 
 // A Lack is a slot in which a partner has deeds that the nation needs. Either a deed of that partner's waits for one
-// that has not come, or the partner says that it has a deed which is still pending here. Archive.Unseen has the rest.
+// that has not come, or the partner may have a deed which is still pending here. Archive.Unseen has the rest.
 type Lack struct {
 	escrow.Slot
 	Giver int // that partner
 }
 
-// Lacking returns each Lack once, by hour, satellite and giver. It leaves out a giver whose deeds
+// Compare orders lacks by hour, satellite and giver.
+func (a Lack) Compare(b Lack) int { return cmp.Or(a.Slot.Compare(b.Slot), a.Giver-b.Giver) }
+
+// Lacking returns each Lack once, in order. It leaves out a giver whose deeds
 // have used up their room, which could otherwise bring more of them this way.
 func (l *Ledger) Lacking() (lacks []Lack) {
 	lacks = l.lackingOwn()
@@ -43,7 +47,31 @@ func (l *Ledger) Lacking() (lacks []Lack) {
 			lacks = append(lacks, Lack{d.Slot(), d.Receiver})
 		}
 	}
-	slices.SortFunc(lacks, func(a, b Lack) int { return cmp.Or(a.Compare(b.Slot), a.Giver-b.Giver) })
+	return l.fetchable(lacks)
+}
+
+// Stuck returns, in the manner of Lacking, who may have the nation's deeds that have stalled or can't be pleaded for. Most likely nobody does.
+// Once a receiver says that it has a deed, any partner may. That word can be lost, so the receiver and the witnesses are always asked.
+func (l *Ledger) Stuck() (lacks []Lack) {
+	if l.halted() {
+		return nil // it publishes nothing, and each answer would bring all the deeds that it has lost
+	}
+	witnesses := l.charter.Witnesses(l.self)
+	for d, plea := range l.pleas() {
+		if !plea.Stalled && plea.Body != nil {
+			continue
+		}
+		for partner := range l.charter.Nations {
+			if partner == d.Receiver || slices.Contains(witnesses, partner) || partner != l.self && !l.InTransit(d) {
+				lacks = append(lacks, Lack{d.Slot(), partner})
+			}
+		}
+	}
+	return l.fetchable(lacks)
+}
+
+func (l *Ledger) fetchable(lacks []Lack) []Lack {
+	slices.SortFunc(lacks, Lack.Compare)
 	return slices.DeleteFunc(slices.Compact(lacks), func(lack Lack) bool { return l.weight(lack.Giver) >= l.rooms(lack.Giver)*deedsRoomBytes })
 }
 
@@ -59,8 +87,8 @@ func (l *Ledger) Holds(slot escrow.Slot) *msg.DeedsHeld { return l.HoldsIn(l.boo
 // HoldsIn is Holds by a book from BookWith.
 func (l *Ledger) HoldsIn(book *escrow.Book, slot escrow.Slot) *msg.DeedsHeld {
 	own := escrow.DeedID{Giver: l.self, Number: l.beforeLost(slot)}
-	if pending := l.pendingIn(slot); len(pending) > 0 {
-		own.Number = min(own.Number, pending[0].After.Number)
+	if i := slices.IndexFunc(l.unsigned, func(d *escrow.Deed) bool { return d.Slot() == slot }); i >= 0 {
+		own.Number = min(own.Number, l.unsigned[i].After.Number)
 	}
 	held := slices.DeleteFunc(book.Newest(slot), func(id escrow.DeedID) bool { return id.Giver == l.self })
 	held.Learn(escrow.Aboard{own}.Record(slot.Hour))
@@ -75,10 +103,13 @@ func (l *Ledger) DeedsFor(partner, satellite int, held *msg.DeedsHeld) []*msg.Si
 	})
 }
 
-// AnswerFetch is like DeedsFor, but has the deeds to the nation from every giver, and hours that are over. The reader is the ledger's store.
-func (l *Ledger) AnswerFetch(r store.Reader, satellite int, held *msg.DeedsHeld) []*msg.Signed {
+// AnswerFetch is like DeedsFor, but has every deed to the nation, every deed from the partner, and hours that are over.
+// The reader is the ledger's store.
+func (l *Ledger) AnswerFetch(r store.Reader, partner, satellite int, held *msg.DeedsHeld) []*msg.Signed {
 	book := l.BookWith(r, escrow.Slot{Satellite: satellite, Hour: held.GetHour()})
-	return l.grounds(book, satellite, held, func(d *escrow.Deed) bool { return d.ID.Giver == l.self || d.Receiver == l.self })
+	return l.grounds(book, satellite, held, func(d *escrow.Deed) bool {
+		return d.ID.Giver == l.self || d.Receiver == l.self || d.ID.Giver == partner
+	})
 }
 
 func (l *Ledger) grounds(book *escrow.Book, satellite int, held *msg.DeedsHeld, served func(*escrow.Deed) bool) (deeds []*msg.Signed) {
@@ -113,11 +144,9 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 		switch {
 		case err != nil || d.Hour < min(l.totals.KeptFromHour, l.hour()-1):
 		case d.ID.Giver == l.self:
-			if own := l.book.Find(d.Slot(), d.ID); own != nil && own.Pending() && bytes.Equal(own.Signed.Body, d.Signed.Body) {
+			if pending := len(l.unsigned); slices.ContainsFunc(l.unsigned, func(own *escrow.Deed) bool { return bytes.Equal(own.Signed.Body, d.Signed.Body) }) {
 				l.publishDeeds(&Publish{Signatures: []*Signature{{Deed: d.ID.Number, Signature: d.Signed.Signature, Countersignatures: d.Signed.Countersignatures}}})
-				if !own.Pending() {
-					applied++
-				}
+				applied += pending - len(l.unsigned)
 			}
 		case d.Hour < l.hour()-1 || l.restsOnUnpublished(d):
 			if saved := l.totals.Records; d.Receiver != l.self && l.keepWhereItBelongs(d) == nil {

@@ -16,7 +16,7 @@ func (w *world) unseen(n, receiver int) []escrow.Slot {
 func (w *world) fetchUnseen(n, receiver int) {
 	l, partner := w.nations[n], w.nations[receiver]
 	for _, slot := range w.unseen(n, receiver) {
-		w.handDeeds(n, partner.AnswerFetch(partner.store, slot.Satellite, l.HoldsIn(l.BookWith(l.store, slot), slot))...)
+		w.handDeeds(n, partner.AnswerFetch(partner.store, n, slot.Satellite, l.HoldsIn(l.BookWith(l.store, slot), slot))...)
 	}
 }
 
