@@ -55,24 +55,32 @@ func (w *waiter) ideal() prospect {
 
 // steepen leaves an order that wants the best angle with only the first of its ranked sightings that can still be
 // booked. The rest of the planning then needs to know no angles. If none can, it has them all.
-func (p *pass) steepen(w *waiter) {
+// It reports false if the order should wait, since a steeper sighting needs a lender that will be Up or Down in a moment.
+func (p *pass) steepen(w *waiter) (chosen bool) {
 	r := w.request
 	if !r.Image.GetBestAngle() {
-		return
+		return true
 	}
 	if w.ranked == nil {
 		w.ranked = w.sightings
 	}
 	w.sightings = w.ranked
+	inDoubt := w.turn != 0 && p.lenders(w, expected) != p.lenders(w, askable)
 	for i, sighting := range w.ranked {
 		satellite, one := int(sighting.Satellite), w.ranked[i:i+1:i+1]
 		if p.review(satellite); !r.OnSatellite && p.Ledger.Silent(satellite) {
 			continue
 		}
-		chances := chancesOf(p.Ledger, r, one, p.Ledger.Place(r, one))
-		if _, ok := p.find(p.left, w, p.behindBookings(chances), askable); ok {
+		chances := p.behindBookings(chancesOf(p.Ledger, r, one, p.Ledger.Place(r, one)))
+		if _, ok := p.find(p.left, w, chances, askable); ok {
 			w.sightings, w.prospect = one, lendable
-			return
+			return true
+		}
+		if inDoubt {
+			if _, soon := p.find(p.left, w, chances, expected); soon {
+				return false
+			}
 		}
 	}
+	return true
 }

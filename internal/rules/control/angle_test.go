@@ -1,0 +1,31 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/rules/ledger"
+)
+
+// The steepest sighting lies in nation 1's seconds, and the next in the nation's own. Nation 1 has been silent for a second.
+func TestAnOrderForTheBestAngleWaitsUntilASilentLenderIsUpOrDown(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		a := newAccordOf(t, 2)
+		r := a.place(0, 0)
+		r.Image = &ledger.Image{BestAngle: true}
+		for _, holder := range []int{1, 0} {
+			block := a.freeTime(holder)[3]
+			a.sightings = append(a.sightings, &ledger.Sighting{Start: block.Start, End: block.End})
+		}
+		a.cutOff(1)
+		a.run(time.Second)
+		want := a.sightings[1]
+		if returns {
+			want = a.sightings[0]
+			a.after(300*time.Millisecond, func() { a.heal(1) })
+		}
+		if d := a.order(0, r); d.Order.GetStart() < want.Start || d.Order.GetStart() >= want.End || d.waited > time.Second {
+			t.Errorf("after %v, the order is %v; want it within %v", d.waited, d.Order, want)
+		}
+	}
+}
