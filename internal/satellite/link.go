@@ -26,9 +26,11 @@ const (
 	// reports to land before the station hangs up.
 	margin       = 500 * time.Millisecond
 	leastMarginS = 5
-	// waitingSegments bounds what one link brings while the disk is busy.
+	// waitingSegments bounds the segments of one link whose answers wait for the disk.
 	waitingSegments = 32
 )
+
+var errSignOff = errors.New("the contact is about to end")
 
 // A link is one station's radio link. Each station has one at a time.
 type link struct {
@@ -80,7 +82,7 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 	// The station is a witness to the time. All of one nation's stations count as one witness.
 	if fresh && s.clock.Hear(caller.Nation, first.MissionMs, s.config.Charter.Majority()) {
 		slog.Warn("the satellite has set its clock by the stations'", "satellite", s.config.Satellite)
-		_, _ = s.step((*onboard.Computer).Advance) // or the next window would be awaited by a clock that the owners held back
+		s.apply((*onboard.Computer).Advance) // or the next window would be awaited by a clock that the owners held back
 	}
 	marginS := max(leastMarginS, s.clock.Seconds(margin))
 	switch now, claimed := s.clock.Now(), first.GetContact(); {
@@ -143,73 +145,68 @@ func (s *Satellite) inView(station int, contact *msg.Contact) (*msg.Contact, err
 	return nil, fmt.Errorf("station %d can't see this satellite from %d to %d", station, contact.Start, contact.End)
 }
 
-// talk takes segments and answers them until it is time to sign off. All that arrive during
-// one commit share the next, so a slow disk delays the answers and not the uplink.
+// talk takes segments and answers them until it is time to sign off. A slow disk delays only the answers.
 func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
 	opened := s.clock.NowMilli()
 	if err := l.stream.Send(new(wire.Downlink)); err != nil {
 		return err
 	}
-	open, closeLink := context.WithCancel(ctx)
-	defer closeLink()
+	open, closeLink := context.WithCancelCause(ctx)
+	defer closeLink(nil)
 	go func() {
 		s.clock.SleepUntil(open, signOff*1000, nil)
-		closeLink()
+		closeLink(errSignOff)
 	}()
-	arrived := make(chan *msg.Signed, waitingSegments)
-	go s.receive(open, l, opened, arrived)
+	answers, sent := make(chan answer, waitingSegments), make(chan error)
+	go func() {
+		var err error
+		for a := range answers {
+			if err = cmp.Or(err, l.send(ctx, a)); err != nil {
+				closeLink(err)
+			}
+		}
+		sent <- err
+	}()
 
-	// What has arrived is loaded even if the answers can't be sent.
-	var err error
-	answer := func(events ...event) {
-		if err = cmp.Or(err, s.answer(l, events...)); err != nil {
-			closeLink()
-		}
+	answers <- s.hail()
+	err := s.receive(open, l, opened, answers)
+	if err == nil && ctx.Err() == nil && context.Cause(open) == errSignOff {
+		answers <- s.apply(func(c *onboard.Computer, m onboard.Moment) onboard.Output {
+			return c.SignOff(m, l.station, signOff-opened/1000)
+		})
 	}
-	answer((*onboard.Computer).Hail)
-	for segment := range arrived {
-		loads := []event{load(segment)}
-		for range len(arrived) {
-			loads = append(loads, load(<-arrived))
-		}
-		answer(loads...)
-	}
-	switch {
-	case err != nil || ctx.Err() != nil:
-		return cmp.Or(err, ctx.Err())
-	case open.Err() == nil:
-		return errors.New("the station hung up")
-	}
-	return s.answer(l, func(c *onboard.Computer, m onboard.Moment) onboard.Output {
-		return c.SignOff(m, l.station, signOff-opened/1000)
-	})
+	close(answers)
+	return cmp.Or(<-sent, ctx.Err(), err)
 }
 
-// receive passes on each segment when its last bit would have come, until the link closes.
-func (s *Satellite) receive(open context.Context, l *link, openedMs int64, arrived chan<- *msg.Signed) {
-	defer close(arrived)
+// receive loads each segment when its last bit would have come, until the link closes.
+func (s *Satellite) receive(open context.Context, l *link, openedMs int64, answers chan<- answer) error {
 	for bits := int64(0); open.Err() == nil; {
 		select {
 		case <-open.Done():
 		case uplink, ok := <-l.uplinks:
 			if !ok {
-				return
+				return errors.New("the station hung up")
+			}
+			if s.backedUp() {
+				return errors.New("the satellite's disk is too far behind")
 			}
 			segment := uplink.GetSegment()
 			bits += 8 * int64(max(segment.WireBytes(), leastFrameBytes))
 			if s.clock.SleepUntil(open, openedMs+bits*1000/s.config.Charter.UplinkBitS, nil) {
-				arrived <- segment
+				answers <- s.apply(load(segment))
 			}
 		}
 	}
+	return nil
 }
 
 func load(segment *msg.Signed) event {
 	return func(c *onboard.Computer, m onboard.Moment) onboard.Output { return c.Receive(m, segment) }
 }
 
-func (s *Satellite) answer(l *link, events ...event) error {
-	reports, err := s.step(events...)
+func (l *link) send(ctx context.Context, a answer) error {
+	reports, err := a.await(ctx)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ func TestSegmentsAreReceivedWhileTheDiskIsBusy(t *testing.T) {
 	ground := antenna{heard: make(chan *wire.Downlink, 100)}
 	l := &link{stream: ground, uplinks: make(chan *wire.Uplink)}
 
-	s.mu.Lock() // as a slow commit holds it
+	flushed := make(chan struct{})
+	s.disk = slowDisk{s.disk, func() error { <-flushed; return nil }}
 	ended := make(chan error)
 	go func() { ended <- s.talk(t.Context(), l, s.clock.Now()+600) }()
 	for nation, key := range keys.Nations {
@@ -41,7 +42,7 @@ func TestSegmentsAreReceivedWhileTheDiskIsBusy(t *testing.T) {
 		}
 	}
 	close(l.uplinks)
-	s.mu.Unlock()
+	close(flushed)
 	<-ended
 
 	answered := map[int32]bool{}

@@ -12,7 +12,7 @@ import (
 // its looks at the monotonic clock. Those look just like a busy host. So it counts only a gap that
 // is long enough to miss a window by: a second at real speed, and up to the grace on a fast clock.
 //
-// It has its own goroutine and lock, since a satellite that waits for its disk has not stalled.
+// It has its own goroutine and lock, since a satellite that is busy with a segment has not stalled.
 type stallDetector struct {
 	clock *clock.Clock
 

@@ -166,11 +166,28 @@ func (c *Computer) Advance(m Moment) Output {
 
 // Hail reports to every owner that has something to hear. A satellite hails
 // as a contact starts, and again before it ends.
-func (c *Computer) Hail(m Moment) Output {
+func (c *Computer) Hail(m Moment) Output { return c.HailThrough(m, nil) }
+
+// Issued returns the number of each owner's newest receipt.
+func (c *Computer) Issued() []uint64 {
+	issued := make([]uint64, len(c.owners))
+	for nation, owner := range c.owners {
+		issued[nation] = owner.confirmed + uint64(len(owner.receipts))
+	}
+	return issued
+}
+
+// HailThrough is Hail, but leaves out the receipts since Issued returned saved, unless that is nil.
+// If all output up to then is durable, these reports need not wait for any that is later.
+func (c *Computer) HailThrough(m Moment, saved []uint64) Output {
 	c.advance(m)
 	for nation := range c.owners {
 		if len(c.owners[nation].receipts) > 0 || !c.heard(nation) || c.wantsTime(nation) {
-			c.report(nation)
+			most := maxReportReceipts
+			if confirmed := c.owners[nation].confirmed; saved != nil {
+				most = min(most, int(max(saved[nation], confirmed)-confirmed))
+			}
+			c.reportFirst(nation, most)
 		}
 	}
 	return c.flush()

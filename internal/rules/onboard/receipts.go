@@ -123,9 +123,12 @@ func (o *order) isToldBy(r *msg.Receipt) bool {
 	return o.State.Ended() == r.State.Ended() && (o.Data == nil || o.Data.Fate == r.Data.GetFate())
 }
 
-func (c *Computer) report(nation int) {
+func (c *Computer) report(nation int) { c.reportFirst(nation, maxReportReceipts) }
+
+// reportFirst writes a report with at most so many receipts.
+func (c *Computer) reportFirst(nation, most int) {
 	owner := &c.owners[nation]
-	receipts := owner.receipts[:min(len(owner.receipts), maxReportReceipts)]
+	receipts := owner.receipts[:min(len(owner.receipts), most)]
 	wantsCommands := c.wantsCommands(nation)
 	owner.putOff = owner.putOff && !wantsCommands
 	lead := c.lead(nation)
