@@ -141,7 +141,9 @@ func upgradeInTurn(t *testing.T, next string) {
 				deeds = append(deeds, p.LastDeed)
 			}
 		}
-		if t.Logf("nation %d gave deeds %d to %d across releases", nation, slices.Min(deeds), slices.Max(deeds)); slices.Min(deeds) == slices.Max(deeds) {
+		if len(deeds) == 0 {
+			t.Errorf("nation %d was never seen ready while it was alone on its release", nation)
+		} else if t.Logf("nation %d gave deeds %d to %d across releases", nation, slices.Min(deeds), slices.Max(deeds)); slices.Min(deeds) == slices.Max(deeds) {
 			t.Errorf("nation %d lent nothing while it was alone on its release", nation)
 		}
 	}

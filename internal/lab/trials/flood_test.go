@@ -105,43 +105,60 @@ func TestAFloodOfGrantsLosesNoneOfThem(t *testing.T) {
 	}))
 	until := tr.now().Add(floodS * time.Second)
 	var flood sync.WaitGroup
+	var over atomic.Bool
+	var mu sync.Mutex
+	starts := map[int64]int{} // how many windows open in each second
 	var ids atomic.Int64
 	for replica := range tr.accord.APIs(0) {
 		desk := tr.replica(0, replica)
 		for range senders {
 			flood.Go(func() {
-				for batch := make([]client.Request, 1000); tr.now().Before(until); {
+				for batch := make([]client.Request, 1000); !over.Load(); {
 					for i := range batch {
 						id := ids.Add(1)
 						batch[i] = client.Request{ID: fmt.Sprint("flood-", id), Satellite: new(int(id % satellites)), DurationS: 1}.Exact()
 					}
-					_, _ = desk.SubmitBatch(tr.Context(), batch) // the ledger's list is judged, below
+					results, _ := desk.SubmitBatch(tr.Context(), batch) // the ledger's list is judged, below
+					mu.Lock()
+					for _, r := range results {
+						if r.Order != nil && r.Order.Window != nil {
+							starts[r.Order.Window.Start.Unix()]++
+						}
+					}
+					mu.Unlock()
 				}
 			})
 		}
 	}
-	flood.Wait()
+	stop := func() { over.Store(true); flood.Wait() }
+	defer stop()
 
-	// Receipts can take an orbit to come down, so what ran is read from the satellites' own logs.
-	ran := map[uint64]bool{}
-	ranBefore := func(judged time.Time) int {
-		launchtest.Await(tr, passPatience, func(context.Context) error {
-			return unless(tr.now().After(judged.Add(5*time.Minute)), nil, "the first windows are still ahead")
-		})
-		for satellite := range satellites {
-			for _, entry := range tr.logged(satellite, onboard.Executed) {
-				if entry.Command.Start < judged.Unix() {
-					ran[entry.Command.Order] = true
-				}
+	// A slow machine grants fewer in that time, so there the flood goes on until enough windows can be judged.
+	const judgedFor = 25 * time.Minute
+	var judged time.Time
+	launchtest.Await(tr, 3*passPatience, func(context.Context) error {
+		mu.Lock()
+		defer mu.Unlock()
+		now, soon := tr.now(), 0
+		judged = now.Add(judgedFor)
+		for start, count := range starts {
+			if start < judged.Unix() {
+				soon += count
 			}
 		}
-		return len(ran)
-	}
-	// While commits are slow, grants get up to three minutes more notice, so enough windows take longer to come.
-	judged := until.Add(20 * time.Minute)
-	if ranBefore(judged) < enough {
-		judged = judged.Add(5 * time.Minute)
-		ranBefore(judged)
+		return unless(!now.Before(until) && soon >= enough, nil, "only %d windows open soon", soon)
+	})
+	stop()
+
+	// Receipts can take an orbit to come down, so what ran is read from the satellites' own logs.
+	launchtest.Await(tr, passPatience, func(context.Context) error {
+		return unless(tr.now().After(judged.Add(5*time.Minute)), nil, "the first windows are still ahead")
+	})
+	ran := map[uint64]bool{}
+	for satellite := range satellites {
+		for _, entry := range tr.logged(satellite, onboard.Executed) {
+			ran[entry.Command.Order] = true
+		}
 	}
 	due, lost := 0, 0
 	for order, err := range tr.desks[0].AllOrders(tr.within(passPatience), client.OrderFilter{Paging: client.Paging{Limit: 10_000}}) {
