@@ -50,3 +50,9 @@ and 122,000 to 124,000 times at `95870c1e`. So three Accords ask one disk for 9,
 
 The drills were given cores of their own so that none could starve another, and the disk had been forgotten. Now the two that failed have the real disk to themselves, unchanged.
 The three that run beside them keep their folders in memory. A killed process loses the same either way, since a drill never cuts the power. What those three no longer try is a slow disk.
+
+[The review](replaced-tests.md) judged this weaker than before, and it is. As strict would be all five on the disk, in turn, which adds some 16 minutes.
+`e56ae724` mended the product's part in `crisis` and `chaos`. `calm`'s late starts were [bug 514](bugs/bug-514-a-flush-on-board-cost-windows.md).
+
+## All five on the disk, in turn
+So they now play one after another, on the disk and on half of the cores. The long tests that only compute have the other half meanwhile, which wins back 7 of the 16 minutes.

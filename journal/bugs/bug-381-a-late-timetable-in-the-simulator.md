@@ -6,4 +6,5 @@ The simulator's network repeats some messages long after. It repeated a timetabl
 The station took the old timetable, and dropped the new contact. With only that message left out, the same run passes.
 
 A real station can't get that order of messages: it hears one stream of a nation's at a time, and `Station.take` refuses a stream that was replaced.
-So the fault was the model's. Seed 345000245 had shown the same, and [its fix](../replaced-tests.md#late-timetables-in-the-simulator) had been held back with other work.
+So the fault was the model's. Seed 345000245 had shown the same. The simulated station now ignores a timetable that was sent before the newest that it has had for that hour.
+That draws no random number, so the seed played the same run, and passed.

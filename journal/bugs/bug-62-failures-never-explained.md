@@ -86,4 +86,4 @@ The nodes' own tickers kept going, so they rightly blamed the link.
 We first blamed the rush of starts, but the gaps came without it too. Most runs covered only the first 20 s, and other work shared the machine unevenly.
 
 The imaging trial failed once here, just as its lenders were Unknown for 0.15 s. An order for the best angle passes over a lender that is
-Unknown (`steepen`), so 0.7 s of silence is enough. That is unchanged.
+Unknown (`steepen`), so 0.7 s of silence is enough. That is [bug 600](bug-600-a-lost-best-angle.md).
