@@ -365,6 +365,14 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md): the auditor blamed an order whose restored lender had forgotten its promise.
 - [Bug 356](bugs/bug-356-a-slow-disk-taken-for-overload.md): a slow disk was taken for overload, and kept a wiped replica away for 18 s.
 - [Bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md): lost pleas stalled loans for 11 s after a link was mended.
+- [Bug 375](bugs/bug-375-elections-that-feed-themselves.md): each election caused the next.
+- [Bug 380](bugs/bug-380-a-deed-that-only-a-third-nation-has.md): a deed that counted stayed pending at its giver.
+- [Bug 381](bugs/bug-381-a-late-timetable-in-the-simulator.md): the simulator repeated an old timetable.
+- [Bug 382](bugs/bug-382-safe-mode-without-a-restart.md): new mandates put a satellite back into safe mode.
+- [Bug 514](bugs/bug-514-a-flush-on-board-cost-windows.md): a slow disk on board cost windows and receipts.
+- [Bug 517](bugs/bug-517-direct-too-soon.md): the status said `direct` too soon.
+- [Bug 553](bugs/bug-553-checks-that-were-weakened.md): checks had been weakened.
+- [Bug 600](bugs/bug-600-a-lost-best-angle.md): a short silence cost a desk its best angle. See also [links on a full machine](steady-tests.md).
 - [Bug 283](bugs/bug-283-a-lost-attempt.md): an old ledger said that a retryable refusal never ran, though its next attempt had.
 - [Bug 273](bugs/bug-273-two-lost-nations.md): two nations of four that lost their disks together could never come back.
 - [Bug 300](bugs/bug-300-a-reboot-of-nation-and-satellite.md): a reboot of a nation and a satellite cost every sealed order there.
