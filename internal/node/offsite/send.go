@@ -67,6 +67,7 @@ func (c *Copy) Progress() *ledger.CopyProgress {
 		if k.answers.Load() {
 			progress.Reached++
 		}
+		progress.Unread = progress.Unread || c.Wants(k.number())
 	}
 	var positions []uint64
 	for _, k := range keepers.counted {

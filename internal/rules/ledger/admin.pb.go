@@ -83,7 +83,10 @@ type Policy struct {
 	// In a command, 0 leaves it as it is.
 	RetentionS int64 `protobuf:"varint,4,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
 	// Rises with each change. A command that gives one replaces only that revision.
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The mandate of the life in which it was set, and the ledger's version then. A command leaves these out.
+	Life          uint32 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`
+	Version       uint64 `protobuf:"fixed64,1161,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +156,20 @@ func (x *Policy) GetRevision() uint64 {
 	return 0
 }
 
+func (x *Policy) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Policy) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Token struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -160,6 +177,9 @@ type Token struct {
 	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret
 	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
 	Revoked       bool                   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	MadeBy        string                 `protobuf:"bytes,1160,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`           // the name of the token that made it
+	Undated       bool                   `protobuf:"varint,1161,opt,name=undated,proto3" json:"undated,omitempty"`                      // the replicas had not agreed on the time then, so created may be too early
+	RevokedAt     int64                  `protobuf:"varint,1162,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"` // 0 if that is not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +247,27 @@ func (x *Token) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Token) GetMadeBy() string {
+	if x != nil {
+		return x.MadeBy
+	}
+	return ""
+}
+
+func (x *Token) GetUndated() bool {
+	if x != nil {
+		return x.Undated
+	}
+	return false
+}
+
+func (x *Token) GetRevokedAt() int64 {
+	if x != nil {
+		return x.RevokedAt
+	}
+	return 0
 }
 
 // An Act is an entry of the audit trail.
@@ -432,20 +473,26 @@ var File_internal_rules_ledger_admin_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xc8\x01\n" +
+	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xf8\x01\n" +
 	"\x06Policy\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
 	"\x12refused_satellites\x18\x03 \x03(\x05R\x11refusedSatellites\x12\x1f\n" +
 	"\vretention_s\x18\x04 \x01(\x03R\n" +
 	"retentionS\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\xbe\x01\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x13\n" +
+	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x19\n" +
+	"\aversion\x18\x89\t \x01(\x06R\aversion\"\x93\x02\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
 	"\acreated\x18\x04 \x01(\x03R\acreated\x12\x18\n" +
-	"\arevoked\x18\x05 \x01(\bR\arevoked\"*\n" +
+	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x18\n" +
+	"\amade_by\x18\x88\t \x01(\tR\x06madeBy\x12\x19\n" +
+	"\aundated\x18\x89\t \x01(\bR\aundated\x12\x1e\n" +
+	"\n" +
+	"revoked_at\x18\x8a\t \x01(\x03R\trevokedAt\"*\n" +
 	"\x04Role\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04TASK\x10\x01\x12\x0e\n" +

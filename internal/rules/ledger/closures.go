@@ -158,7 +158,7 @@ func (l *Ledger) close(c *Close, by string) error {
 	}
 	standing = append(standing, added)
 	slices.SortStableFunc(standing, func(a, b *msg.Closure) int { return cmp.Compare(a.Start, b.Start) })
-	l.announceClosures(&msg.Closures{Kind: c.Kind, Subject: c.Subject, Version: l.Version(), Closures: standing})
+	l.changeClosures(k, standing)
 	until := "it is opened"
 	if c.End != 0 {
 		until = stamp(c.End)
@@ -175,16 +175,32 @@ func (l *Ledger) reopen(r *Reopen, by string) error {
 	had := l.closures.after(k, l.Now())
 	left := slices.DeleteFunc(slices.Clone(had), func(c *msg.Closure) bool { return r.At == 0 || c.Start <= r.At && r.At < c.End })
 	if len(left) < len(had) {
-		l.announceClosures(&msg.Closures{Kind: r.Kind, Subject: r.Subject, Version: l.Version(), Closures: left})
+		l.changeClosures(k, left)
 		l.note(by, closureWords[k.kind], "lifted %d of the %d on %s", len(had)-len(left), len(had), k.name(l.charter))
 	}
 	return nil
+}
+
+func (l *Ledger) ownKey(list *msg.Closures) closureKey {
+	return closureKey{list.Kind, int(list.Subject), l.self}
+}
+
+// changeClosures replaces one of the nation's own lists. It keeps a former life's, for restoreClosures.
+func (l *Ledger) changeClosures(k closureKey, to []*msg.Closure) {
+	if had := l.closures.lists[k]; had != nil && had.Life < l.life.Mandate {
+		l.store.Set(formerKey(had), msg.Encode(had))
+	}
+	l.announceClosures(&msg.Closures{Kind: k.kind, Subject: int32(k.subject), Life: l.life.Mandate, Version: l.Version(), Closures: to})
 }
 
 // announceClosures puts one of the nation's own lists in force, tells the partners, and adds it to the copy.
 func (l *Ledger) announceClosures(list *msg.Closures) {
 	l.setClosures(l.self, list)
 	l.publish(&msg.Notice{About: &msg.Notice_Closures{Closures: list}})
+	l.copyClosures(list)
+}
+
+func (l *Ledger) copyClosures(list *msg.Closures) {
 	l.copier.changes().Closures = append(l.copier.changes().Closures, list)
 	l.copier.flush(l.store, l.totals, nil)
 }

@@ -1,11 +1,11 @@
 package ledger
 
-// The nation keeps a copy of its own records elsewhere: its orders, timetables, votes and revoked tokens. Partners' logs and
+// The nation keeps a copy of its own records elsewhere: its orders, timetables, votes and settings. Partners' logs and
 // witnesses hold the rest. The ledger only keeps a hash-chained log of what has changed. The leader sends the records
 // after the commit, each piece under a signed head of that log. So a keeper's newest head also shows a ledger that it is old.
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
@@ -68,11 +68,11 @@ func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 }
 
 func (c *copier) noteProgress(s store.Store, said *CopyProgress) {
-	next := &CopyProgress{Position: said.GetPosition(), Reached: said.GetReached()}
+	next := &CopyProgress{Position: said.GetPosition(), Reached: said.GetReached(), Unread: said.GetUnread()}
 	if next.Position == 0 {
 		next.Position = c.progress.Position
 	}
-	if next.Position != c.progress.Position || next.Reached != c.progress.Reached {
+	if next.Position != c.progress.Position || next.Reached != c.progress.Reached || next.Unread != c.progress.Unread {
 		c.progress = next
 		s.Set(key(copyPrefix), msg.Encode(next))
 	}
@@ -124,6 +124,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		piece.Votes, piece.Revoked = append(piece.Votes, changes.Votes...), append(piece.Revoked, changes.Revoked...)
 		piece.Closures, piece.Orbits = append(piece.Closures, changes.Closures...), append(piece.Orbits, changes.Orbits...)
 		piece.Fleet = append(piece.Fleet, changes.Fleet...)
+		piece.Policy, piece.Bootstraps = cmp.Or(changes.Policy, piece.Policy), cmp.Or(changes.Bootstraps, piece.Bootstraps)
 		enoughBytes -= len(entry)
 		for _, serial := range changes.Orders {
 			if has[serial] {
@@ -176,10 +177,10 @@ func (l *Ledger) takeRecords(piece *Records) {
 		}
 	}
 	for _, t := range piece.Revoked {
-		if len(t.Hash) == sha256.Size && !l.tokens[[sha256.Size]byte(t.Hash)].GetRevoked() {
-			l.saveToken(t)
-		}
+		l.restoreRevocation(t)
 	}
+	l.restoreBootstraps(piece.Bootstraps)
+	l.restorePolicy(piece.Policy)
 }
 
 // wellFormed keeps out what only the thief of an old key would have sealed, and no ledger could hold.

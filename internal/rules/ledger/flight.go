@@ -97,24 +97,26 @@ func (l *Ledger) forgetFlight(nation int) {
 	l.forgetReplans(nation)
 }
 
-// restoreFlight takes what a halted ledger lacks of a piece of its copy. Replans need no copy, since the leader works them out again.
+// restoreFlight takes what the ledger lacks of a piece of its copy. Replans need no copy, since the leader works them out again.
 func (l *Ledger) restoreFlight(piece *Records) {
-	if !l.halted() || len(piece.Closures)+len(piece.Orbits) == 0 {
+	if len(piece.Closures)+len(piece.Orbits) == 0 {
 		return
 	}
 	l.totals.AllReadFlight = true
 	for _, list := range slices.Backward(piece.Closures) { // the last of a batch comes first
-		had := l.closures.lists[closureKey{list.Kind, int(list.Subject), l.self}]
-		if list.Version > had.GetVersion() && l.checkClosures(l.self, list) == nil {
-			l.announceClosures(list)
-		}
+		l.restoreClosures(list)
 	}
 	var published []*msg.Orbit
 	for _, o := range slices.Backward(piece.Orbits) {
-		if l.checkOrbit(o.Satellite, o.Elements) != nil {
+		if l.checkOrbit(o.Satellite, o.Elements) != nil || !l.ofFormerLife(o.Life) {
 			continue
 		}
-		if had := l.Orbit(int(o.Satellite)); o.Version > had.Version || o.Own && o.NewestEpochUs > had.NewestEpochUs {
+		had := l.Orbit(int(o.Satellite))
+		later := o.Version > had.Version || o.Own && o.NewestEpochUs > had.NewestEpochUs
+		if o.Life != had.Life && l.loadedHere(had) {
+			later = o.Life > had.Life
+		}
+		if later {
 			published = l.useOwnOrbit(o, published, false)
 		}
 	}

@@ -224,6 +224,7 @@ type OrbitInUse struct {
 	NewestEpochUs int64                  `protobuf:"varint,4,opt,name=newest_epoch_us,json=newestEpochUs,proto3" json:"newest_epoch_us,omitempty"` // a pilot's elements replace them only if they are newer than this
 	Since         int64                  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
 	Version       uint64                 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"` // of the ledger, then
+	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`     // if they were loaded here: the mandate of that life
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +297,13 @@ func (x *OrbitInUse) GetSince() int64 {
 func (x *OrbitInUse) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *OrbitInUse) GetLife() uint32 {
+	if x != nil {
+		return x.Life
 	}
 	return 0
 }
@@ -431,7 +439,7 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\n" +
 	"LoadOrbits\x12%\n" +
 	"\x06orbits\x18\x01 \x03(\v2\r.boreal.OrbitR\x06orbits\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xc2\x01\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xd7\x01\n" +
 	"\n" +
 	"OrbitInUse\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12,\n" +
@@ -439,7 +447,8 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\x03own\x18\x03 \x01(\bR\x03own\x12&\n" +
 	"\x0fnewest_epoch_us\x18\x04 \x01(\x03R\rnewestEpochUs\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x06R\aversion\"\x84\x01\n" +
+	"\aversion\x18\x06 \x01(\x06R\aversion\x12\x13\n" +
+	"\x04life\x18\x88\t \x01(\rR\x04life\"\x84\x01\n" +
 	"\aRecheck\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12'\n" +

@@ -55,6 +55,7 @@ const (
 	copyPrefix           = 'C' // nothing: CopyProgress
 	lifePrefix           = 'X' // nothing: LifeState
 	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
+	formerPrefix         = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them. Alone: their last Policy
 	orbitPrefix          = 'J' // satellite: OrbitInUse
 	replanPrefix         = 'M' // hour, nation, satellite: Replan
 	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled

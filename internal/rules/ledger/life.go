@@ -120,7 +120,7 @@ func (l *Ledger) DoubtfulSerials() uint64 {
 	return l.life.formerSerials()
 }
 
-// WantsCopyAt reports whether a keeper may hold orders that the ledger lacks. An old site can send more until the
+// WantsCopyAt reports whether a keeper may hold records that the ledger lacks. An old site can send more until the
 // keeper has a piece of the new life's, and a keeper can be away when that begins.
 func (l *Ledger) WantsCopyAt(keeper int32) bool {
 	return l.halted() || l.MayLackOrders() && !slices.Contains(l.life.Drained, keeper)
@@ -288,6 +288,8 @@ func (l *Ledger) beginLife(mandate uint32) {
 	}
 	l.clearTheWay("")
 	l.testifyAgain()
+	t.BootstrapLife = min(t.BootstrapLife, mandate)
+	l.recopySettings() // a backup may have brought what the keepers lack
 	l.copier.changes() // so that every keeper is sent a piece, after which an old site can add none
 	l.note("", "life", "a new life began, under mandate %d", mandate)
 }

@@ -36,6 +36,8 @@ type Changes struct {
 	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
 	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
+	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
+	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,20 @@ func (x *Changes) GetFleet() []*msg.Assents {
 	return nil
 }
 
+func (x *Changes) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Changes) GetBootstraps() *BootstrapRule {
+	if x != nil {
+		return x.Bootstraps
+	}
+	return nil
+}
+
 // Records are what a piece of the copy holds: all that some Changes name, as it stood when the piece was made.
 type Records struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -143,6 +159,8 @@ type Records struct {
 	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
 	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
+	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
+	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,18 +244,94 @@ func (x *Records) GetFleet() []*msg.Assents {
 	return nil
 }
 
+func (x *Records) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Records) GetBootstraps() *BootstrapRule {
+	if x != nil {
+		return x.Bootstraps
+	}
+	return nil
+}
+
+// A BootstrapRule is a restore's Bootstraps, as the copy has it.
+type BootstrapRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mark          string                 `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	Kept          string                 `protobuf:"bytes,2,opt,name=kept,proto3" json:"kept,omitempty"`
+	Life          uint32                 `protobuf:"varint,3,opt,name=life,proto3" json:"life,omitempty"` // the mandate of the life that followed that restore
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootstrapRule) Reset() {
+	*x = BootstrapRule{}
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapRule) ProtoMessage() {}
+
+func (x *BootstrapRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapRule.ProtoReflect.Descriptor instead.
+func (*BootstrapRule) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BootstrapRule) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
+func (x *BootstrapRule) GetKept() string {
+	if x != nil {
+		return x.Kept
+	}
+	return ""
+}
+
+func (x *BootstrapRule) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 // CopyProgress is the leader's word on the keepers.
 type CopyProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // in the log of changes, that most of the nation's stations have; 0 if that is not known
 	Reached       int32                  `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`   // how many keepers answer
+	Unread        bool                   `protobuf:"varint,1160,opt,name=unread,proto3" json:"unread,omitempty"`  // the ledger still wants the copy at some keeper
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyProgress) Reset() {
 	*x = CopyProgress{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +343,7 @@ func (x *CopyProgress) String() string {
 func (*CopyProgress) ProtoMessage() {}
 
 func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +356,7 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{2}
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CopyProgress) GetPosition() uint64 {
@@ -277,6 +371,13 @@ func (x *CopyProgress) GetReached() int32 {
 		return x.Reached
 	}
 	return 0
+}
+
+func (x *CopyProgress) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
 }
 
 // Recover is a step on a halted ledger's way to a new life, or in that life's reading of the copy.
@@ -295,7 +396,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +408,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +421,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Recover) GetStep() isRecover_Step {
@@ -412,7 +513,7 @@ type LifeState struct {
 
 func (x *LifeState) Reset() {
 	*x = LifeState{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +525,7 @@ func (x *LifeState) String() string {
 func (*LifeState) ProtoMessage() {}
 
 func (x *LifeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +538,7 @@ func (x *LifeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifeState.ProtoReflect.Descriptor instead.
 func (*LifeState) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{4}
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LifeState) GetMandate() uint32 {
@@ -500,7 +601,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xce\x02\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xbd\x03\n" +
 	"\aChanges\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
@@ -512,7 +613,11 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\x12-\n" +
 	"\bclosures\x18\xec\x04 \x03(\v2\x10.boreal.ClosuresR\bclosures\x122\n" +
 	"\x06orbits\x18\xed\x04 \x03(\v2\x19.boreal.ledger.OrbitInUseR\x06orbits\x12&\n" +
-	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\"\xcb\x02\n" +
+	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\x12.\n" +
+	"\x06policy\x18\x88\t \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12=\n" +
+	"\n" +
+	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
+	"bootstraps\"\xba\x03\n" +
 	"\aRecords\x12,\n" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
 	"\n" +
@@ -522,10 +627,19 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x03(\v2\x14.boreal.ledger.TokenR\arevoked\x12-\n" +
 	"\bclosures\x18\xec\x04 \x03(\v2\x10.boreal.ClosuresR\bclosures\x122\n" +
 	"\x06orbits\x18\xed\x04 \x03(\v2\x19.boreal.ledger.OrbitInUseR\x06orbits\x12&\n" +
-	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\"D\n" +
+	"\x05fleet\x18\x80\x05 \x03(\v2\x0f.boreal.AssentsR\x05fleet\x12.\n" +
+	"\x06policy\x18\x88\t \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12=\n" +
+	"\n" +
+	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
+	"bootstraps\"K\n" +
+	"\rBootstrapRule\x12\x12\n" +
+	"\x04mark\x18\x01 \x01(\tR\x04mark\x12\x12\n" +
+	"\x04kept\x18\x02 \x01(\tR\x04kept\x12\x12\n" +
+	"\x04life\x18\x03 \x01(\rR\x04life\"]\n" +
 	"\fCopyProgress\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
-	"\areached\x18\x02 \x01(\x05R\areached\"\x94\x01\n" +
+	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
+	"\x06unread\x18\x88\t \x01(\bR\x06unread\"\x94\x01\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
@@ -554,40 +668,46 @@ func file_internal_rules_ledger_life_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_life_proto_rawDescData
 }
 
-var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*Changes)(nil),       // 0: boreal.ledger.Changes
 	(*Records)(nil),       // 1: boreal.ledger.Records
-	(*CopyProgress)(nil),  // 2: boreal.ledger.CopyProgress
-	(*Recover)(nil),       // 3: boreal.ledger.Recover
-	(*LifeState)(nil),     // 4: boreal.ledger.LifeState
-	(*msg.Signed)(nil),    // 5: boreal.Signed
-	(*Token)(nil),         // 6: boreal.ledger.Token
-	(*msg.Closures)(nil),  // 7: boreal.Closures
-	(*OrbitInUse)(nil),    // 8: boreal.ledger.OrbitInUse
-	(*msg.Assents)(nil),   // 9: boreal.Assents
-	(*Order)(nil),         // 10: boreal.ledger.Order
-	(*msg.Timetable)(nil), // 11: boreal.Timetable
+	(*BootstrapRule)(nil), // 2: boreal.ledger.BootstrapRule
+	(*CopyProgress)(nil),  // 3: boreal.ledger.CopyProgress
+	(*Recover)(nil),       // 4: boreal.ledger.Recover
+	(*LifeState)(nil),     // 5: boreal.ledger.LifeState
+	(*msg.Signed)(nil),    // 6: boreal.Signed
+	(*Token)(nil),         // 7: boreal.ledger.Token
+	(*msg.Closures)(nil),  // 8: boreal.Closures
+	(*OrbitInUse)(nil),    // 9: boreal.ledger.OrbitInUse
+	(*msg.Assents)(nil),   // 10: boreal.Assents
+	(*Policy)(nil),        // 11: boreal.ledger.Policy
+	(*Order)(nil),         // 12: boreal.ledger.Order
+	(*msg.Timetable)(nil), // 13: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
-	5,  // 0: boreal.ledger.Changes.votes:type_name -> boreal.Signed
-	6,  // 1: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
-	7,  // 2: boreal.ledger.Changes.closures:type_name -> boreal.Closures
-	8,  // 3: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
-	9,  // 4: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
-	10, // 5: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
-	11, // 6: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
-	5,  // 7: boreal.ledger.Records.votes:type_name -> boreal.Signed
-	6,  // 8: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
-	7,  // 9: boreal.ledger.Records.closures:type_name -> boreal.Closures
-	8,  // 10: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
-	9,  // 11: boreal.ledger.Records.fleet:type_name -> boreal.Assents
-	1,  // 12: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 0: boreal.ledger.Changes.votes:type_name -> boreal.Signed
+	7,  // 1: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
+	8,  // 2: boreal.ledger.Changes.closures:type_name -> boreal.Closures
+	9,  // 3: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
+	10, // 4: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
+	11, // 5: boreal.ledger.Changes.policy:type_name -> boreal.ledger.Policy
+	2,  // 6: boreal.ledger.Changes.bootstraps:type_name -> boreal.ledger.BootstrapRule
+	12, // 7: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
+	13, // 8: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
+	6,  // 9: boreal.ledger.Records.votes:type_name -> boreal.Signed
+	7,  // 10: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
+	8,  // 11: boreal.ledger.Records.closures:type_name -> boreal.Closures
+	9,  // 12: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
+	10, // 13: boreal.ledger.Records.fleet:type_name -> boreal.Assents
+	11, // 14: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
+	2,  // 15: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
+	1,  // 16: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }
@@ -598,7 +718,7 @@ func file_internal_rules_ledger_life_proto_init() {
 	file_internal_rules_ledger_admin_proto_init()
 	file_internal_rules_ledger_flight_proto_init()
 	file_internal_rules_ledger_order_proto_init()
-	file_internal_rules_ledger_life_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_rules_ledger_life_proto_msgTypes[4].OneofWrappers = []any{
 		(*Recover_Records)(nil),
 		(*Recover_ReadFrom)(nil),
 		(*Recover_Ask)(nil),
@@ -610,7 +730,7 @@ func file_internal_rules_ledger_life_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_life_proto_rawDesc), len(file_internal_rules_ledger_life_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

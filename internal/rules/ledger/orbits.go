@@ -106,15 +106,22 @@ func (l *Ledger) useOrbit(o *OrbitInUse) {
 // useOwnOrbit is useOrbit for elements that were loaded here. It adds them to those to publish, if the nation is their pilot.
 func (l *Ledger) useOwnOrbit(o *OrbitInUse, published []*msg.Orbit, corrects bool) []*msg.Orbit {
 	l.useOrbit(o)
-	changes := l.copier.changes()
-	if changes.Orbits = append(changes.Orbits, o); len(changes.Orbits) == orbitsPerEntry {
-		l.copier.flush(l.store, l.totals, nil)
-	}
+	l.copyOrbit(o)
 	if o.Own {
 		return published
 	}
 	return append(published, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: corrects})
 }
+
+func (l *Ledger) copyOrbit(o *OrbitInUse) {
+	changes := l.copier.changes()
+	if changes.Orbits = append(changes.Orbits, o); len(changes.Orbits) == orbitsPerEntry {
+		l.copier.flush(l.store, l.totals, nil)
+	}
+}
+
+// loadedHere reports whether some elements are the nation's to keep, since no partner would send them again.
+func (l *Ledger) loadedHere(o *OrbitInUse) bool { return o.Own || l.Pilot(int(o.Satellite)) == l.self }
 
 func (l *Ledger) publishOrbits(all []*msg.Orbit) {
 	for some := range slices.Chunk(all, orbitsPerEntry) {
@@ -138,7 +145,7 @@ func (l *Ledger) loadElements(load *LoadOrbits, by string) error {
 		if !load.Force && (epoch < had.Elements.EpochUs || had.has(o.Elements) && (own || !had.Own)) {
 			continue
 		}
-		fresh := &OrbitInUse{Satellite: o.Satellite, Elements: o.Elements, Own: own, NewestEpochUs: epoch, Since: l.Now(), Version: l.Version()}
+		fresh := &OrbitInUse{Satellite: o.Satellite, Elements: o.Elements, Own: own, NewestEpochUs: epoch, Since: l.Now(), Version: l.Version(), Life: l.life.Mandate}
 		if own { // or the pilot's daily repeat would bring back what has just been overruled
 			fresh.NewestEpochUs = max(epoch, had.NewestEpochUs)
 		}

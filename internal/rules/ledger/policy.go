@@ -90,22 +90,35 @@ func (l *Ledger) setPolicy(given *Policy, by string) error {
 	}
 	p := &Policy{
 		ReservePercent: given.ReservePercent, RefusedPartners: given.RefusedPartners, RefusedSatellites: given.RefusedSatellites,
-		RetentionS: cmp.Or(given.RetentionS, old.RetentionS), Revision: old.Revision,
+		RetentionS: cmp.Or(given.RetentionS, old.RetentionS), Revision: old.Revision, Life: old.Life, Version: old.Version,
 	}
+	if err := l.checkPolicy(p); err != nil || bytes.Equal(msg.Encode(p), msg.Encode(old)) {
+		return err
+	}
+	if old.Life < l.life.Mandate { // for restorePolicy
+		l.store.Set(key(formerPrefix), msg.Encode(old))
+	}
+	p.Revision, p.Life, p.Version = old.Revision+1, max(old.Life, l.life.Mandate), max(old.Version+1, l.Version())
+	l.usePolicy(p, by)
+	return nil
+}
+
+func (l *Ledger) checkPolicy(p *Policy) error {
 	if err := l.checkTerms(p.terms()); err != nil {
 		return err
 	}
 	if p.RetentionS < dayS || p.RetentionS > 3650*dayS {
 		return invalid("retention", "give a day to ten years")
 	}
-	if !bytes.Equal(msg.Encode(p), msg.Encode(old)) {
-		p.Revision++
-		l.totals.Policy = p
-		terms := p.terms()
-		l.setTerms(l.self, terms)
-		l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: terms}})
-		l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days",
-			p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS)
-	}
 	return nil
+}
+
+// usePolicy puts a policy in force, tells the partners its terms, and adds it to the copy.
+func (l *Ledger) usePolicy(p *Policy, by string) {
+	l.totals.Policy, l.copier.changes().Policy = p, p
+	terms := p.terms()
+	l.setTerms(l.self, terms)
+	l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: terms}})
+	l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days",
+		p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS)
 }

@@ -67,6 +67,7 @@ type Totals struct {
 	VoiceShown      []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`             // the last voice for which both logs were given an entry
 	BootstrapMark   string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
 	BootstrapKept   string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
+	BootstrapLife   uint32                 `protobuf:"varint,1160,opt,name=bootstrap_life,json=bootstrapLife,proto3" json:"bootstrap_life,omitempty"`  // as in BootstrapRule, or nextLife
 	AllReadFlight   bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"` // every nation has said that it reads closures, orbits and replans
 	OwnReplans      uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`            // see Ledger.OwnReplans
 	OldStations     []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`  // as in the last survey
@@ -391,6 +392,13 @@ func (x *Totals) GetBootstrapKept() string {
 	return ""
 }
 
+func (x *Totals) GetBootstrapLife() uint32 {
+	if x != nil {
+		return x.BootstrapLife
+	}
+	return 0
+}
+
 func (x *Totals) GetAllReadFlight() bool {
 	if x != nil {
 		return x.AllReadFlight
@@ -607,8 +615,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\xd9\n" +
-	"\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\x81\v\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -658,7 +665,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\vvoice_shown\x18m \x01(\fR\n" +
 	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
-	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\x12'\n" +
+	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\x12&\n" +
+	"\x0ebootstrap_life\x18\x88\t \x01(\rR\rbootstrapLife\x12'\n" +
 	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlight\x12 \n" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
 	"ownReplans\x12\"\n" +

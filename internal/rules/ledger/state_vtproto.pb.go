@@ -49,6 +49,13 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BootstrapLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootstrapLife))
+		i--
+		dAtA[i] = 0x48
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.OldStations) > 0 {
 		var pksize2 int
 		for _, num := range m.OldStations {
@@ -862,6 +869,9 @@ func (m *Totals) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.BootstrapLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootstrapLife))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2431,6 +2441,25 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldStations", wireType)
+			}
+		case 1160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapLife", wireType)
+			}
+			m.BootstrapLife = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootstrapLife |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

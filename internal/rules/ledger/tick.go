@@ -219,6 +219,9 @@ func (l *Ledger) turnHour(was int64) {
 	l.store.DeleteRange(key(aboardPrefix), key(aboardPrefix, uint64(max(oldest, 0))))
 
 	kept := uint64(max(l.Settled()-l.totals.Policy.RetentionS, 0) / escrow.HourS)
+	if l.doubtsPolicy() {
+		kept = min(kept, uint64(l.totals.KeptFromHour))
+	}
 	l.totals.KeptFromHour = max(l.totals.KeptFromHour, int64(kept))
 	l.forgetDeeds(kept)
 	l.earmarks.forget(l.store, int64(kept))
@@ -247,6 +250,7 @@ func (l *Ledger) turnHour(was int64) {
 		l.republishMotions()
 		l.republishTerms()
 		l.republishFlight()
+		l.recopySettings()
 		l.testifyAgain()
 		l.republishLastDeed()
 		sayWire(l.store, l.self)

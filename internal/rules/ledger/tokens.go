@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -16,6 +17,8 @@ const (
 	maxLiveTokens = 10_000
 	// A revoked token is kept for good, so that neither its name nor its secret comes back. This bounds how fast those pile up.
 	maxTokensADay = 2 * maxLiveTokens
+	// nextLife stands for the mandate of the life that will follow a restore.
+	nextLife = math.MaxUint32
 )
 
 // Tokens finds a token, revoked or not, by the SHA-256 of its secret.
@@ -62,7 +65,7 @@ func (b Bootstraps) Bars(name string) bool {
 func EndBootstraps(s store.Store, random uint64, kept string) (mark string) {
 	value, _ := s.Get(totalsKey)
 	totals := decode(value, new(Totals))
-	totals.BootstrapMark, totals.BootstrapKept = markOf(random), ""
+	totals.BootstrapMark, totals.BootstrapKept, totals.BootstrapLife = markOf(random), "", nextLife
 	if kept != "" {
 		totals.BootstrapKept = BootstrapToken(kept).Name
 	}
@@ -84,7 +87,8 @@ func (l *Ledger) loadTokens(r store.Reader) {
 	}
 }
 
-func (l *Ledger) addToken(t *Token, by string) error {
+func (l *Ledger) addToken(t *Token, maker string) error {
+	by := Shown(maker)
 	if t.Revoked {
 		return l.revokeBootstrap(t, by)
 	}
@@ -107,7 +111,7 @@ func (l *Ledger) addToken(t *Token, by string) error {
 	case today >= maxTokensADay:
 		return invalid("name", "the nation has made %d tokens in the last day; try later", maxTokensADay)
 	}
-	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now()})
+	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now(), MadeBy: maker, Undated: !l.timed})
 	l.note(by, "token", "made %q, with the role %s", t.Name, bytes.ToLower([]byte(t.Role.String())))
 	return nil
 }
@@ -132,7 +136,7 @@ func (l *Ledger) revokeToken(name, by string) error {
 		return fmt.Errorf("token %q: %w", name, ErrNotFound)
 	}
 	if t := decode(value, new(Token)); !t.Revoked {
-		t.Revoked = true
+		t.Revoked, t.RevokedAt = true, l.Now()
 		l.saveToken(t)
 		l.note(by, "token", "revoked %q", name)
 	}
@@ -152,9 +156,53 @@ func (l *Ledger) revokeBootstrap(t *Token, by string) error {
 			return err
 		}
 	}
-	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now(), Revoked: true})
+	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now(), Revoked: true, RevokedAt: l.Now()})
 	l.note(by, "token", "revoked %q", Bootstrap)
 	return nil
+}
+
+// restoreRevocation takes a revoked token from the copy. This ledger took it for live until now, so the tokens that it has made since its revocation go with it.
+func (l *Ledger) restoreRevocation(read *Token) {
+	if len(read.Hash) != sha256.Size || !read.Revoked {
+		return
+	}
+	had := l.tokens[[sha256.Size]byte(read.Hash)]
+	if had.GetRevoked() && had.RevokedAt <= read.RevokedAt {
+		return
+	}
+	t := decode(msg.Encode(read), new(Token))
+	if _, taken := l.revoked[t.Name]; had != nil {
+		t.Name = had.Name
+	} else if taken { // by another token, which must stay as it is
+		t.Name += fmt.Sprintf("#%x", t.Hash)
+	}
+	if l.saveToken(t); had != nil || Shown(t.Name) == Bootstrap {
+		l.revokeMadeBy(t.Name, t.RevokedAt)
+	}
+}
+
+// revokeMadeBy revokes the tokens that one may have made since some time, and all that those have made.
+func (l *Ledger) revokeMadeBy(maker string, since int64) {
+	made := map[string][]*Token{}
+	for t := range records[Token](scan(l.store, tokenPrefix)) {
+		if t.MadeBy != maker || t.Undated || t.Created >= since {
+			made[t.MadeBy] = append(made[t.MadeBy], t)
+		}
+	}
+	for makers := []string{maker}; len(makers) > 0; makers = makers[1:] {
+		for _, t := range made[makers[0]] {
+			_ = l.revokeToken(t.Name, "") // it is there
+			makers = append(makers, t.Name)
+		}
+		delete(made, makers[0])
+	}
+}
+
+// restoreBootstraps takes the rule of a restore from the copy, unless the ledger knows of a later restore.
+func (l *Ledger) restoreBootstraps(read *BootstrapRule) {
+	if t := l.totals; read.GetLife() > t.BootstrapLife && l.ofFormerLife(read.Life) {
+		t.BootstrapMark, t.BootstrapKept, t.BootstrapLife = read.Mark, read.Kept, read.Life
+	}
 }
 
 // revokeTokens changes only the store.

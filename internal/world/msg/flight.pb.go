@@ -76,6 +76,7 @@ type Closures struct {
 	Subject       int32                  `protobuf:"varint,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	Version       uint64                 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"` // of the nation's ledger, when they last changed
 	Closures      []*Closure             `protobuf:"bytes,4,rep,name=closures,proto3" json:"closures,omitempty"` // by start
+	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`     // the mandate of the nation's life, when they last changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +137,13 @@ func (x *Closures) GetClosures() []*Closure {
 		return x.Closures
 	}
 	return nil
+}
+
+func (x *Closures) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
 }
 
 // A Closure lasts from start up to, but without, end.
@@ -417,12 +425,13 @@ var File_internal_world_msg_flight_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_flight_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\xba\x01\n" +
+	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\xcf\x01\n" +
 	"\bClosures\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.boreal.Closures.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x05R\asubject\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x06R\aversion\x12+\n" +
-	"\bclosures\x18\x04 \x03(\v2\x0f.boreal.ClosureR\bclosures\"\"\n" +
+	"\bclosures\x18\x04 \x03(\v2\x0f.boreal.ClosureR\bclosures\x12\x13\n" +
+	"\x04life\x18\x88\t \x01(\rR\x04life\"\"\n" +
 	"\x04Kind\x12\r\n" +
 	"\tBLACKOUTS\x10\x00\x12\v\n" +
 	"\aOUTAGES\x10\x01\"n\n" +

@@ -1,0 +1,171 @@
+package ledger
+
+// Settings are what administrators decide, and what then lasts: the policy, revocations, closures and loaded elements. Each goes into
+// the copy as it changes, and again every day, since keepers drop their oldest pieces. A new life takes them whenever it reads them.
+// If it has meanwhile changed the same policy or list itself, it keeps both its own change and the former life's.
+
+import (
+	"cmp"
+	"slices"
+
+	"accord.example/boreal/internal/rules/pilot"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// tokensPerEntry keeps an entry of the log of changes small enough for a thin link.
+const tokensPerEntry = 64
+
+type setting interface {
+	GetLife() uint32
+	GetVersion() uint64
+}
+
+// setLater goes by the life first. Versions follow the clock and the era, and a new life may be behind in either.
+func setLater(a, than setting) bool {
+	return cmp.Or(cmp.Compare(a.GetLife(), than.GetLife()), cmp.Compare(a.GetVersion(), than.GetVersion())) > 0
+}
+
+// crosses reports whether this life has changed a setting of which a former life's record is read only now.
+func (l *Ledger) crosses(had, read setting) bool {
+	return !l.halted() && had.GetLife() == l.life.Mandate && read.GetLife() < had.GetLife()
+}
+
+// ofFormerLife keeps out what the thief of an old key has dated into this life or a later one.
+func (l *Ledger) ofFormerLife(life uint32) bool { return l.halted() || life < l.life.Mandate }
+
+// doubtsPolicy reports whether a keeper may hold a later policy, with a longer retention. Until then nothing is forgotten.
+func (l *Ledger) doubtsPolicy() bool {
+	return l.halted() || l.copier.progress.Unread && l.MayLackOrders()
+}
+
+// copySettings is the migration that dates the policy and the last restore, and gives the copy those and the revocations.
+func copySettings(l *Ledger) {
+	t, life := l.totals, loadLife(l.store).Mandate
+	if t.Policy.Revision > 1 {
+		t.Policy.Life, t.Policy.Version = life, t.Revision
+	}
+	if t.BootstrapMark != "" && t.BootstrapLife == 0 {
+		if t.BootstrapLife = life; t.Restored {
+			t.BootstrapLife = nextLife
+		}
+	}
+	l.recopyAccess()
+}
+
+// recopyAccess adds the policy and all revocations to the copy. It needs only the store and the totals.
+func (l *Ledger) recopyAccess() {
+	t := l.totals
+	if t.Policy.Version != 0 {
+		l.copier.changes().Policy = t.Policy
+	}
+	if t.BootstrapMark != "" && t.BootstrapLife != nextLife {
+		l.copier.changes().Bootstraps = &BootstrapRule{Mark: t.BootstrapMark, Kept: t.BootstrapKept, Life: t.BootstrapLife}
+	}
+	for token := range records[Token](scan(l.store, tokenPrefix)) {
+		if token.Revoked {
+			l.copier.noteToken(token)
+		}
+		if len(l.copier.pending.GetRevoked()) >= tokensPerEntry {
+			l.copier.flush(l.store, t, nil)
+		}
+	}
+	l.copier.flush(l.store, t, nil)
+}
+
+// recopySettings adds to the copy all that republishFlight doesn't.
+func (l *Ledger) recopySettings() {
+	if l.halted() {
+		return
+	}
+	for k, value := range scan(l.store, closuresPrefix) { // an old backup may have a closure that has been lifted
+		list := decode(value, new(msg.Closures))
+		if int(keyNumber(k, 2)) == l.self && len(l.closures.after(l.ownKey(list), l.Settled())) == 0 {
+			l.copyClosures(list)
+		}
+	}
+	for satellite := range l.lanes {
+		if o := l.orbits.inUse[satellite]; o != nil && l.loadedHere(o) {
+			l.copyOrbit(o)
+		}
+	}
+	l.recopyAccess()
+}
+
+// restorePolicy takes a policy from the copy, if it is later than the ledger's.
+func (l *Ledger) restorePolicy(read *Policy) {
+	if read == nil || l.checkPolicy(read) != nil || !l.ofFormerLife(read.Life) {
+		return
+	}
+	had, next := l.Policy(), decode(msg.Encode(read), new(Policy))
+	if l.crosses(had, read) {
+		value, _ := l.store.Get(key(formerPrefix))
+		base := decode(value, new(Policy))
+		if !setLater(read, base) {
+			return
+		}
+		l.store.Set(key(formerPrefix), msg.Encode(read))
+		next.keepChanges(base, had)
+		next.Life, next.Version = had.Life, max(l.Version(), had.Version+1)
+	}
+	if setLater(next, had) {
+		next.Revision = max(next.Revision, had.Revision+1)
+		l.usePolicy(next, "")
+	}
+}
+
+// keepChanges takes each part in which own differs from base.
+func (p *Policy) keepChanges(base, own *Policy) {
+	if own.ReservePercent != base.ReservePercent {
+		p.ReservePercent = own.ReservePercent
+	}
+	if own.RetentionS != base.RetentionS {
+		p.RetentionS = own.RetentionS
+	}
+	if !slices.Equal(own.RefusedPartners, base.RefusedPartners) {
+		p.RefusedPartners = own.RefusedPartners
+	}
+	if !slices.Equal(own.RefusedSatellites, base.RefusedSatellites) {
+		p.RefusedSatellites = own.RefusedSatellites
+	}
+}
+
+// restoreClosures takes one of the nation's lists from the copy, if it is later than the ledger's.
+func (l *Ledger) restoreClosures(read *msg.Closures) {
+	if l.checkClosures(l.self, read) != nil || !l.ofFormerLife(read.Life) {
+		return
+	}
+	had := l.closures.lists[l.ownKey(read)]
+	if setLater(read, had) {
+		l.announceClosures(read)
+		return
+	}
+	value, _ := l.store.Get(formerKey(read))
+	if base := decode(value, new(msg.Closures)); l.crosses(had, read) && setLater(read, base) {
+		l.store.Set(formerKey(read), msg.Encode(read))
+		l.changeClosures(l.ownKey(read), mergeClosures(base.Closures, had.Closures, read.Closures))
+	}
+}
+
+func formerKey(list *msg.Closures) []byte {
+	return key(formerPrefix, uint64(list.Kind), uint64(list.Subject))
+}
+
+// mergeClosures returns own, without what other has lifted since base, and with what that has added.
+// If those are too many for a list, the last one is stretched over the rest.
+func mergeClosures(base, own, other []*msg.Closure) []*msg.Closure {
+	without := func(all, some []*msg.Closure) []*msg.Closure {
+		return slices.DeleteFunc(slices.Clone(all), func(a *msg.Closure) bool {
+			return slices.ContainsFunc(some, func(b *msg.Closure) bool { return a.Start == b.Start && a.End == b.End && a.Reason == b.Reason })
+		})
+	}
+	merged := append(without(own, without(base, other)), without(other, slices.Concat(base, own))...)
+	slices.SortStableFunc(merged, func(a, b *msg.Closure) int { return cmp.Compare(a.Start, b.Start) })
+	if len(merged) <= pilot.MaxClosures {
+		return merged
+	}
+	last := decode(msg.Encode(merged[pilot.MaxClosures-1]), new(msg.Closure))
+	for _, c := range merged[pilot.MaxClosures:] {
+		last.End = max(last.End, c.End)
+	}
+	return append(merged[:pilot.MaxClosures-1], last)
+}
