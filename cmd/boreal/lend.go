@@ -94,7 +94,10 @@ func deedsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showList(d, deedColumns, deedCells(names), limit, d.AllDeeds(ctx, filter))
+		return showList(d, deedColumns, deedCells(names), limit, notingDoubt(filter.Paging, func(paging client.Paging) (client.Page[client.Deed], error) {
+			filter.Paging = paging
+			return d.Deeds(ctx, filter)
+		}))
 	})
 }
 

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -47,6 +50,21 @@ See "A halt" in docs/runbook.md.`,
 			args[0], status.Nation, base64.StdEncoding.EncodeToString(proposal.Key), proposal.NewLife)
 		return err
 	}))
+}
+
+// notingDoubt is client.All, and says at the end if the list may be incomplete.
+func notingDoubt[T any](paging client.Paging, read func(client.Paging) (client.Page[T], error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		var why string
+		client.All(paging, func(paging client.Paging) (client.Page[T], error) {
+			page, err := read(paging)
+			why = cmp.Or(why, page.Incomplete)
+			return page, err
+		})(yield)
+		if why != "" {
+			fmt.Fprintf(os.Stderr, "The list may be incomplete: %s.\n", printable(why))
+		}
+	}
 }
 
 // recoveryRows are the status's lines about the copy and a new life.

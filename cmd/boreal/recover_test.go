@@ -33,3 +33,12 @@ func TestARecoverThatCannotSaveItsKeyAsksForNoLife(t *testing.T) {
 		t.Errorf("it printed %q, %v", output, err)
 	}
 }
+
+func TestAListOfOrdersSaysWhyItMayBeIncomplete(t *testing.T) {
+	output, err := runAgainst(t, func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, `{"items":[],"incomplete":"it has halted"}`)
+	}, "order", "list")
+	if err != nil || !strings.Contains(output, "may be incomplete: it has halted") {
+		t.Errorf("it printed %q, %v", output, err)
+	}
+}

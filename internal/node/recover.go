@@ -117,6 +117,9 @@ func (n *Node) CheckCorroborated() error {
 // HeardEveryStation reports whether it has heard each station that keeps the copy. Until then an id that the ledger lacks may be at one of them.
 func (n *Node) HeardEveryStation() bool { return n.copy.HeardEvery() }
 
+// AwaitsCopy is the ledger's. It takes no lock.
+func (n *Node) AwaitsCopy() bool { return n.machine.awaitsCopy.Load() }
+
 // A CopyStatus says how the nation's copy stands, by its leader's last word.
 type CopyStatus struct {
 	Keepers, Reached int

@@ -131,6 +131,12 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 				return
 			}
 		}
+		if to.role == client.Administer {
+			if err := s.vouchForAdministrator(ctx, to); err != nil {
+				writeProblem(w, explain(err))
+				return
+			}
+		}
 		handle(w, r.WithContext(ctx))
 	}
 }

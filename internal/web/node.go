@@ -28,9 +28,13 @@ func (s *server) read(ctx context.Context, read func(*ledger.Ledger)) error {
 }
 
 func (s *server) browse(ctx context.Context, read func(ledger.Archive) error) error {
+	_ = s.awaitCopy(ctx) // the archive has the last word
 	return s.node.Browse(ctx, func(archive ledger.Archive) error {
 		if err := s.stillLive(ctx); err != nil {
 			return err
+		}
+		if archive.AwaitsCopy() {
+			return errReadingCopy
 		}
 		return read(archive)
 	})

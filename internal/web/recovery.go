@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
+	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 )
@@ -32,19 +35,75 @@ func (s *server) viewCopy() client.Copy {
 	return view
 }
 
-// browseOrders is browse for a list, which would deny the orders that the ledger has yet to read back.
+// browseOrders is browse for a list, which would deny the orders that only a station has.
 func (s *server) browseOrders(ctx context.Context, list func(ledger.Archive) error) error {
 	if s.node.CheckCorroborated() != nil { // the barrier waits for the check of a start
 		if err := cmp.Or(s.node.Barrier(ctx), s.node.CheckCorroborated()); err != nil {
 			return explain(err)
 		}
 	}
-	return s.browse(ctx, func(archive ledger.Archive) error {
-		if archive.AwaitsCopy() {
-			return unavailable.say("this nation has halted, and is reading its orders back from its copy")
+	return s.browse(ctx, list)
+}
+
+// markingDoubt runs a read, and returns why what it listed may be incomplete. A doubt may begin or end meanwhile.
+func (s *server) markingDoubt(ctx context.Context, browse func(context.Context, func(ledger.Archive) error) error, list func(ledger.Archive) error) (why string, err error) {
+	if !s.node.HeardEveryStation() { // the barrier waits for the check of a start
+		err = s.node.Barrier(ctx)
+	}
+	if why = s.whyIncomplete(); err == nil {
+		err = browse(ctx, list)
+	}
+	return cmp.Or(s.whyIncomplete(), why), err
+}
+
+var errReadingCopy = unavailable.say("this nation has halted, and is reading its orders and its revoked tokens back from its copy")
+
+// awaitCopy waits a little for a halted ledger to read its copy, which may show that the caller's token is revoked.
+func (s *server) awaitCopy(ctx context.Context) error {
+	const patience, lookEvery = 3 * time.Second, 20 * time.Millisecond
+	for began := time.Now(); s.node.AwaitsCopy(); {
+		if time.Since(began) > patience || !clock.Pause(ctx, lookEvery) {
+			return errReadingCopy
 		}
-		return list(archive)
+	}
+	return nil
+}
+
+// mendingRoutes are those that a nation may need before it can hear its stations or read its copy.
+var mendingRoutes = []string{"set-time", "upgrade", "revoke-token", "roster-heard", "add-station", "change-station", "remove-station"}
+
+// vouchForAdministrator fails while the ledger may be an old one, which lacks the revocation of the caller's token.
+func (s *server) vouchForAdministrator(ctx context.Context, to route) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	doubt := s.node.CheckCorroborated()
+	if doubt != nil { // the barrier waits for the check of a start
+		if doubt = s.node.Barrier(ctx); doubt == nil && s.node.Status().Halted == "" {
+			doubt = s.node.CheckCorroborated()
+		}
+	}
+	if doubt = cmp.Or(doubt, s.awaitCopy(ctx)); slices.Contains(mendingRoutes, to.id) {
+		doubt = nil
+	}
+	return cmp.Or(s.stillLive(ctx), doubt)
+}
+
+// whyIncomplete says why the ledger may lack some of the nation's orders and deeds, or is empty.
+func (s *server) whyIncomplete() (why string) {
+	if !s.node.HeardEveryStation() { // first, since the station that ends this doubt may halt the ledger
+		why = "this ledger has yet to be compared with the copy at one of the nation's stations"
+	}
+	_ = s.peek(func(l *ledger.Ledger) { // without a ledger there is no list either
+		switch unread := s.node.UnreadKeepers(l); {
+		case l.Halted() != "":
+			why = "this nation has halted, and may have lost part of its ledger"
+		case unread > 0:
+			why = fmt.Sprintf("this nation has begun a new life, and has yet to read its copy at %d keepers", unread)
+		case l.MayLackOrders():
+			why = "this nation has begun a new life, which may lack the former life's deeds and its last orders"
+		}
 	})
+	return why
 }
 
 func viewLife(l *ledger.Ledger) client.Life {

@@ -47,7 +47,8 @@ export function open(root, parameters, signal) {
 
   function drawPaging() {
     const freshness = isStale() || failures.size ? badge('doubt', 'not live') : badge('executed', 'live');
-    show(paging, cursor ? h('button', { 'data-key': 'newest', onclick: () => turnTo(null) }, 'Back to live') : freshness,
+    show(paging, page?.incomplete && h('span.dim', `The list may be incomplete: ${page.incomplete}.`),
+      cursor ? h('button', { 'data-key': 'newest', onclick: () => turnTo(null) }, 'Back to live') : freshness,
       h('button', { disabled: !page?.next, 'data-repeats': true, onclick: () => turnTo(page.next) }, 'Older'));
   }
   tick(signal, 500, drawPaging);
