@@ -1,4 +1,4 @@
-.PHONY: test lint promises generate fixture
+.PHONY: test lint promises generate fixture next-ledger
 
 test:
 	go test ./...
@@ -28,4 +28,12 @@ generate:
 ledger := $(shell awk '$$1 == "Ledger" { print $$3 }' internal/world/release/release.go)
 fixture:
 	protoc -o internal/lint/testdata/ledger-$(ledger).binpb $$(find internal -name '*.proto' -not -path '*/compat/*' | sort)
-	BOREAL_LONG=1 go test ./internal/lab/drill -count 1 -run GoesOn -new-fixture
+	BOREAL_LONG=1 go test ./internal/lab/drill -count 1 -run GoesOn/ledger-$(ledger) -new-fixture
+
+# Begins a release with other rules. RELEASED is the commit of the last release, whose rules are frozen.
+next-ledger:
+	git grep -q '\bLedger = $(ledger)$$' $(or $(RELEASED),$(error give RELEASED=COMMIT)) -- internal/world/release
+	source="$$(mktemp -d)" && trap 'rm -r "$$source"' EXIT && git archive $(RELEASED) | tar -xC "$$source" && \
+		go run ./internal/compat/freeze "$$source" internal/compat
+	sed -i "s/\bLedger = $(ledger)$$/Ledger = $$(($(ledger) + 1))/" internal/world/release/release.go
+	$(MAKE) fixture

@@ -93,9 +93,6 @@ func up(ctx context.Context, config launch.Config, out io.Writer) error {
 			err = panel.Serve(ctx, accord, screen.event)
 		}
 		screen.say("\nStopping...")
-		if err := accord.Drain(); err != nil {
-			screen.say(fmt.Sprintf("Before a later release resumes this Accord, start and stop it once more with this one, since not every ledger was drained:\n%v", err))
-		}
 		if err := accord.Stop(); err != nil {
 			return err
 		}

@@ -120,12 +120,6 @@ func (u terminal) awaitNoProcesses() {
 	}
 }
 
-func (u terminal) drains() uint64 {
-	var versions client.Versions
-	u.decode("upgrade", &versions)
-	return versions.Restarts
-}
-
 func TestUpRunsAnOrderAndResumesHoweverItEnds(t *testing.T) {
 	u := newTerminal(t)
 	cmd, printed := u.up(u.command("up --nations 2 --stations 4 --satellites 6 --speed 900 --port 0"))
@@ -144,7 +138,6 @@ func TestUpRunsAnOrderAndResumesHoweverItEnds(t *testing.T) {
 		u.expect("lab pause --station 1", "paused station 1")
 		var before, after client.Status
 		u.decode("status", &before)
-		drains := u.drains()
 		if err := syscall.Kill(-cmd.Process.Pid, signal); err != nil {
 			t.Fatal(err)
 		}
@@ -158,9 +151,6 @@ func TestUpRunsAnOrderAndResumesHoweverItEnds(t *testing.T) {
 		u.decode("status", &after)
 		if after.MissionTime.Before(before.MissionTime) || !strings.Contains(printed, "resumed") || !strings.Contains(printed, token) {
 			t.Errorf("after %v at %v, the clock shows %v:\n%s", signal, before.MissionTime, after.MissionTime, printed)
-		}
-		if drained := u.drains() > drains; drained == (signal == syscall.SIGKILL) {
-			t.Errorf("after %v, whether the ledger was drained for a later release is %v", signal, drained)
 		}
 		u.expect("order get first", "executed")
 		u.expect("order get "+id, id)

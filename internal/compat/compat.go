@@ -6,14 +6,15 @@
 //
 //	batches of 41 ... Drain ... (batches that do nothing) ... Upgrade to 42 ... batches of 42
 //
-// The old program applies all up to the Drain, and the new one all from there on. Version 40 has no Drain. Its
-// stretch ends at the Upgrade, and v40 is a copy of its rules, cut down to Load and Apply, which nobody may edit.
-// It is the only such copy that any release needs.
+// Version 40 has no Drain, and its stretch ends at the Upgrade.
+//
+// A release that crashed leaves a stretch for a later one to finish. So each earlier release's rules are kept, in a
+// folder vN that nobody may edit. Command freeze makes them. v40 is older than that, and shares msg and charter with the present rules.
 package compat
 
 import (
 	"cmp"
-	"errors"
+	"encoding/json"
 	"fmt"
 
 	v40 "accord.example/boreal/internal/compat/v40/ledger"
@@ -23,12 +24,17 @@ import (
 	"accord.example/boreal/internal/world/release"
 )
 
-// frozenVersion is that of v40. Its batches don't say so.
-const frozenVersion = 40
+// firstVersion is that of v40. Its batches don't say so.
+const firstVersion = 40
 
-// ErrNotDrained means that the log may have entries that only an earlier release can apply.
-var ErrNotDrained = errors.New(`the ledger is an earlier release's, and was not drained: ` +
-	`run "boreal upgrade apply" if most of the nation's replicas still serve, and otherwise start them with that release first`)
+// oldRules carry out an entry of their own version that is known to act. They load the ledger when they first need it.
+type oldRules = func(s store.Store, entry []byte) error
+
+// newRules takes the charter as JSON, since each release has its own type for it.
+type newRules func(charterJSON []byte, fingerprint [32]byte, nation int) (oldRules, error)
+
+// frozenRules has every version between the first and the present. Each file vN.go adds its own.
+var frozenRules = map[uint32]newRules{}
 
 // An Entry is one of the log, of any version.
 type Entry struct {
@@ -40,7 +46,7 @@ type Entry struct {
 func Decode(data []byte) (Entry, error) {
 	e := Entry{new(ledger.Batch), data}
 	err := e.UnmarshalVT(data)
-	e.Version = cmp.Or(e.Version, frozenVersion)
+	e.Version = cmp.Or(e.Version, firstVersion)
 	return e, err
 }
 
@@ -49,7 +55,7 @@ type Applier struct {
 	charter *charter.Charter
 	nation  int
 	stage   *ledger.Stage // replaced, and never changed
-	frozen  *v40.Ledger   // loaded by the first entry that needs it
+	old     oldRules      // of the stage's version, once an entry has needed them
 }
 
 // Load reads a store. The ledger is nil unless the stage is open.
@@ -59,20 +65,16 @@ func Load(c *charter.Charter, nation int, r store.Reader) (a *Applier, l *ledger
 		l, err = ledger.Load(c, nation, r)
 		return a, l, err
 	}
-	err = cmp.Or(ledger.CheckVersion(a.stage.Version), ledger.ReadTotals(r).CheckOwner(c, nation))
-	if err == nil && !a.stage.Drained {
-		err = checkRules(a.stage.Version)
-	}
-	return a, nil, err
+	return a, nil, Check(c, nation, r)
 }
 
-// checkRules fails unless this program can apply the batches of a version.
-func checkRules(version uint32) error {
-	err := ledger.CheckVersion(version)
-	if err == nil && version != release.Ledger && version != frozenVersion {
-		return ErrNotDrained
+// Check fails if a store is a later release's, or another nation's.
+func Check(c *charter.Charter, nation int, r store.Reader) error {
+	totals := ledger.ReadTotals(r)
+	if totals == nil {
+		return nil
 	}
-	return err
+	return cmp.Or(ledger.CheckVersion(totals.Version), totals.CheckOwner(c, nation))
 }
 
 // Stage says which batches the store takes now.
@@ -81,53 +83,78 @@ func (a *Applier) Stage() *ledger.Stage { return a.stage }
 // Apply carries out an entry. It takes the ledger that Load or the last Apply returned. The outcome is nil unless
 // that ledger applied the entry's commands. After an error, the writes to s must be dropped.
 func (a *Applier) Apply(s store.Store, l *ledger.Ledger, e Entry) (_ *ledger.Ledger, outcome *ledger.Outcome, err error) {
-	stage := a.stage
-	switch {
-	case e.Upgrade != nil:
-		stopped := stage.Drained || stage.Version == frozenVersion
-		if !stopped || e.Upgrade.Drains != stage.Drains || e.Version < stage.Version {
-			return l, nil, nil
-		}
-		l, err = a.upgrade(s, e.Version)
-	case stage.Drained || stage.Version != 0 && e.Version != stage.Version:
+	if !e.actsAt(a.stage) {
 		return l, nil, nil
-	case e.Version != release.Ledger:
-		if err = checkRules(e.Version); err == nil {
-			l, err = nil, a.applyFrozen(s, e.data)
-		}
-	case e.Drain != nil:
-		if e.Drain.Drains == stage.Drains {
-			l.Drain(s, e.Drain.By)
-			l = nil
-		}
-	default:
-		if outcome = l.Apply(s, e.Batch); stage.Version != 0 {
-			return l, outcome, nil
-		}
 	}
-	a.stage = ledger.ReadStage(s)
+	switch {
+	case e.Version != release.Ledger:
+		l, err = nil, a.applyOld(s, e)
+	case e.Upgrade != nil:
+		a.old = nil
+		ledger.Migrate(a.charter, a.nation, s)
+		l, err = ledger.Load(a.charter, a.nation, s)
+	case e.Drain != nil:
+		l.Drain(s, e.Drain.By)
+		l = nil
+	default:
+		outcome = l.Apply(s, e.Batch)
+	}
+	if e.Upgrade != nil || e.Drain != nil || a.stage.Version == 0 {
+		a.stage = ledger.ReadStage(s)
+	}
 	return l, outcome, err
 }
 
-func (a *Applier) upgrade(s store.Store, version uint32) (*ledger.Ledger, error) {
-	if err := checkRules(version); err != nil {
-		return nil, err
+// actsAt must give the same answer in every release, since their replicas can share a log.
+func (e Entry) actsAt(stage *ledger.Stage) bool {
+	if e.Upgrade != nil {
+		return stopped(stage) && e.Upgrade.Drains == stage.Drains && e.Version >= stage.Version
 	}
-	a.frozen = nil
-	ledger.Migrate(a.charter, a.nation, s)
-	return ledger.Load(a.charter, a.nation, s)
+	return !stage.Drained && (stage.Version == 0 || e.Version == stage.Version) && (e.Drain == nil || e.Drain.Drains == stage.Drains)
 }
 
-func (a *Applier) applyFrozen(s store.Store, data []byte) (err error) {
-	if a.frozen == nil {
-		if a.frozen, err = v40.Load(a.charter, a.nation, s); err != nil {
+func stopped(stage *ledger.Stage) bool { return stage.Drained || stage.Version == firstVersion }
+
+// NextStep returns the entry that brings a ledger which is not open nearer to that. If its own release never drained it,
+// that is a Drain in that release's name, which also stops any replica that still runs the release.
+func NextStep(stage *ledger.Stage) *ledger.Batch {
+	if stopped(stage) {
+		return &ledger.Batch{Version: release.Ledger, Upgrade: &ledger.Upgrade{Drains: stage.Drains}}
+	}
+	return &ledger.Batch{Version: stage.Version, Drain: &ledger.Drain{Drains: stage.Drains}}
+}
+
+func (a *Applier) applyOld(s store.Store, e Entry) (err error) {
+	if a.old == nil || e.Upgrade != nil {
+		if a.old, err = a.loadOld(s, e.Version); err != nil {
 			return err
 		}
 	}
-	batch := new(v40.Batch)
-	if err := batch.UnmarshalVT(data); err != nil {
-		return fmt.Errorf("a committed entry is damaged: %w", err)
+	return a.old(s, e.data)
+}
+
+func (a *Applier) loadOld(r store.Reader, version uint32) (oldRules, error) {
+	if err := ledger.CheckVersion(version); err != nil {
+		return nil, err
 	}
-	a.frozen.Apply(s, batch)
-	return nil
+	if version == firstVersion {
+		return a.loadFirst(r)
+	}
+	text, err := json.Marshal(a.charter)
+	if err != nil {
+		return nil, err
+	}
+	return frozenRules[version](text, a.charter.Fingerprint(), a.nation)
+}
+
+func (a *Applier) loadFirst(r store.Reader) (oldRules, error) {
+	l, err := v40.Load(a.charter, a.nation, r)
+	return func(s store.Store, entry []byte) error {
+		batch := new(v40.Batch)
+		if err := batch.UnmarshalVT(entry); err != nil {
+			return fmt.Errorf("a committed entry is damaged: %w", err)
+		}
+		l.Apply(s, batch)
+		return nil
+	}, err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"accord.example/boreal/internal/compat/fixture"
 	"accord.example/boreal/internal/platform/store"
@@ -69,44 +70,80 @@ func records(r store.Reader) (all [][]byte) {
 	return all
 }
 
-// The fixture's logs reach back to the founding, and its states were written by the last release's own program. The frozen
-// rules share packages with the present ones, and this shows if a change to those has changed what they do.
+// A fixture's logs reach back to the founding, and its states were written by its release's own program.
 func TestTheFrozenRulesWriteWhatTheLastReleaseWrote(t *testing.T) {
-	dir := t.TempDir()
-	must(t, fixture.Unpack(frozenVersion, dir))
-	c, err := charter.Load(filepath.Join(dir, fixture.AccordDir, "charter.yaml"))
-	must(t, err)
-	for nation := range c.Nations {
-		folder := filepath.Join(dir, fixture.AccordDir, "data", fmt.Sprintf("nation-%d-replica-1", nation), "raft")
-		state, r := open(t, filepath.Join(folder, "state-*"), disk.Adder), load(t, c, nation, store.NewMemory())
-		const termBytes, idBytes = 8, 16
-		applied, _ := state.Get([]byte("\x00applied"))
-		var restarted *replica // from the saved state
-		for key, entry := range open(t, filepath.Join(folder, "log"), nil).Scan([]byte("e"), []byte("f")) {
-			for _, r := range []*replica{r, restarted} {
-				if r != nil && len(entry) > termBytes {
-					_, err := r.apply(entry[termBytes+idBytes:])
-					must(t, err)
+	for _, f := range fixture.All() {
+		if f.Ledger == release.Ledger {
+			continue
+		}
+		t.Run(f.String(), func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			must(t, f.Unpack(dir))
+			c, err := charter.Load(filepath.Join(dir, fixture.AccordDir, "charter.yaml"))
+			must(t, err)
+			for nation := range c.Nations {
+				folder := filepath.Join(dir, fixture.AccordDir, "data", fmt.Sprintf("nation-%d-replica-1", nation), "raft")
+				// Nation 0 lost power.
+				if inLogOnly := replayLog(t, c, nation, folder); nation == 0 && !f.Drained && inLogOnly < 10 {
+					t.Errorf("only %d of nation %d's orders had to be placed again", inLogOnly, nation)
 				}
 			}
-			if bytes.Equal(key[1:], applied[termBytes:]) {
-				if !slices.EqualFunc(records(r.store), records(state), bytes.Equal) {
-					t.Fatalf("nation %d's log gives another state than the one that was saved", nation)
-				}
-				restarted = load(t, c, nation, r.store.Clone())
+		})
+	}
+}
+
+// replayLog checks that a replica's log gives its state, and upgrades it. It counts the orders that the state lacked.
+func replayLog(t *testing.T, c *charter.Charter, nation int, folder string) (inLogOnly uint64) {
+	state, r := open(t, filepath.Join(folder, "state-*"), disk.Adder), load(t, c, nation, store.NewMemory())
+	const termBytes, idBytes = 8, 16
+	applied, _ := state.Get([]byte("\x00applied"))
+	var restarted *replica // from the saved state
+	for key, entry := range open(t, filepath.Join(folder, "log"), nil).Scan([]byte("e"), []byte("f")) {
+		for _, r := range []*replica{r, restarted} {
+			if r != nil && len(entry) > termBytes {
+				_, err := r.apply(entry[termBytes+idBytes:])
+				must(t, err)
 			}
 		}
-		for _, r := range []*replica{r, restarted} {
-			_, err := r.apply(upgradeTo(release.Ledger, 0))
+		if bytes.Equal(key[1:], applied[termBytes:]) {
+			if !slices.EqualFunc(records(r.store), records(state), bytes.Equal) {
+				t.Fatalf("nation %d's log gives another state than the one that was saved", nation)
+			}
+			restarted = load(t, c, nation, r.store.Clone())
+		}
+	}
+	for _, r := range []*replica{r, r, restarted, restarted} { // a Drain, and an Upgrade
+		if !r.Stage().Open() {
+			_, err := r.apply(msg.Encode(NextStep(r.Stage())))
 			must(t, err)
 		}
-		if !slices.EqualFunc(records(r.store), records(restarted.store), bytes.Equal) {
-			t.Errorf("nation %d's replicas differ after the upgrade", nation)
+	}
+	if !slices.EqualFunc(records(r.store), records(restarted.store), bytes.Equal) {
+		t.Errorf("nation %d's replicas differ after the upgrade", nation)
+	}
+	saved, _, _ := r.ledger.Counts()
+	return saved - ledger.ReadTotals(state).Orders
+}
+
+// A replica that lags, or whose state was lost in a power cut, has such a log to apply.
+func TestALogMayPassThroughEveryRelease(t *testing.T) {
+	r := load(t, smallCharter(t), 0, store.NewMemory())
+	step := func(entry []byte, want *ledger.Stage) {
+		t.Helper()
+		if _, err := r.apply(entry); err != nil || !proto.Equal(r.Stage(), want) {
+			t.Fatalf("the stage is %v (%v), want %v", r.Stage(), err, want)
 		}
-		saved, _, _ := r.ledger.Counts()
-		// Nation 0 lost power.
-		if inLogOnly := saved - ledger.ReadTotals(state).Orders; nation == 0 && inLogOnly < 10 {
-			t.Errorf("only %d of nation %d's orders had to be placed again", inLogOnly, nation)
+	}
+	step(batchOf(0), &ledger.Stage{Version: firstVersion})
+	for version, drains := uint32(firstVersion+1), uint64(0); version <= release.Ledger; version++ {
+		for range 2 { // an upgrade with nothing installed opens the same version again
+			opened := &ledger.Stage{Version: version, Drains: drains}
+			step(upgradeTo(version, drains), opened)
+			step(batchOf(version), opened)
+			step(upgradeTo(release.Ledger, drains), opened) // a replica of the old release would ignore it, and answer on
+			drains++
+			step(msg.Encode(NextStep(opened)), &ledger.Stage{Version: version, Drained: true, Drains: drains})
 		}
 	}
 }

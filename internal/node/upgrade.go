@@ -7,6 +7,7 @@ package node
 //   - When a majority has restarted as one release, it commits an Upgrade to that release. That may be the old one
 //     again, so no ledger stays drained for want of an operator.
 //
+// If a majority is started with the new program and no Drain, as after a crash, it commits the Drain itself.
 // Package compat says why the log must be drained.
 
 import (
@@ -35,6 +36,8 @@ var (
 	// ErrReplicaMissing means that an upgrade was not begun.
 	ErrReplicaMissing = errors.New("an upgrade restarts every replica, and they would wait for one that is missing")
 
+	errStranded = errors.New(`the ledger is an earlier release's, and was not drained, and most of the nation's replicas still run that release: ` +
+		`install this one beside them, and run "boreal upgrade apply"`)
 	errUpgrading = fmt.Errorf("%w: the nation is being upgraded", ErrUnavailable)
 )
 
@@ -129,14 +132,13 @@ func (n *Node) Upgrade(ctx context.Context, drains uint64, by string) error {
 			return fmt.Errorf("%w: replica %d is down or behind", ErrReplicaMissing, member)
 		}
 	}
-	if err := n.proposeStage(ctx, &ledger.Batch{Drain: &ledger.Drain{Drains: drains, By: by}}); err != nil {
+	if err := n.proposeStage(ctx, &ledger.Batch{Version: release.Ledger, Drain: &ledger.Drain{Drains: drains, By: by}}); err != nil {
 		return err
 	}
 	return n.Barrier(ctx)
 }
 
 func (n *Node) proposeStage(ctx context.Context, batch *ledger.Batch) error {
-	batch.Version = release.Ledger
 	_, err := n.replica.Propose(ctx, msg.Encode(batch))
 	return translate(err)
 }
@@ -153,35 +155,33 @@ func (u *upgrader) run(ctx context.Context) error {
 			n.log.Info("the ledger is drained; restarting as the program that is installed")
 			return ErrRestart
 		}
-		if most(n.Ledgers(ctx), func(s *wire.LedgerStatus) bool {
+		all := n.Ledgers(ctx)
+		if most(all, goesOnAsOlder) {
+			return errStranded
+		}
+		if most(all, func(s *wire.LedgerStatus) bool {
 			return s.Program == release.Ledger && s.Version == stage.Version && s.Drains == stage.Drains && !s.Restarting
 		}) {
-			_ = n.proposeStage(ctx, &ledger.Batch{Upgrade: &ledger.Upgrade{Drains: stage.Drains}}) // the stage shows whether it worked
+			_ = n.proposeStage(ctx, compat.NextStep(stage)) // the stage shows whether it worked
 		}
 		clock.Pause(ctx, reopenEvery)
 	}
 }
 
-// giveUpDisk sets aside a disk that missed the Drain, if a majority has passed that without it. The replica can then copy
-// their state. It reports whether it did.
-func (u *upgrader) giveUpDisk(failure error) bool {
-	n := u.node
-	if !errors.Is(failure, compat.ErrNotDrained) {
-		return false
+// goesOnAsOlder reports whether a replica's ledger is open under an earlier release. Among a majority of those, this
+// replica could follow the log. But it could also be elected, and the nation would then seal and borrow nothing.
+func goesOnAsOlder(s *wire.LedgerStatus) bool {
+	return s.Program < release.Ledger && s.Version == s.Program && !s.Drained
+}
+
+// openReplica refuses a replica that is stranded, before it has written anything which its earlier program couldn't open.
+func (u *upgrader) openReplica(config replica.Config) (*replica.Replica, error) {
+	r, err := replica.Open(config)
+	if err == nil && !u.node.machine.stage.Load().Open() && most(u.node.Ledgers(context.Background()), goesOnAsOlder) {
+		r.Close()
+		return nil, errStranded
 	}
-	drains := n.machine.stage.Load().GetDrains()
-	if !most(n.Ledgers(context.Background()), func(s *wire.LedgerStatus) bool {
-		return s.Version == release.Ledger || s.Drained && s.Drains > drains
-	}) {
-		return false
-	}
-	aside, err := replica.SetAside(n.config.Dir)
-	if err != nil {
-		n.log.Error("a disk that missed the upgrade could not be set aside", "error", err)
-		return false
-	}
-	n.log.Warn("this disk missed the upgrade, and is set aside; catching up from the other replicas", "kept_in", aside)
-	return true
+	return r, err
 }
 
 // pauseIfUnknown refuses a chunk of a partner's authority log that only a later release can read, and shows that as an incident.

@@ -59,8 +59,6 @@ func without(w *workload.Workload, drop func(workload.Event) bool) *workload.Wor
 //   - Nation 1 is killed.
 //   - Nation 2 is stopped cleanly, but one of its replicas has been down for an hour.
 //   - Nation 3 is stopped cleanly. It has been revoked, granted a new mandate, and revoked again.
-//
-// A later release opens only a ledger that its own has drained, so that comes last. Ledger 40 could not be, and was not.
 func makeFixture(t *testing.T, binary string) {
 	dir := t.TempDir()
 	w := withFaults(t,
@@ -106,19 +104,11 @@ func makeFixture(t *testing.T, binary string) {
 		r.Faults, r.Run.Ended = append(r.Faults, lagging), d.now()
 		err = (&Result{Workload: w, Record: r}).Save(filepath.Join(dir, fixture.RecordDir))
 	})
-	drainLedgers(t, launchConfig(w, dir, binary))
 	outputs, _ := filepath.Glob(filepath.Join(accord.LogDir(), "*.log"))
 	for _, output := range outputs {
 		err = errors.Join(err, os.Remove(output))
 	}
-	must(t, errors.Join(err, fixture.Save(release.Ledger, dir)))
-}
-
-func drainLedgers(t *testing.T, config launch.Config) {
-	config.Upgradable = true
-	accord, err := launch.Start(t.Context(), config)
-	must(t, err)
-	must(t, errors.Join(accord.Drain(), accord.Stop()))
+	must(t, errors.Join(err, fixture.Fixture{Ledger: release.Ledger}.Save(dir)))
 }
 
 // administer gives a ledger what no workload does: tokens, a policy, a gift, and a vote that stays open.

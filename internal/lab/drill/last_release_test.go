@@ -2,7 +2,6 @@ package drill
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,7 +17,6 @@ import (
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
 	"accord.example/boreal/internal/rules/onboard"
-	"accord.example/boreal/internal/world/release"
 )
 
 func long(t *testing.T) {
@@ -40,11 +38,11 @@ func awaitCores(t *testing.T) {
 // eachFixture runs a test on a copy of each release's fixture. This release's own shows that it still opens
 // what it stored when it was released.
 func eachFixture(t *testing.T, binary string, test func(t *testing.T, binary, dir string, saved *Result)) {
-	for version := release.OldestLedger; version <= release.Ledger; version++ {
-		t.Run(fmt.Sprint("ledger ", version), func(t *testing.T) {
+	for _, f := range fixture.All() {
+		t.Run(f.String(), func(t *testing.T) {
 			awaitCores(t)
 			dir := t.TempDir()
-			must(t, fixture.Unpack(version, dir))
+			must(t, f.Unpack(dir))
 			saved, err := Load(filepath.Join(dir, fixture.RecordDir))
 			must(t, err)
 			test(t, binary, dir, saved)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,11 +23,11 @@ import (
 	"accord.example/boreal/internal/world/release"
 )
 
-// buildNextRelease makes up a release from this one's source. It raises the numbers, keeps live orders under other keys,
+// buildNextRelease makes up a release from this one's source. It freezes these rules, raises the numbers, keeps live orders under other keys,
 // and gives every grant a minute more notice. So a missed migration would lose orders, and an entry
 // that is applied under the wrong rules could get another window.
 func buildNextRelease(t *testing.T) (binary string) {
-	dir, overlay := t.TempDir(), map[string]string{}
+	dir, overlay := t.TempDir(), freezeTheseRules(t)
 	edit := func(file, added string, oldAndNew ...string) {
 		original, err := filepath.Abs(filepath.Join("..", "..", file))
 		must(t, err)
@@ -60,6 +61,23 @@ func buildNextRelease(t *testing.T) (binary string) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return binary
+}
+
+// freezeTheseRules returns where each file is that the next release would add to package compat.
+func freezeTheseRules(t *testing.T) (overlay map[string]string) {
+	dir, overlay := t.TempDir(), map[string]string{}
+	if out, err := exec.Command("go", "run", "accord.example/boreal/internal/compat/freeze", "../../..", dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	compat, err := filepath.Abs("../../compat")
+	must(t, err)
+	must(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			overlay[filepath.Join(compat, name)] = filepath.Join(dir, name)
+		}
+		return err
+	}))
+	return overlay
 }
 
 // An upgrader is a breaker that upgrades whatever the workload kills.
@@ -231,4 +249,5 @@ func upgradeCarelessly(t *testing.T, next string) {
 	if versions, err := desk.Versions(ctx); err != nil || versions.Wires[0] != release.Wire+1 {
 		t.Errorf("the nation has not published the wire version that it now reads: %+v, %v", versions, err)
 	}
+	checkNoDiskIsSetAside(t, accord)
 }

@@ -102,7 +102,6 @@ type Accord struct {
 	stopping  chan struct{}
 	stop      func() error
 
-	draining       atomic.Bool // replicas that exit have not crashed
 	peakReplicaKiB atomic.Int64
 	endedUsedMs    atomic.Int64 // the processor time of processes that were killed or stopped
 

@@ -58,8 +58,12 @@ func (f *folder) nationKey(nation int) string {
 	return f.path(keysDir, fmt.Sprintf("nation-%d.key", nation))
 }
 
+func replicaName(nation, replica int) string {
+	return fmt.Sprintf("nation-%d-replica-%d", nation, replica)
+}
+
 func (f *folder) replicaKey(nation, replica int) string {
-	return f.path(keysDir, fmt.Sprintf("nation-%d-replica-%d.key", nation, replica))
+	return f.path(keysDir, replicaName(nation, replica)+".key")
 }
 
 func (f *folder) mandateKeys(nation int) string {
@@ -170,5 +174,5 @@ func (f *folder) save() error {
 }
 
 func (f *folder) close() error {
-	return errors.Join(os.RemoveAll(f.path(snapshotsDir)), f.lock.Close())
+	return errors.Join(os.RemoveAll(f.path(snapshotsDir)), os.RemoveAll(f.path(programsDir)), f.lock.Close())
 }

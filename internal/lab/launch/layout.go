@@ -36,7 +36,7 @@ func (a *Accord) layOut() {
 	}
 	for n, nation := range c.Nations {
 		for r, replica := range nation.Replicas {
-			p := a.newProcess(fmt.Sprintf("nation-%d-replica-%d", n, r), replicaThreads, []wire.Identity{Replica(n, r).Identity()},
+			p := a.newProcess(replicaName(n, r), replicaThreads, []wire.Identity{Replica(n, r).Identity()},
 				[]string{replica.Address}, a.nodeArgs(n, r)...)
 			p.listed = []string{replica.Address, replica.API}
 			add(p)

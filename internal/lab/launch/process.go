@@ -211,7 +211,7 @@ func (p *process) noteExit(c *child, status string, logStart int64) {
 		p.child = nil
 	}
 	p.mu.Unlock()
-	if !unbidden || p.accord.draining.Load() {
+	if !unbidden {
 		return
 	}
 	p.accord.noteCrash(Crash{Process: p.id(), Wall: time.Now(), Status: status, Log: p.logPath, Tail: lastWords(p.logPath, logStart)})

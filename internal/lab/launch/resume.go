@@ -5,11 +5,17 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"accord.example/boreal/internal/compat"
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -31,10 +37,32 @@ func (f *folder) resume(config Config) (err error) {
 		}
 		f.tokens = append(f.tokens, strings.TrimSpace(string(token)))
 	}
+	if err := f.checkLedgers(); err != nil {
+		return err
+	}
 	if f.Clock.Speed != 0 {
 		f.Clock = clock.Setting{Mission: f.Clock.At(f.lastSignOfLife().Add(3 * aliveEvery))}
 	}
 	return f.save()
+}
+
+// checkLedgers fails if any replica would refuse its disk. Each process migrates its own as it starts, so a refusal
+// that came after any had started could leave a folder that no release opens.
+func (f *folder) checkLedgers() error {
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	for n, nation := range f.charter.Nations {
+		for r := range nation.Replicas {
+			checks.Go(func() error {
+				dir := f.path(dataDir, replicaName(n, r))
+				if err := replica.CheckDisk(dir, func(state store.Reader) error { return compat.Check(f.charter, n, state) }); err != nil {
+					return fmt.Errorf("nothing was started, because of %s: %w", dir, err)
+				}
+				return nil
+			})
+		}
+	}
+	return checks.Wait()
 }
 
 // differs says how a charter isn't of the size asked for, if it isn't.

@@ -8,7 +8,7 @@ package replica
 //	raft/state-NAME/   the machine's state; a snapshot arrives as another, and one write to the log switches to it
 //	raft/CORRUPT       left by a replica that found damage while it ran
 //	raft.corrupt-TIME/ a damaged disk that was set aside, for an operator to look at and remove
-//	raft.old-TIME/     likewise, a disk that missed an upgrade
+//	raft.old-TIME/     likewise, one that an earlier release gave up because it had missed an upgrade
 
 import (
 	"errors"
@@ -219,7 +219,7 @@ func (d *disk) openStores() error {
 	}
 	names, err := d.fs.List(d.dir)
 	for _, name := range names {
-		if strings.HasPrefix(name, statePrefix) && name != d.state.name {
+		if strings.HasPrefix(name, statePrefix) && name != d.state.name && !d.readOnly {
 			d.remove(name)
 		}
 	}

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"accord.example/boreal/internal/platform/store"
+	storedisk "accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/world/release"
 )
 
@@ -61,14 +64,28 @@ func (s stores) raiseFormat() error {
 	return s.writeFormat()
 }
 
-// SetAside moves away the disk of a replica that is not running, and says where to. The replica then starts empty.
-func SetAside(dir string) (aside string, err error) {
-	lock, err := lockDir(vfs.Default, dir)
-	if err != nil {
-		return "", err
+// CheckDisk fails if a stopped replica's disk has a format that Open would refuse, or if check refuses its state.
+// It writes nothing. A disk that is missing or damaged passes, since Open has its own ways with those.
+func CheckDisk(dir string, check func(store.Reader) error) error {
+	d := readOnlyDisk(vfs.Default, dir)
+	defer d.closeStores()
+	if err := d.openStores(); errors.Is(err, ErrFormat) {
+		return err
+	} else if err != nil {
+		return nil
 	}
-	defer lock.Close()
-	return setAside(vfs.Default, dir, diskFolder+".old-")
+	defer func() {
+		if d.fuse.Err() != nil {
+			_ = recover() // the reader panics over damage
+		}
+	}()
+	return check(storedisk.Reader(d.state.db))
+}
+
+func readOnlyDisk(files vfs.FS, dir string) *disk {
+	d := &disk{stores: newStores(files, files.PathJoin(dir, diskFolder), slog.New(slog.DiscardHandler))}
+	d.readOnly = true
+	return d
 }
 
 func setAside(files vfs.FS, dir, prefix string) (aside string, err error) {

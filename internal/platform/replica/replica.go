@@ -214,9 +214,14 @@ func (r *Replica) Run(ctx context.Context) error {
 	r.status.Role, r.status.Leader, r.status.Ready, r.status.Waiting = Stopped, -1, false, "it has stopped"
 	r.mu.Unlock()
 	l.workers.Wait()
-	closePeers(l.peers)
-	r.disk.close()
+	r.Close()
 	return r.disk.fuse.Err()
+}
+
+// Close releases a replica that is not to be run.
+func (r *Replica) Close() {
+	closePeers(r.loop.peers)
+	r.disk.close()
 }
 
 // Lead blocks until this replica leads and has applied everything from earlier terms. The context that it returns ends

@@ -21,11 +21,13 @@ type stores struct {
 	dir    string
 	fuse   *storedisk.Fuse
 	logger *slog.Logger
+
+	readOnly bool
 }
 
 func newStores(fs vfs.FS, dir string, logger *slog.Logger) stores {
 	fuse := storedisk.NewFuse()
-	return stores{fuse.Guard(storedisk.Frugal(fs)), fuse.Guard(storedisk.Paved(storedisk.Frugal(fs))), dir, fuse, logger}
+	return stores{fuse.Guard(storedisk.Frugal(fs)), fuse.Guard(storedisk.Paved(storedisk.Frugal(fs))), dir, fuse, logger, false}
 }
 
 func (s stores) path(name string) string { return s.fs.PathJoin(s.dir, name) }
@@ -33,6 +35,7 @@ func (s stores) path(name string) string { return s.fs.PathJoin(s.dir, name) }
 func (s stores) options() *pebble.Options {
 	return &pebble.Options{
 		FS:                 s.fs,
+		ReadOnly:           s.readOnly,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             storedisk.LibraryLog{To: s.logger},
 		// Reads slow down when compaction lags, but a stalled write would stall the nation.
