@@ -62,6 +62,6 @@ in Pebble's cache, which hid the damage to its tables. The sweep now leaves out 
 ## A fixture of ledger 41
 Each release now makes its own fixture. The first was left as the crash had left it, like ledger 40's, and the made-up next release refused it as undrained, as it should.
 That showed a gap: someone who stops `boreal up` and then updates the source no longer has the program that could drain. So `up` drains as it stops, which takes under a second, and the fixture is drained the same way.
-A folder whose `up` was killed, or a deployed nation that is down, still needs its own release once. A frozen copy of each release's rules would end that, at the price of keeping every one.
+A folder whose `up` was killed, or a deployed nation that is down, still needs its own release once. A frozen copy of each release's rules would end that, at the price of keeping every one. [Bug 501](bugs/bug-501-a-killed-ledger-opens-in-no-release.md) made us pay it.
 
 A ledger of `164d889` with 300,000 open orders was killed and upgraded. It was ready in 4.8 s on four busy cores, with every window the same.
