@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -288,8 +289,12 @@ func (a *Accord) APIs(nation int) []string {
 	return urls
 }
 
-// Token returns a nation's bootstrap token, which has the administer role.
-func (a *Accord) Token(nation int) string { return a.folder.tokens[nation] }
+// Token returns a nation's bootstrap token, which has the administer role. It reads the file each time, since
+// an operator replaces that after a restore. Without the file it is empty, and the nation refuses it.
+func (a *Accord) Token(nation int) string {
+	token, _ := os.ReadFile(a.folder.token(nation))
+	return strings.TrimSpace(string(token))
+}
 
 // Dir returns the Accord's folder.
 func (a *Accord) Dir() string { return a.config.Dir }

@@ -47,7 +47,6 @@ type folder struct {
 	dir     string
 	lock    *os.File
 	charter *charter.Charter
-	tokens  []string
 }
 
 func (f *folder) path(parts ...string) string {

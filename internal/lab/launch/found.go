@@ -22,13 +22,12 @@ func (f *folder) found(config Config) error {
 	if err != nil {
 		return err
 	}
-	f.tokens = tokens
 	for _, dir := range []string{keysDir, dataDir, logsDir} {
 		if err := os.RemoveAll(f.path(dir)); err != nil {
 			return err
 		}
 	}
-	if err := f.saveSecrets(keys); err != nil {
+	if err := f.saveSecrets(keys, tokens); err != nil {
 		return err
 	}
 	if config.Size.Physical || config.Burns != nil {
@@ -66,7 +65,7 @@ func draw(config Config) (c *charter.Charter, keys *charter.Keyring, tokens []st
 	return c, keys, tokens, keys.SignAll(c)
 }
 
-func (f *folder) saveSecrets(keys *charter.Keyring) error {
+func (f *folder) saveSecrets(keys *charter.Keyring, tokens []string) error {
 	if err := os.MkdirAll(f.satelliteKeys(), 0o700); err != nil {
 		return err
 	}
@@ -78,7 +77,7 @@ func (f *folder) saveSecrets(keys *charter.Keyring) error {
 	}
 	for nation, key := range keys.Nations {
 		saving.Go(func() error {
-			return errors.Join(durable.Create(f.token(nation), []byte(f.tokens[nation]+"\n"), 0o600), os.Mkdir(f.mandateKeys(nation), 0o700))
+			return errors.Join(durable.Create(f.token(nation), []byte(tokens[nation]+"\n"), 0o600), os.Mkdir(f.mandateKeys(nation), 0o700))
 		})
 		save(f.nationKey(nation), key)
 		for replica, key := range keys.Replicas[nation] {

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,11 +30,9 @@ func (f *folder) resume(config Config) (err error) {
 		return fmt.Errorf("%s doesn't list the charter's satellites once each", f.path(memoFile))
 	}
 	for nation := range f.charter.Nations {
-		token, err := os.ReadFile(f.token(nation))
-		if err != nil {
+		if _, err := os.ReadFile(f.token(nation)); err != nil {
 			return err
 		}
-		f.tokens = append(f.tokens, strings.TrimSpace(string(token)))
 	}
 	if err := f.checkLedgers(); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/compat/fixture"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func contents(t *testing.T, dir string) map[string]string {
@@ -56,5 +57,19 @@ func TestAStartThatIsRefusedChangesNoDisk(t *testing.T) {
 		if !maps.Equal(before, contents(t, data)) {
 			t.Errorf("the start that said %q changed a disk", want)
 		}
+	}
+}
+
+func TestTheLauncherUsesTheSecretThatARestorePrinted(t *testing.T) {
+	f, err := openFolder(t.Context(), Config{Dir: t.TempDir(), Size: charter.Size{Nations: 1, Stations: 1, Satellites: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.close()
+	if err := os.WriteFile(f.token(0), []byte("restored\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := (&Accord{folder: f}).Token(0); got != "restored" {
+		t.Errorf("it uses %q", got)
 	}
 }
