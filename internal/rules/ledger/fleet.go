@@ -32,6 +32,9 @@ func (l *Ledger) voteOnFleet(change *msg.FleetChange, by string) error {
 		return invalid("change", "another change of the fleet has carried since this one was proposed: propose it again")
 	}
 	for nation := range l.charter.Nations {
+		if heard, _ := logOf(nation, msg.Log_AUTHORITY).End(l.store); nation != l.self && heard == 0 {
+			return unheardError(l.charter.Nations[nation].Name)
+		}
 		if nation != l.self && WireOf(l.store, nation) < fleet.Wire {
 			return invalid("change", "%s has not said that it runs a release which can change the fleet: every nation must upgrade first", l.charter.Nations[nation].Name)
 		}
@@ -44,6 +47,15 @@ func (l *Ledger) voteOnFleet(change *msg.FleetChange, by string) error {
 	l.note(by, "vote", "for %s", fleet.Describe(change))
 	return nil
 }
+
+// An unheardError names a nation of whose log nothing has come yet, as just after the founding. It passes, like ErrNotReady.
+type unheardError string
+
+func (nation unheardError) Error() string {
+	return "this nation has yet to hear which release " + string(nation) + " runs"
+}
+
+func (unheardError) Is(target error) bool { return target == ErrNotReady }
 
 // changeFleet takes in the rulings that are next, from any source.
 func (l *Ledger) changeFleet(rulings ...*msg.Assents) error {

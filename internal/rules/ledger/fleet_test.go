@@ -97,6 +97,11 @@ func TestTheFleetChangesOnlyOnceEveryNationHasUpgraded(t *testing.T) {
 	if err := w.voteOnFleet(0, w.addition("new")); err == nil || !strings.Contains(err.Error(), w.charter.Nations[3].Name) {
 		t.Errorf("got %v, want an error that names the fourth nation", err)
 	}
+	w.meet(0, 3)
+	ledger.SaveWire(w.nations[0].store, 3, changes.Wire-1)
+	if err := w.voteOnFleet(0, w.addition("new")); err == nil || !strings.Contains(err.Error(), "must upgrade first") {
+		t.Errorf("with the fourth nation on an earlier release, it got %v", err)
+	}
 }
 
 func TestTooFewSignaturesChangeNoFleet(t *testing.T) {
@@ -208,4 +213,13 @@ func TestAnOrderThatWasSightedFromAnUnknownSatelliteIsToBeSentAgain(t *testing.T
 	if got := admit(known); got.Order.GetStart() == 0 {
 		t.Errorf("sent again, it got %+v", got)
 	}
+}
+
+func TestAChangeOfTheFleetIsNotRefusedBeforeThePartnersAreHeard(t *testing.T) {
+	w := newLargerWorld(t, 4)
+	if err := w.voteOnFleet(0, w.addition("new")); !errors.Is(err, ledger.ErrNotReady) {
+		t.Errorf("it got %v, want to be told to try again", err)
+	}
+	w.meet(0, 1, 2, 3)
+	w.must(w.voteOnFleet(0, w.addition("new")))
 }
