@@ -21,3 +21,9 @@ func (n *Node) watchCrashes() (storeCrashed bool) {
 	}
 	return storeCrashed
 }
+
+func (n *Node) forgetCrash() {
+	if err := disk.ForgetCrash(filepath.Join(n.config.Dir, crashFile)); err != nil {
+		n.log.Warn("the next start will doubt the stores again", "error", err)
+	}
+}

@@ -8,15 +8,25 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"accord.example/boreal/internal/platform/durable"
 	"accord.example/boreal/internal/platform/store"
 )
 
-// WatchCrashes has the runtime copy this process's panic message to a file, should it panic. It
-// reports whether the message that the last process left there blames a store. Some damage
+// uncheckedSuffix marks the message of a store's crash until the stores have been checked.
+const uncheckedSuffix = ".unchecked"
+
+// WatchCrashes has the runtime copy this process's panic message to a file, should it panic. It reports
+// whether any process has left one there that blames a store, since ForgetCrash was last called. Some damage
 // shows only as a panic in Pebble's own goroutines, where nothing can catch it.
 func WatchCrashes(path string) (storeCrashed bool, err error) {
 	words, _ := os.ReadFile(path) // there are none at the first start
-	storeCrashed = blamesStore(string(words))
+	if blamesStore(string(words)) {
+		if err := durable.Rename(path, path+uncheckedSuffix); err != nil {
+			return true, err
+		}
+	}
+	_, err = os.Stat(path + uncheckedSuffix)
+	storeCrashed = err == nil
 	file, err := os.Create(path)
 	if err != nil {
 		return storeCrashed, err
@@ -24,6 +34,9 @@ func WatchCrashes(path string) (storeCrashed bool, err error) {
 	defer file.Close()
 	return storeCrashed, debug.SetCrashOutput(file, debug.CrashOptions{})
 }
+
+// ForgetCrash is for when every store that the crash put in doubt has been scrubbed or replaced.
+func ForgetCrash(path string) error { return os.Remove(path + uncheckedSuffix) }
 
 // blamesStore reads the message, and the stack of the goroutine that failed, which comes first.
 func blamesStore(words string) bool {

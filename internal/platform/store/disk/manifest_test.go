@@ -166,7 +166,10 @@ func TestOnlyAStoresCrashIsBlamedOnIt(t *testing.T) {
 		if how == "compaction" && !bytes.Contains(words, []byte("invariant violation")) {
 			t.Errorf("Pebble no longer panics over twin keys:\n%s", words)
 		}
-		for start, want := range []bool{how != "bug", false} {
+		for start, want := range []bool{how != "bug", how != "bug", false} {
+			if start == 2 && how != "bug" { // start 0 was killed before it had scrubbed the store, and start 1 was not
+				must(ForgetCrash(path))
+			}
 			if blamed, err := WatchCrashes(path); err != nil || blamed != want {
 				t.Errorf("at start %d after a crash in a %s, got %v, %v:\n%s", start, how, blamed, err, words)
 			}
