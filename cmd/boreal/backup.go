@@ -13,7 +13,6 @@ import (
 
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/platform/durable"
-	"accord.example/boreal/internal/platform/replica"
 )
 
 func init() { root.AddCommand(backupCommand(), restoreCommand()) }
@@ -90,23 +89,26 @@ func (p progress) Write(data []byte) (int, error) {
 	return p.Writer.Write(data)
 }
 
-// openBackup also takes the data folder of a stopped replica.
-func openBackup(ctx context.Context, path string) (io.ReadCloser, error) {
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		return os.Open(path)
+// restoreFrom takes a backup, or the data folder of a stopped replica.
+func restoreFrom(ctx context.Context, path, dir, charterFile, kept string) (secret string, err error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return node.Salvage(ctx, dir, path, charterFile, kept)
 	}
-	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(replica.Salvage(ctx, path, writer)) }()
-	return reader, nil
+	backup, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer backup.Close()
+	return node.Restore(dir, backup, kept)
 }
 
 func restoreCommand() *cobra.Command {
-	var dir, keptFile string
+	var dir, charterFile, keptFile string
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP --data DIR",
 		Short: "Make a replica's disk from a backup",
 		Long: `Make a replica's disk from a file that "boreal backup" wrote, or from the data
-folder of a stopped replica. It never replaces one.
+folder of a stopped replica, with all that its log holds. It never replaces one.
 
 This is for a nation that has lost most replicas. While any two are left, start
 the third with an empty folder instead: it catches up by itself.
@@ -117,19 +119,14 @@ Its tokens are revoked, and so is the
 secret in --admin-token-file: put the one that is printed in its place.
 "A halt" in docs/runbook.md has the ways on.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var kept []byte
-			backup, err := openBackup(cmd.Context(), args[0])
-			if err != nil {
-				return err
-			}
-			defer backup.Close()
 			if keptFile != "" {
 				if kept, err = os.ReadFile(keptFile); err != nil {
 					return err
 				}
 			}
-			secret, err := node.Restore(dir, backup, strings.TrimSpace(string(kept)))
+			secret, err := restoreFrom(cmd.Context(), args[0], dir, charterFile, strings.TrimSpace(string(kept)))
 			if err != nil {
 				return err
 			}
@@ -139,6 +136,7 @@ secret in --admin-token-file: put the one that is printed in its place.
 		},
 	}
 	cmd.Flags().StringVar(&dir, "data", "", "the replica's `folder`")
+	cmd.Flags().StringVar(&charterFile, "charter", "", "the signed charter `file`, if BACKUP is a folder with no copy of it, as those of ledger 42 and earlier are")
 	// Keeping the secret saves handing a new one to every replica; the time that saves was not measured.
 	// It is off because a backup can't show that the secret was revoked later. Turn it on only if
 	// you know that it never was. See journal/bugs/bug-58-tokens-leak-or-never-end.md.

@@ -41,25 +41,6 @@ func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
 	return r.disk.writeState(ctx, w)
 }
 
-// Salvage writes a backup of what a stopped replica's disk in dir has applied. That disk may have lagged behind the others.
-func Salvage(ctx context.Context, dir string, w io.Writer) error {
-	return salvage(ctx, vfs.Default, dir, w)
-}
-
-func salvage(ctx context.Context, files vfs.FS, dir string, w io.Writer) error {
-	lock, err := lockDir(files, dir)
-	if err != nil {
-		return fmt.Errorf("read the replica in %s: %w", dir, err)
-	}
-	defer lock.Close()
-	d := &disk{stores: newStores(files, files.PathJoin(dir, diskFolder), slog.Default())}
-	defer d.closeStores()
-	if err := d.openStores(); err != nil {
-		return fmt.Errorf("read the replica in %s: %w", dir, err)
-	}
-	return d.writeState(ctx, w)
-}
-
 // Restore makes a replica's disk in dir from a backup, and refuses to replace one. It begins a new history, which
 // replicas with empty disks copy. If a majority is serving when it first starts, it copies theirs instead.
 // The marks change the state before the disk appears.
@@ -68,6 +49,10 @@ func Restore(dir string, r io.Reader, marks ...func(*pebble.DB) error) error {
 }
 
 func restore(files vfs.FS, dir string, r io.Reader, marks ...func(*pebble.DB) error) error {
+	return restoreWith(files, dir, func(db *pebble.DB) (position, error) { return readState(db, r) }, marks)
+}
+
+func restoreWith(files vfs.FS, dir string, fill func(*pebble.DB) (position, error), marks []func(*pebble.DB) error) error {
 	lock, err := lockDir(files, dir)
 	if err != nil {
 		return fmt.Errorf("restore into %s: %w", dir, err)
@@ -78,7 +63,7 @@ func restore(files vfs.FS, dir string, r io.Reader, marks ...func(*pebble.DB) er
 		return fmt.Errorf("%s already holds a replica: move it away first", existing)
 	}
 	return createDisk(files, dir, slog.Default(), func(db *pebble.DB) (position, error) {
-		at, err := readState(db, r)
+		at, err := fill(db)
 		for _, mark := range marks {
 			if err == nil {
 				err = mark(db)

@@ -165,11 +165,7 @@ func TestLosingMostDisksNeedsAnOperator(t *testing.T) {
 		g.expectSilence(0, 1, 2)
 		g.expectWaiting(0, "most replicas have lost their disks")
 		g.stop(2)
-		var backup bytes.Buffer
-		if err := salvage(g.Context(), g.disks[2], "/data", &backup); err != nil {
-			g.Fatal(err)
-		}
-		g.restoreAtFirst(backup.Bytes())
+		g.salvageFrom(2)
 		g.expect("orders", 1, 0, 1, 2)
 	})
 }

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A Replayer loads a machine from db, and returns what applies a proposal to it. It is told whether a Config.Rules is the log's.
+type Replayer func(db *pebble.DB, isUnder func(rules string) bool) (apply func(proposal []byte) error, err error)
+
+// Salvage is Restore from the disk of a stopped replica, which it leaves as it is. That disk may have lagged behind the others.
+//
+// The state is saved without a sync, so the last acknowledged entries may be only in the log. No disk records which
+// entries were committed, so all are applied. Some may be of proposals that were never answered.
+func Salvage(ctx context.Context, dir, from string, replay Replayer, marks ...func(*pebble.DB) error) error {
+	return salvage(ctx, vfs.Default, dir, from, replay, marks...)
+}
+
+func salvage(ctx context.Context, files vfs.FS, dir, from string, replay Replayer, marks ...func(*pebble.DB) error) error {
+	return restoreWith(files, dir, func(db *pebble.DB) (position, error) {
+		if err := copyDisk(ctx, files, from, db, replay); err != nil {
+			return position{}, fmt.Errorf("read the replica in %s: %w", from, err)
+		}
+		return readApplied(db)
+	}, marks)
+}
+
+func copyDisk(ctx context.Context, files vfs.FS, from string, to *pebble.DB, replay Replayer) error {
+	lock, err := lockDir(files, from)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	d := readOnlyDisk(files, from)
+	defer d.closeStores()
+	if err := d.openStores(); err != nil {
+		return err
+	}
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	writing.Go(func() { writer.CloseWithError(d.writeState(ctx, writer)) })
+	if _, err := readState(to, reader); err != nil {
+		return err
+	}
+	return d.replayLog(ctx, to, replay)
+}
+
+// replayLog brings a copy of the disk's state up to the end of its log. It loads a machine only if there is a proposal for it.
+func (d *disk) replayLog(ctx context.Context, db *pebble.DB, replay Replayer) error {
+	history, last := d.log.currentHead().History, d.log.last()
+	load := sync.OnceValues(func() (func([]byte) error, error) {
+		return replay(db, func(rules string) bool { return under(rules, history) == history })
+	})
+	for index := d.state.opened.index + 1; index <= last.index; index++ {
+		entries, err := d.log.read(index, 1)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if data := entries[0].Data; len(data) >= len(entryID{}) { // a new leader's first entry is empty
+			apply, err := load()
+			if err != nil {
+				return err
+			}
+			if err := apply(data[len(entryID{}):]); err != nil {
+				return fmt.Errorf("apply entry %d: %w", index, err)
+			}
+		}
+	}
+	return db.Set(appliedKey, last.encode(), pebble.NoSync)
+}
