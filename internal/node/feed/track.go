@@ -62,7 +62,7 @@ func (f *Feed) Hears(nation int) bool {
 func (f *Feed) direct(nation int) bool { return f.tracks[nation][msg.Log_CLAIMS].direct(time.Now()) }
 
 // Freshness says whether the mirror shows what a nation has free. It is Up while news comes in, by any route, and we have caught
-// up with it. It is Unknown while a backlog is crossing, or this replica's own disk holds the mirror back. It reads no store.
+// up with it. It is Unknown while a backlog is crossing, news comes late, or this replica's own disk holds the mirror back. It reads no store.
 func (f *Feed) Freshness(nation int) health.State {
 	now, claims := time.Now(), &f.tracks[nation][msg.Log_CLAIMS]
 	switch news := claims.assured(now); {
@@ -70,7 +70,7 @@ func (f *Feed) Freshness(nation int) health.State {
 		return health.Up
 	case f.keeper.damaged.Load() || f.keeper.stall.lags() || f.tracks[nation][msg.Log_AUTHORITY].inBacklog(now):
 		return health.Unknown
-	case claims.caughtUp(now) || !news.Direct && f.Hears(nation):
+	case claims.caughtUp(now) && f.onTime(nation, now) || !news.Direct && f.Hears(nation):
 		return health.Up
 	case news.Reachable || !f.Filled(nation) || claims.drewLately(now):
 		return health.Unknown
@@ -114,6 +114,7 @@ type track struct {
 	wallMs, aheadMs int64
 	asOf            time.Time // up to when it vouches for the log
 	sureOf          time.Time // the same by our own clock, which takes the owner's own line or a Pulse
+	lateness        lateness  // of the heartbeats on the owner's own line
 	via             int
 	// The next chunk is due from the owner itself by directUntil, and from any source by until.
 	directUntil, until time.Time
@@ -197,6 +198,7 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct, level 
 	case direct && stamped:
 		lease, t.directUntil, t.until = silence, now.Add(silence), now.Add(silence)
 		t.caughtUpUntil, t.sureOf = t.directUntil, t.asOf
+		t.lateness.heard(now, time.UnixMilli(e.Head.WallMs))
 	case direct && (e.Grows() || e.Repeats):
 		lease, t.directUntil, t.until = backlogSilence, now.Add(backlogSilence), now.Add(backlogSilence)
 		t.stamp = nil // it may be from before a cut, and would be passed on as news
