@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -22,6 +23,15 @@ const (
 	relayPossessionAfter = possessionTimeout / 4
 )
 
+// newKeyChecks returns one caller's limits, by the nation that it asks for. What it relays for a partner
+// must use up neither its own limit nor a third nation's, or that partner could stop every grant of a key.
+func newKeyChecks(nations int) (limits []*rate.Limiter) {
+	for range nations {
+		limits = append(limits, rate.NewLimiter(pollsPerSecond, 2*pollsPerSecond))
+	}
+	return limits
+}
+
 // HoldsKey gives a replica's word that it has a key: this one's, or one that it asks for the caller.
 // It needs no ledger, so a nation that has halted can still get a new key.
 func (s *partnerService) HoldsKey(ctx context.Context, q *wire.KeyQuestion) (*wire.KeySignatures, error) {
@@ -29,14 +39,20 @@ func (s *partnerService) HoldsKey(ctx context.Context, q *wire.KeyQuestion) (*wi
 	if !ok || caller.Role != wire.Replica {
 		return nil, status.Error(codes.PermissionDenied, "only control nodes may ask about keys")
 	}
-	if s.keyChecks[caller.Nation].Wait(ctx) != nil { // each reads the folder, or dials
+	n, asked := s.node, wire.Identity{Role: wire.Replica, Nation: int(q.Held.GetNation()), Index: int(q.Replica)}
+	relays := asked.Nation != n.Nation() || asked.Index != n.config.Replica
+	limits, origin := s.keyChecks[caller.Nation], int(q.GetRelayedFor())
+	if q.RelayedFor != nil && (relays || origin < 0 || origin >= len(limits)) {
+		return nil, status.Error(codes.InvalidArgument, "a question is relayed once, for a nation of the charter")
+	}
+	// Each reads the folder, or dials. A relayed one doesn't wait, since it would hold one of its relay's connections.
+	if q.RelayedFor != nil && !limits[origin].Allow() || q.RelayedFor == nil && limits[caller.Nation].Wait(ctx) != nil {
 		return nil, status.Error(codes.ResourceExhausted, "too many calls")
 	}
-	n, asked := s.node, wire.Identity{Role: wire.Replica, Nation: int(q.Held.GetNation()), Index: int(q.Replica)}
-	if asked.Nation != n.Nation() || asked.Index != n.config.Replica {
+	if relays {
 		ctx, cancel := context.WithTimeout(ctx, possessionTimeout)
 		defer cancel()
-		return n.askAboutKey(ctx, asked, q)
+		return n.askAboutKey(ctx, asked, &wire.KeyQuestion{Held: q.Held, Replica: q.Replica, RelayedFor: new(int32(caller.Nation))})
 	}
 	key := n.keys.findAfresh(q.Held.GetKey())
 	if key == nil {

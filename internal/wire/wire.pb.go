@@ -385,6 +385,7 @@ type KeyQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Held          *msg.KeyHeld           `protobuf:"bytes,1,opt,name=held,proto3" json:"held,omitempty"`
 	Replica       int32                  `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	RelayedFor    *int32                 `protobuf:"varint,1180,opt,name=relayed_for,json=relayedFor,proto3,oneof" json:"relayed_for,omitempty"` // the nation that asked the caller, if that only passes the question on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +430,13 @@ func (x *KeyQuestion) GetHeld() *msg.KeyHeld {
 func (x *KeyQuestion) GetReplica() int32 {
 	if x != nil {
 		return x.Replica
+	}
+	return 0
+}
+
+func (x *KeyQuestion) GetRelayedFor() int32 {
+	if x != nil && x.RelayedFor != nil {
+		return *x.RelayedFor
 	}
 	return 0
 }
@@ -1891,10 +1899,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\fcertificates\x18\x01 \x03(\v2\x13.boreal.CertificateR\fcertificates\x12$\n" +
 	"\x05votes\x18\x02 \x03(\v2\x0e.boreal.SignedR\x05votes\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12*\n" +
-	"\aassents\x18\xe8\x02 \x03(\v2\x0f.boreal.AssentsR\aassents\"L\n" +
+	"\aassents\x18\xe8\x02 \x03(\v2\x0f.boreal.AssentsR\aassents\"\x83\x01\n" +
 	"\vKeyQuestion\x12#\n" +
 	"\x04held\x18\x01 \x01(\v2\x0f.boreal.KeyHeldR\x04held\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\x05R\areplica\"E\n" +
+	"\areplica\x18\x02 \x01(\x05R\areplica\x12%\n" +
+	"\vrelayed_for\x18\x9c\t \x01(\x05H\x00R\n" +
+	"relayedFor\x88\x01\x01B\x0e\n" +
+	"\f_relayed_for\"E\n" +
 	"\rKeySignatures\x12\x15\n" +
 	"\x06by_key\x18\x01 \x01(\fR\x05byKey\x12\x1d\n" +
 	"\n" +
@@ -2165,6 +2176,7 @@ func file_internal_wire_wire_proto_init() {
 		return
 	}
 	file_internal_wire_keeper_proto_init()
+	file_internal_wire_wire_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_wire_wire_proto_msgTypes[11].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),

@@ -410,6 +410,13 @@ func (m *KeyQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RelayedFor != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RelayedFor))
+		i--
+		dAtA[i] = 0x49
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Replica != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replica))
 		i--
@@ -1916,6 +1923,9 @@ func (m *KeyQuestion) SizeVT() (n int) {
 	if m.Replica != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replica))
 	}
+	if m.RelayedFor != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RelayedFor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3340,6 +3350,26 @@ func (m *KeyQuestion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedFor", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RelayedFor = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
