@@ -19,13 +19,15 @@ const (
 	// Every queueEvery, the broker borrows for the next queuedAtOnce of the queued orders.
 	queueEvery   = time.Second
 	queuedAtOnce = 2048
+	// A queued order may lose promptTries races for quota. After each further try that borrows in vain, it rests twice as long.
+	promptTries = 4
 )
 
 // background is the work that no desk waits for: borrowing for the queue and ahead of need, and giving loans back.
 // A tick does a little of each.
 type background struct {
 	queueAt    time.Duration
-	queued     map[uint64]*waiter // by serial: those that are being borrowed for
+	queued     map[uint64]*waiter // by serial: the latest try at borrowing for each
 	nextQueued uint64             // the serial to go on from
 	queueLeft  int                // of this turn's queuedAtOnce
 
@@ -61,7 +63,9 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 			return
 		}
 		g.queueLeft = queuedAtOnce
-		maps.DeleteFunc(g.queued, func(_ uint64, w *waiter) bool { return !w.waits(s.Ledger) })
+		maps.DeleteFunc(g.queued, func(serial uint64, w *waiter) bool {
+			return w.gone && !w.lent && w.inVain == 0 || !s.Ledger.IsQueued(serial)
+		})
 	}
 	if s.again(); len(b.todo) > 0 {
 		return
@@ -72,12 +76,36 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 			g.nextQueued = o.Serial
 			return
 		}
-		if g.queueLeft--; g.queued[o.Serial] == nil {
+		g.queueLeft--
+		if last := g.queued[o.Serial]; last == nil || last.gone && s.now >= last.came+last.rest() {
 			w := &waiter{serial: o.Serial, request: s.Ledger.Awaiting(o), sightings: o.Sightings, missing: o.Missing, lack: o.Lack}
+			w.follow(last)
 			g.queued[o.Serial], b.todo = w, append(b.todo, w)
 		}
 	}
 	g.nextQueued, g.queueLeft = 0, 0
+}
+
+// follow carries on from a queued order's last try, if any. Loans that don't cover an order go back, and a slot has room for
+// only so many deeds. So an order that has borrowed in vain asks again only if a survey shows that it can have all that it needs.
+func (w *waiter) follow(last *waiter) {
+	if last == nil {
+		return
+	}
+	if w.inVain = last.inVain; last.lent {
+		w.inVain++
+	}
+	if w.inVain > 0 {
+		w.rounds = fewAsks
+	}
+}
+
+// rest is how long after this try a queued order gets no other. It bounds the order's deeds even if surveys mislead.
+func (w *waiter) rest() time.Duration {
+	if !w.lent || w.inVain < promptTries {
+		return 0
+	}
+	return queueEvery << (w.inVain - promptTries)
 }
 
 // lookAhead fills lenders' cushions again, and asks for what the forecast lacks. It takes one satellite at a tick.

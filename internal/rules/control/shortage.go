@@ -28,6 +28,9 @@ type borrowing struct {
 	surveyed bool
 	// unwitnessed has the lenders that said that they hear too few witnesses to lend anything.
 	unwitnessed lending.Nations
+
+	lent   bool // an ask has brought a loan
+	inVain int  // how many earlier tries at a queued order brought loans
 }
 
 // A tier is a set of lenders, as one order sees them. Each includes those before it.

@@ -259,6 +259,7 @@ func (l *Ledger) heedBlackouts(ln *lane) {
 		return
 	}
 	ln.closed = closed
+	l.forgetCounts()
 	for hour := range ln.uses {
 		ln.forgetFree(hour)
 	}

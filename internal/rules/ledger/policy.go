@@ -32,20 +32,30 @@ func (l *Ledger) Reserve(satellite, nation int) charter.Budget {
 	return escrow.Scale(l.charter.Share(satellite, nation), l.terms[nation].ReservePercent, 100)
 }
 
-// LeavingReserve cuts a loan, or the return of one, to what leaves the nation holding its reserve.
-// A nation that has borrowed can lend nearly all its own share, and the loans are then its reserve.
-func (l *Ledger) LeavingReserve(slot escrow.Slot, gift escrow.Bundle) escrow.Bundle {
-	percent, hour := l.terms[l.self].ReservePercent, escrow.Hour(slot.Hour)
+// Unreserved returns some of a nation's quota in a slot, less its reserve. That comes only from its own share, and
+// is the latest of those seconds, which its lane is least likely to have passed. Lender and borrower work it out alike.
+func (l *Ledger) Unreserved(nation int, slot escrow.Slot, quota escrow.Bundle) escrow.Bundle {
+	percent := l.terms[nation].ReservePercent
 	if percent == 0 {
+		return quota
+	}
+	dealt := l.book.Dealt(slot, nation)
+	own := quota.Time.Intersect(dealt).Intersect(l.book.Owned(slot, nation).Time)
+	reserved := own.Minus(own.First(own.Len() - dealt.Len()*percent/100))
+	beyondShare := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, nation), l.charter.Share(slot.Satellite, nation))
+	kept := escrow.Least(l.Reserve(slot.Satellite, nation), escrow.Excess(quota.Budget, beyondShare))
+	return escrow.Bundle{Time: quota.Time.Minus(reserved), Budget: escrow.Minus(quota.Budget, kept)}
+}
+
+// LeavingReserve cuts a loan, or the return of one, to what leaves the nation holding its reserve.
+func (l *Ledger) LeavingReserve(slot escrow.Slot, gift escrow.Bundle) escrow.Bundle {
+	if l.terms[l.self].ReservePercent == 0 {
 		return gift
 	}
-	var dealtS int64
-	for block := range l.charter.Dealt(slot.Satellite, l.self, hour.Start, hour.End) {
-		dealtS += block.End - block.Start
-	}
-	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), l.Reserve(slot.Satellite, l.self))
-	aboveS := l.book.Held(slot.Satellite, slot.Hour, l.self).Len() - dealtS*percent/100
-	return escrow.Bundle{Time: gift.Time.First(aboveS), Budget: escrow.Least(gift.Budget, above)}
+	time := l.Unreserved(l.self, slot, l.Free(slot.Satellite, slot.Hour)).Time
+	reserve := escrow.Least(l.Reserve(slot.Satellite, l.self), l.book.Owned(slot, l.self).Budget) // no loan makes up for what it has given away
+	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), reserve)
+	return escrow.Bundle{Time: gift.Time.Intersect(time), Budget: escrow.Least(gift.Budget, above)}
 }
 
 func (p *Policy) terms() *msg.Terms {

@@ -216,8 +216,9 @@ func (x *Give) GetTrial() bool {
 type FloorCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CountedAt     int64                  `protobuf:"varint,1,opt,name=counted_at,json=countedAt,proto3" json:"counted_at,omitempty"`
-	Kept          []int64                `protobuf:"varint,2,rep,packed,name=kept,proto3" json:"kept,omitempty"`   // on what it has kept of its share
-	Dealt         []int64                `protobuf:"varint,3,rep,packed,name=dealt,proto3" json:"dealt,omitempty"` // on all of its share
+	Kept          []int64                `protobuf:"varint,2,rep,packed,name=kept,proto3" json:"kept,omitempty"`                   // on what it has kept of its share
+	Dealt         []int64                `protobuf:"varint,3,rep,packed,name=dealt,proto3" json:"dealt,omitempty"`                 // on all of its share
+	FromS         []int64                `protobuf:"varint,1180,rep,packed,name=from_s,json=fromS,proto3" json:"from_s,omitempty"` // by satellite: the second of the hour from which kept was counted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +270,13 @@ func (x *FloorCount) GetKept() []int64 {
 func (x *FloorCount) GetDealt() []int64 {
 	if x != nil {
 		return x.Dealt
+	}
+	return nil
+}
+
+func (x *FloorCount) GetFromS() []int64 {
+	if x != nil {
+		return x.FromS
 	}
 	return nil
 }
@@ -685,13 +693,14 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"keep_floor\x18\n" +
 	" \x01(\bR\tkeepFloor\x12)\n" +
 	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x14\n" +
-	"\x05trial\x18! \x01(\bR\x05trialJ\x04\b \x10!J\x04\b\"\x10#J\x04\b#\x10$\"U\n" +
+	"\x05trial\x18! \x01(\bR\x05trialJ\x04\b \x10!J\x04\b\"\x10#J\x04\b#\x10$\"m\n" +
 	"\n" +
 	"FloorCount\x12\x1d\n" +
 	"\n" +
 	"counted_at\x18\x01 \x01(\x03R\tcountedAt\x12\x12\n" +
 	"\x04kept\x18\x02 \x03(\x03R\x04kept\x12\x14\n" +
-	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\"x\n" +
+	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\x12\x16\n" +
+	"\x06from_s\x18\x9c\t \x03(\x03R\x05fromS\"x\n" +
 	"\aPublish\x128\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\v2\x18.boreal.ledger.SignatureR\n" +

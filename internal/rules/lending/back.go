@@ -26,22 +26,18 @@ func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 		if !v.hasBorrowed(self, slot) {
 			continue
 		}
-		idle := escrow.Least(v.idleBudget(slot), l.Book().Unspent(slot, self)) // as in Returns
+		idle := escrow.Least(v.idleBudget(slot), l.Book().Repayable(slot, self, v.freeBudget(self, slot)))
 		if idle == (charter.Budget{}) || v.deedsGiven(slot) >= mostTopUps {
 			continue
 		}
-		var owed []escrow.Bundle
 		for lender := range l.Charter().Nations {
 			cushion := v.cushion(lender, satellite)
 			lacking := escrow.Excess(cushion, v.freeBudget(lender, slot))
-			if escrow.Covers(escrow.Scale(cushion, lackingPercent, 100), lacking) || !v.lends(self, lender, satellite) || !v.inTouch(lender) {
+			if escrow.Covers(escrow.Scale(cushion, lackingPercent, 100), lacking) || !v.canRepay(lender, satellite) {
 				continue
 			}
-			if owed == nil {
-				owed = v.owed(slot)
-			}
-			if lacking = escrow.Least(lacking, escrow.NotNegative(owed[lender].Budget)); lacking != (charter.Budget{}) && escrow.Covers(idle, lacking) {
-				idle, gifts = escrow.Minus(idle, lacking), append(gifts, give(lender, slot, escrow.Bundle{Budget: lacking}))
+			if lacking = escrow.Least(lacking, l.Book().Owed(slot, self, lender).Budget); lacking != (charter.Budget{}) && escrow.Covers(idle, lacking) {
+				idle, gifts = escrow.Minus(idle, lacking), append(gifts, giveBack(lender, slot, escrow.Bundle{Budget: lacking}))
 			}
 		}
 	}
@@ -85,41 +81,26 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 		return nil
 	}
 	free := l.Free(slot.Satellite, slot.Hour)
-	// What it has lent on goes back only once it has come back. Paid from the nation's own share, it
-	// would be lost if the loan then fell.
-	free.Budget = escrow.Least(free.Budget, l.Book().Unspent(slot, self))
-	for lender, debt := range v.owed(slot) {
-		gift := l.LeavingReserve(slot, escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(escrow.NotNegative(debt.Budget), free.Budget)})
+	free.Budget = l.Book().Repayable(slot, self, free.Budget)
+	for lender := range l.Charter().Nations {
+		debt := l.Book().Owed(slot, self, lender)
+		gift := l.LeavingReserve(slot, escrow.Bundle{Time: debt.Time.Intersect(free.Time), Budget: escrow.Least(debt.Budget, free.Budget)})
 		// Seconds alone are not worth a deed to a lender that has no budget to use them.
-		useful := gift.Budget != (charter.Budget{}) || len(gift.Time) > 0 && v.spareBudget(lender, slot) != (charter.Budget{})
-		if useful && v.lends(self, lender, slot.Satellite) && v.inTouch(lender) {
-			free.Budget = escrow.Minus(free.Budget, gift.Budget)
-			back := give(lender, slot, gift)
-			back.Back = true
-			gifts = append(gifts, back)
+		useful := gift.Budget != (charter.Budget{}) || len(gift.Time) > 0 && v.freeBudget(lender, slot) != (charter.Budget{})
+		if useful && v.canRepay(lender, slot.Satellite) {
+			free.Budget, gifts = escrow.Minus(free.Budget, gift.Budget), append(gifts, giveBack(lender, slot, gift))
 		}
 	}
 	return gifts
 }
 
-// owed returns, by lender, what loans have brought the nation in a slot. Seconds
-// are owed to the nation that they were dealt to.
-func (v View) owed(slot escrow.Slot) []escrow.Bundle {
-	l, self := v.Ledger, v.Ledger.Nation()
-	owed := make([]escrow.Bundle, len(l.Charter().Nations))
-	for _, d := range l.Book().Deeds(slot.Satellite, slot.Hour) {
-		switch {
-		case !d.Loan || d.Standing != escrow.Honoured:
-		case d.ID.Giver == self:
-			owed[d.Receiver].Budget = escrow.Minus(owed[d.Receiver].Budget, d.Budget)
-		case d.Receiver == self:
-			owed[d.ID.Giver].Budget = escrow.Plus(owed[d.ID.Giver].Budget, d.Budget)
-			for _, t := range d.Time {
-				for block := range l.Charter().Deal(slot.Satellite, t.Start, t.End) {
-					owed[block.Nation].Time.Add(escrow.Run{Start: block.Start, End: block.End})
-				}
-			}
-		}
-	}
-	return owed
+// canRepay reports whether a loan can go back now. The nation's policy bars only its own lending.
+func (v View) canRepay(lender, satellite int) bool {
+	return v.mayDeal(v.Ledger.Nation(), lender, satellite) && v.inTouch(lender)
+}
+
+func giveBack(lender int, slot escrow.Slot, gift escrow.Bundle) *ledger.Give {
+	back := give(lender, slot, gift)
+	back.Back = true
+	return back
 }

@@ -30,6 +30,9 @@ const (
 	mostExpected = 1024
 )
 
+// planned reports whether an order is part of a plan, as plannedS describes.
+func (s *seen) planned() bool { return !s.Short() && s.Range.End > s.at+plannedS }
+
 // expect returns the orders to expect on a satellite in the next withinS, and when. The forecast is
 // simply that the latest orders will come again, at the rate at which they have been coming.
 func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expected []seen) {
@@ -50,7 +53,7 @@ func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expecte
 	for i := range count {
 		s := recent[len(recent)-1-i%len(recent)]
 		// An order for exact seconds nearly always waits for those, and its budget comes with them.
-		if s.Range.Len() == s.DurationS || !s.Short() && s.Range.End > s.at+plannedS {
+		if s.Range.Len() == s.DurationS || s.planned() {
 			continue
 		}
 		at := l.Now() + int64(float64(i)/perS)

@@ -21,6 +21,7 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // cushionPerMille is the size of a cushion, in thousandths of a satellite's whole hourly budget.
@@ -50,13 +51,27 @@ func (v View) inTouch(partner int) bool {
 	return v.Partners[partner].State == health.Up && v.mirrors(partner)
 }
 
+// mayDeal reports whether two nations' mandates allow a deed between them on a satellite.
+func (v View) mayDeal(giver, receiver, satellite int) bool {
+	_, mayGive := v.Ledger.Mandates().Current(giver, satellite)
+	_, mayUse := v.Ledger.Mandates().Current(receiver, satellite)
+	return giver != receiver && mayGive && mayUse
+}
+
+// terms returns on what terms a nation lends. They are nil, and so withhold nothing, for a partner whose news
+// is not current: it may have dropped those that it last published.
+func (v View) terms(nation int) *msg.Terms {
+	if nation != v.Ledger.Nation() && !v.mirrors(nation) {
+		return nil
+	}
+	return v.Ledger.Terms(nation)
+}
+
 // lends reports whether one nation would lend to another on a satellite.
 func (v View) lends(lender, borrower, satellite int) bool {
-	_, mayGive := v.Ledger.Mandates().Current(lender, satellite)
-	_, mayUse := v.Ledger.Mandates().Current(borrower, satellite)
-	terms := v.Ledger.Terms(lender)
-	return lender != borrower && mayGive && mayUse &&
-		!slices.Contains(terms.RefusedPartners, int32(borrower)) && !slices.Contains(terms.RefusedSatellites, int32(satellite))
+	terms := v.terms(lender)
+	return v.mayDeal(lender, borrower, satellite) &&
+		!slices.Contains(terms.GetRefusedPartners(), int32(borrower)) && !slices.Contains(terms.GetRefusedSatellites(), int32(satellite))
 }
 
 // hasLent reports whether a nation holds less of a slot's budget than its share.
@@ -119,21 +134,18 @@ func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
 
 // lendableBudget is what a nation has free above its reserve, and so includes its cushion.
 func (v View) lendableBudget(nation int, slot escrow.Slot) charter.Budget {
-	return escrow.Excess(v.freeBudget(nation, slot), v.Ledger.Reserve(slot.Satellite, nation))
-}
-
-// spareTime is a nation's free seconds, less its reserve. The reserve is the latest seconds of the
-// hour, because its lane is least likely to have passed those. Lender and borrower both work it out
-// this way.
-func (v View) spareTime(nation int, slot escrow.Slot) escrow.Runs {
-	free, percent := v.freeTime(nation, slot), v.Ledger.Terms(nation).ReservePercent
-	if percent == 0 {
+	free := v.freeBudget(nation, slot)
+	if v.terms(nation).GetReservePercent() == 0 {
 		return free
 	}
-	var dealtS int64
-	hour := escrow.Hour(slot.Hour)
-	for block := range v.Ledger.Charter().Dealt(slot.Satellite, nation, hour.Start, hour.End) {
-		dealtS += block.End - block.Start
+	return v.Ledger.Unreserved(nation, slot, escrow.Bundle{Budget: free}).Budget
+}
+
+// spareTime is a nation's free seconds, less its reserve.
+func (v View) spareTime(nation int, slot escrow.Slot) escrow.Runs {
+	free := v.freeTime(nation, slot)
+	if v.terms(nation).GetReservePercent() == 0 {
+		return free
 	}
-	return free.First(free.Len() - dealtS*percent/100)
+	return v.Ledger.Unreserved(nation, slot, escrow.Bundle{Time: free}).Time
 }

@@ -81,7 +81,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 			st.headrooms[partner], st.budgets[partner] = room, escrow.Least(st.budgets[partner], room.Budget)
 		}
 		if !s.ahead || said != noCushion {
-			st.cushions[partner] = escrow.Excess(escrow.Excess(free, l.Reserve(slot.Satellite, partner)), st.budgets[partner])
+			st.cushions[partner] = escrow.Excess(v.lendableBudget(partner, slot), st.budgets[partner])
 		}
 	}
 	return st
