@@ -111,10 +111,10 @@ func (l *Ledger) tally(voter int, signed *msg.Signed) (*Motion, error) {
 	case !l.voiced(vote), !l.stands(vote, l.hour()), l.mandates.Void(vote.Motion):
 		return nil, nil
 	case m != nil && m.Votes[voter] != nil:
-		// A second vote replaces the first only if that is about to lapse. By the voter's clock
-		// it may have lapsed already. Or else it must name a voice that has since been replaced.
+		// A second vote replaces the first if it is of a later hour, so that repeats can't flood the log. It also does if the first
+		// is about to lapse, as by the voter's clock it may have already, or names a voice that has since been replaced.
 		first := decode(m.Votes[voter].Body, new(msg.Vote))
-		if m.Ruling != nil || l.stands(first, l.hour()+clockSlackHours) && (!l.namesOldVoice(first) || l.namesOldVoice(vote)) {
+		if m.Ruling != nil || vote.LastHour <= first.LastHour && l.stands(first, l.hour()+clockSlackHours) && (!l.namesOldVoice(first) || l.namesOldVoice(vote)) {
 			return nil, nil
 		}
 	case l.openVotes(voter) >= maxOpenVotes:
