@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"accord.example/boreal/internal/platform/durable"
 	"accord.example/boreal/internal/rules/roster"
@@ -24,11 +26,16 @@ import (
 type directory struct {
 	path     string     // where the rosters are saved, if anywhere
 	learning sync.Mutex // one change at a time
-	saving   sync.Mutex
-	futile   sync.Map // by Identity, a time; see futileFor
+	futile   sync.Map   // by Identity, a time; see futileFor
 	// moved is set once a roster has given this replica another address than it started with. Another process may have run there,
 	// so this one stays out until it has started again, even if the address comes back.
 	moved atomic.Bool
+
+	toSave  atomic.Pointer[roster.Set]
+	stuckAt atomic.Pointer[roster.Set] // what a restart would find, while saves fail
+	saving  sync.Mutex                 // guards saved and retry
+	saved   *roster.Set
+	retry   *time.Timer
 
 	mu      sync.Mutex // guards the rest. Whoever sees a roster finds the connections that it ends closed
 	rosters *roster.Set
@@ -97,17 +104,34 @@ func WithSavedRosters(rosters *roster.Set, dir string) (*roster.Set, error) {
 	return rosters, nil
 }
 
-func (d *directory) save(rosters func() *roster.Set) {
+// saveAgainAfter is the pause after a save that failed.
+const saveAgainAfter = time.Second
+
+// save writes the newest rosters to the disk, and keeps trying until that has worked.
+func (d *directory) save() {
 	if d.path == "" {
 		return
 	}
 	d.saving.Lock()
 	defer d.saving.Unlock()
-	encoded := msg.Encode(&msg.Rosters{Chains: rosters().All()})
-	if err := errors.Join(os.MkdirAll(filepath.Dir(d.path), 0o700), durable.Replace(d.path, encoded, 0o600)); err != nil {
-		slog.Error("the rosters are not saved, and must be heard again after a restart", "error", err)
+	newest := d.toSave.Load()
+	err := errors.Join(durable.MkdirAll(filepath.Dir(d.path), 0o700), durable.Replace(d.path, msg.Encode(&msg.Rosters{Chains: newest.All()}), 0o600))
+	if d.retry != nil {
+		d.retry.Stop()
 	}
+	if err == nil {
+		d.saved = newest
+		d.stuckAt.Store(nil)
+		return
+	}
+	if d.stuckAt.Swap(d.saved) == nil {
+		slog.Error("the rosters are not saved, and a restart would forget them; trying again", "error", err)
+	}
+	d.retry = time.AfterFunc(saveAgainAfter, d.save)
 }
+
+// confirmed returns the rosters that this process tells others that it has. It claims none that it has failed to save.
+func (e *Endpoint) confirmed() *roster.Set { return cmp.Or(e.directory.stuckAt.Load(), e.Rosters()) }
 
 // Rosters returns the newest that this process has heard of.
 func (e *Endpoint) Rosters() *roster.Set {
@@ -150,10 +174,10 @@ func (e *Endpoint) Learn(chains ...*msg.RosterChain) (refused error) {
 		return refused
 	}
 	// A replica must remember a sibling's new key before it works with that sibling (spec/replace.pml). Others wait for no disk.
-	if e.self.Role == Replica {
-		d.save(func() *roster.Set { return next })
+	if d.toSave.Store(next); e.self.Role == Replica {
+		d.save()
 	} else {
-		defer func() { go d.save(e.Rosters) }()
+		go d.save()
 	}
 	defer e.warnIfReplaced()
 	d.mu.Lock()

@@ -2,10 +2,14 @@ package wire
 
 import (
 	"crypto/ed25519"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/lab/rostertest"
+	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -127,6 +131,31 @@ func TestAStrangerIsSentNoRoster(t *testing.T) {
 		stranger.certificate, _ = selfSigned(key, partner.String(), versions, nil)
 		if heads, _ := stranger.Tell(t.Context(), server); heads[0].Version != 1 || stranger.Rosters().Head(0).Version != 0 {
 			t.Error("a stranger has learned a station's address")
+		}
+	})
+}
+
+func TestARosterThatCouldNotBeSavedIsNotConfirmedUntilItIs(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, a testAccord) {
+		dir := filepath.Join(t.TempDir(), "data")
+		e, err := OpenEndpoint(a.charter, server, a.key(server), "", dir)
+		if err := errors.Join(err, os.WriteFile(dir, nil, 0o600)); err != nil { // a file is in the folder's way
+			t.Fatal(err)
+		}
+		e.Use(a.network)
+		a.serve(e)
+		n := rostertest.New(t, a.charter, a.keys, partner.Nation)
+		n.Make(n.NewReplicaKey(partner.Index))
+		caller := a.withRoster(n, partner, n.NewKey)
+		for range 2 {
+			if heads, err := caller.Tell(t.Context(), server); err != nil || heads[partner.Nation].Version != 0 {
+				t.Errorf("with a failing disk it said %v, %v", heads, err)
+			}
+		}
+		err = os.Remove(dir)
+		time.Sleep(5 * time.Second)
+		if saved, unread := WithSavedRosters(roster.Founding(a.charter), dir); errors.Join(err, unread) != nil || saved.Digest() != n.Set.Digest() {
+			t.Errorf("the mended disk lacks the roster: %v", errors.Join(err, unread))
 		}
 	})
 }

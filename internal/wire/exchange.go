@@ -62,7 +62,7 @@ func (x *exchange) send(withNews bool) {
 		return
 	}
 	own := x.endpoint.Rosters()
-	rosters := &msg.Rosters{Heads: own.Heads()}
+	rosters := &msg.Rosters{Heads: x.endpoint.confirmed().Heads()}
 	if withNews {
 		rosters.Chains = own.News(x.theirs, x.endpoint.self.Nation, newsBytes)
 	}

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"accord.example/boreal/internal/platform/socket"
+	"accord.example/boreal/internal/rules/roster"
 )
 
 // selfSigned wraps a key in the certificate that TLS needs. Peers look only at
@@ -176,9 +177,11 @@ func newAdmission(e *Endpoint) *admission {
 	}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		chosen, err := gate.pass(hello)
-		if protocol, found := differing(hello.SupportedProtos, e.Rosters()); found {
-			chosen = config.Clone()
-			chosen.NextProtos = []string{protocol}
+		for _, own := range []*roster.Set{e.Rosters(), e.confirmed()} {
+			if protocol, found := differing(hello.SupportedProtos, own); found {
+				chosen = config.Clone()
+				chosen.NextProtos = []string{protocol}
+			}
 		}
 		return chosen, err
 	}
