@@ -63,6 +63,9 @@ func InFile(c *charter.Charter) (*Set, error) {
 // Charter returns the charter as the rosters have changed it.
 func (s *Set) Charter() *charter.Charter { return s.edition }
 
+// Founding returns the charter before any change of a roster or of the fleet.
+func (s *Set) Founding() *charter.Charter { return s.founding }
+
 // Digest is the same for two sets only if they have the same rosters. It is zero for the founding ones.
 func (s *Set) Digest() msg.Digest { return s.digest }
 

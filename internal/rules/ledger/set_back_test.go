@@ -1,0 +1,47 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/lab/rostertest"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func TestSettingTheTimeBackKeepsTheRostersAndTheFleet(t *testing.T) {
+	for name, removes := range map[string]bool{"an added satellite": false, "and a removed station": true} {
+		t.Run(name, func(t *testing.T) {
+			w := justAdded(t)
+			if removes {
+				w.must(w.takeRoster(0, rostertest.New(t, w.charter, w.keys, 1).Make(rostertest.Removal(1))))
+			}
+			w.leap(0, 2*hourS)
+			w.must(w.setTime(0))
+			w.expectFleet(0, "new")
+		})
+	}
+}
+
+func TestALedgerThatHadASatelliteTwiceOpensAfterItsUpgrade(t *testing.T) {
+	w := justAdded(t)
+	n, phantom, start := w.nations[0], w.firstAdded()+1, w.now+hourS
+	var err error
+	n.Ledger, err = ledger.Load(n.Charter(), 0, n.store) // as ledger 42 did
+	w.must(err)
+	replan := &msg.Replan{Hour: start / hourS, Satellite: phantom, Contacts: []*msg.Contact{{Satellite: phantom, Start: start, End: start + 200}}}
+	granted := n.Apply(n.store, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{
+		{Does: &ledger.Command_Replans{Replans: &msg.Replans{Replans: []*msg.Replan{replan}}}},
+		{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{Id: "a", Satellite: phantom, DurationS: 1}}}},
+	}}).Results[1].Order
+	if granted.GetStart() == 0 {
+		t.Fatalf("the order is %v", granted)
+	}
+	totals := ledger.ReadTotals(n.store)
+	totals.Version = 42
+	n.store.Set([]byte("T"), msg.Encode(totals))
+
+	ledger.Migrate(w.charter, 0, n.store)
+	w.restore(0, n.store)
+	w.expectFleet(0, "new")
+	w.expectStanding(granted, msg.State_EXPIRED, msg.Reason_NO_PASS)
+}
