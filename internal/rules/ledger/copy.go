@@ -123,7 +123,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		changes := decode(entry, new(Changes))
 		piece.Votes, piece.Revoked = append(piece.Votes, changes.Votes...), append(piece.Revoked, changes.Revoked...)
 		piece.Closures, piece.Orbits = append(piece.Closures, changes.Closures...), append(piece.Orbits, changes.Orbits...)
-		piece.Fleet = append(piece.Fleet, changes.Fleet...)
+		piece.Fleet, piece.Revision = append(piece.Fleet, changes.Fleet...), changes.Revision
 		piece.Policy, piece.Bootstraps = cmp.Or(changes.Policy, piece.Policy), cmp.Or(changes.Bootstraps, piece.Bootstraps)
 		enoughBytes -= len(entry)
 		for _, serial := range changes.Orders {
@@ -170,6 +170,7 @@ func (l *Ledger) takeRecords(piece *Records) {
 		}
 		l.totals.ScheduledTo = l.firstUnscheduled(l.totals.ScheduledTo)
 	}
+	l.totals.countLostEras(piece.Revision)
 	l.restoreFlight(piece)
 	for _, vote := range piece.Votes {
 		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts

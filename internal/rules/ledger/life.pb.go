@@ -161,6 +161,7 @@ type Records struct {
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
+	Revision      uint64                 `protobuf:"fixed64,1162,opt,name=revision,proto3" json:"revision,omitempty"` // of the last of those Changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +257,13 @@ func (x *Records) GetBootstraps() *BootstrapRule {
 		return x.Bootstraps
 	}
 	return nil
+}
+
+func (x *Records) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // A BootstrapRule is a restore's Bootstraps, as the copy has it.
@@ -617,7 +625,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x06policy\x18\x88\t \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12=\n" +
 	"\n" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
-	"bootstraps\"\xba\x03\n" +
+	"bootstraps\"\xd7\x03\n" +
 	"\aRecords\x12,\n" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
 	"\n" +
@@ -631,7 +639,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x06policy\x18\x88\t \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12=\n" +
 	"\n" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
-	"bootstraps\"K\n" +
+	"bootstraps\x12\x1b\n" +
+	"\brevision\x18\x8a\t \x01(\x06R\brevision\"K\n" +
 	"\rBootstrapRule\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\tR\x04mark\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\tR\x04kept\x12\x12\n" +

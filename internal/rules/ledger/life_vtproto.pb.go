@@ -224,6 +224,14 @@ func (m *Records) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revision != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Revision))
+		i--
+		dAtA[i] = 0x48
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.Bootstraps != nil {
 		size, err := m.Bootstraps.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -786,6 +794,9 @@ func (m *Records) SizeVT() (n int) {
 	if m.Bootstraps != nil {
 		l = m.Bootstraps.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Revision != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1749,6 +1760,16 @@ func (m *Records) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1162:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			m.Revision = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revision = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -180,3 +180,21 @@ func TestAnUpgradeGivesTheCopyThePolicyAndTheRevocations(t *testing.T) {
 		t.Errorf("the copy gave the policy %v, and the tokens %v", l.Policy(), l.Tokens())
 	}
 }
+
+func TestANewLifesVersionsAreAboveThoseOfAFormerLifeWhoseTimeWasSet(t *testing.T) {
+	w := acquainted(t)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_SetTime{SetTime: &ledger.SetTime{To: w.now, Why: "a test"}}}).Err)
+	w.must(w.close(0, new(ledger.Close)))
+	elsewhere, former := w.copyOf(0), w.nations[0].Version()
+	w.restore(0, store.NewMemory())
+	w.now++
+	w.readBack(0, elsewhere)
+	if w.newLife(0); w.nations[0].Version() <= former {
+		t.Errorf("stations would prefer bookings of version %x to those of %x", former, w.nations[0].Version())
+	}
+	w.must(w.reopen(0, new(ledger.Reopen)))
+	w.restoreMarked(0, w.nations[0].store)
+	if w.takePieces(0, elsewhere); len(w.nations[0].Closed(0)) > 0 {
+		t.Error("the next recovery brings back the blackout that was lifted")
+	}
+}

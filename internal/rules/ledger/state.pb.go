@@ -55,6 +55,7 @@ type Totals struct {
 	MissingKeys     [][]byte               `protobuf:"bytes,122,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`          // likewise
 	LeewayS         int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
 	Era             uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
+	LostEras        uint64                 `protobuf:"varint,1161,opt,name=lost_eras,json=lostEras,proto3" json:"lost_eras,omitempty"`                 // how many more eras its former lives had, by the copy; see Ledger.Version
 	LeaptS          int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
 	LeaptAt         int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
 	KeptFromHour    int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
@@ -304,6 +305,13 @@ func (x *Totals) GetLeewayS() int64 {
 func (x *Totals) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Totals) GetLostEras() uint64 {
+	if x != nil {
+		return x.LostEras
 	}
 	return 0
 }
@@ -615,7 +623,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\x81\v\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\x9f\v\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -651,7 +659,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x04keys\x18\x1f \x03(\fR\x04keys\x12!\n" +
 	"\fmissing_keys\x18z \x03(\fR\vmissingKeys\x12\x19\n" +
 	"\bleeway_s\x18  \x01(\x03R\aleewayS\x12\x10\n" +
-	"\x03era\x182 \x01(\x04R\x03era\x12\x17\n" +
+	"\x03era\x182 \x01(\x04R\x03era\x12\x1c\n" +
+	"\tlost_eras\x18\x89\t \x01(\x04R\blostEras\x12\x17\n" +
 	"\aleapt_s\x183 \x01(\x03R\x06leaptS\x12\x19\n" +
 	"\bleapt_at\x184 \x01(\x03R\aleaptAt\x12$\n" +
 	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\x12!\n" +

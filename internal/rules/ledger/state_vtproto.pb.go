@@ -49,6 +49,13 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostEras != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostEras))
+		i--
+		dAtA[i] = 0x48
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.BootstrapLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootstrapLife))
 		i--
@@ -872,6 +879,9 @@ func (m *Totals) SizeVT() (n int) {
 	}
 	if m.BootstrapLife != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootstrapLife))
+	}
+	if m.LostEras != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostEras))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2457,6 +2467,25 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BootstrapLife |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEras", wireType)
+			}
+			m.LostEras = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostEras |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -193,3 +193,20 @@ func (ln *lane) lastSetBack() int64 {
 	}
 	return 0
 }
+
+// A ledger's version has the era, the time and a count, in that order, since the time may go back when the era changes.
+const versionCountBits, versionTimeBits, mostEras = 16, 35, 1 << 12
+
+func (t *Totals) leastRevision(batch *Batch) uint64 {
+	if batch.Era != t.Era {
+		return 0
+	}
+	return (min(t.Era+t.LostEras, mostEras)<<versionTimeBits | uint64(min(max(batch.Now, 0), 1<<versionTimeBits-1))) << versionCountBits
+}
+
+// countLostEras keeps the ledger's next versions above one from its copy.
+func (t *Totals) countLostEras(version uint64) {
+	if era := version >> (versionTimeBits + versionCountBits); era > t.Era+t.LostEras {
+		t.LostEras = era - t.Era
+	}
+}

@@ -1,0 +1,14 @@
+# Bug 655: after a setting of the time, a second recovery dropped a blackout
+
+A model that tested the operator's tools found it. A nation set its time, lost its disks, and in its new life replaced one blackout with another. After a second recovery the first was back, and the second gone.
+
+## Cause
+A ledger's version begins with its era, which counts the settings of the time. A recovery lost that, so all the new life's versions were below the former life's. The next recovery took the older list for the newer. By the code, stations also kept the former life's bookings.
+
+## Fix
+Closures and elements are compared [by their life first](bug-507-closures-that-were-read-late.md). The migration to ledger 43 marks those that a ledger already has.
+Each piece of the copy also has its version, and a ledger that reads one counts the eras that it has lost into its own versions.
+
+We did not restore the era itself. Replicas take a change of that for an administrator's setting of the time, and satellites count eras for each mandate apart.
+
+`TestANewLifesVersionsAreAboveThoseOfAFormerLifeWhoseTimeWasSet` fails without the fix. It costs ten bytes a piece.
