@@ -119,8 +119,8 @@ func TestARevokedSecretDoesNothingAtANationThatIsFoundedAgain(t *testing.T) {
 func TestTheListsOfAHaltedNationSayThatTheyMayBeIncomplete(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
 		expectMarks := func(want bool) {
-			for _, list := range []string{"/v1/orders", "/v1/deeds"} {
-				if page := k.expect(http.StatusOK, "GET", list, ""); strings.Contains(page, `"incomplete"`) != want {
+			for _, list := range []string{"/v1/orders", "/v1/deeds", "/stapi/orders"} {
+				if page := k.expect(http.StatusOK, "GET", list, ""); strings.Contains(page, `incomplete"`) != want {
 					k.Errorf("%s should be marked: %v; it is %s", list, want, page)
 				}
 			}

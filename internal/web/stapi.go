@@ -280,7 +280,7 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 		return nil, wrong
 	}
 	var page client.Page[client.Order]
-	err = s.browseOrders(c.Context(), func(archive ledger.Archive) error {
+	page.Incomplete, err = s.markingDoubt(c.Context(), s.browseOrders, func(archive ledger.Archive) error {
 		orders, next := withTargets(archive.Orders(listing), query.Limit)
 		for _, o := range orders {
 			page.Items = append(page.Items, s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())))

@@ -102,7 +102,11 @@ func (s Site) Orders(page client.Page[client.Order], limit int, horizon time.Dur
 	for _, o := range page.Items {
 		features = append(features, s.Order(o, horizon))
 	}
-	return Document{"type": "FeatureCollection", "features": features, "links": s.pageLinks("/orders", GeoJSON, page.Next, limit)}
+	list := Document{"type": "FeatureCollection", "features": features, "links": s.pageLinks("/orders", GeoJSON, page.Next, limit)}
+	if page.Incomplete != "" {
+		list["boreal:incomplete"] = page.Incomplete
+	}
+	return list
 }
 
 // Statuses is one page of an order's history, newest first. A cursor counts from
