@@ -10,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/station"
@@ -147,4 +148,17 @@ func TestASiblingWhoseClockWasSetAtTheThawStopsAGrantThatItHelpsToCommit(t *test
 			})
 		})
 	}
+}
+
+func TestTheFirstOrderAfterAThawGetsNoWindowThatHasPassed(t *testing.T) {
+	if knownbug.Open(t, 173, `got a window that had passed`) {
+		return
+	}
+	withFreezableNation(t, func(f *freezable) {
+		time.Sleep(7 * time.Millisecond)
+		f.freeze()
+		if o, err := f.order(f.nodes[0], "first"); err == nil && o.State == msg.State_ACCEPTED && o.Start < f.world.Now() {
+			t.Error("the order got a window that had passed")
+		}
+	})
 }

@@ -1,10 +1,14 @@
 package node
 
 import (
+	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -71,5 +75,26 @@ func TestALenderFetchesItsPendingDeedFromAThirdNation(t *testing.T) {
 				a.Error("a deed that counts is still pending at its giver")
 			}
 		})
+	})
+}
+
+func TestALenderThatGoesBackPastItsLastLoanHaltsEvenInACut(t *testing.T) {
+	if knownbug.Open(t, 303, `it would grant what it has lent`) {
+		return
+	}
+	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
+		lender := a.nodes[1][0]
+		old := lender.config
+		old.Dir = a.TempDir()
+		time.Sleep(clock.UntilBeat(time.Second, 0) + time.Second + time.Millisecond) // just after the copy has gone out
+		synctest.Wait()
+		a.must(os.CopyFS(old.Dir, os.DirFS(lender.config.Dir)))
+		a.borrow(10)
+		a.stop(1, 0)
+		a.fault(a.Cut(links.Around([]int{1}, 2), links.Silent))
+		lender = a.run(a.hosts[lender], old)
+		if time.Sleep(10 * time.Second); !lender.halted() && lender.CheckCorroborated() == nil {
+			a.Error("it would grant what it has lent")
+		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/station"
@@ -21,19 +22,19 @@ import (
 // A keptNation is one replica, and two stations that keep its copy, in virtual time.
 type keptNation struct {
 	*testing.T
-	charter  *charter.Charter
-	keys     *charter.Keyring
-	network  memnet.Network
-	clock    *clock.Clock
-	stations string // their folder
-	node     *node.Node
-	handler  http.Handler
+	charter               *charter.Charter
+	keys                  *charter.Keyring
+	network               memnet.Network
+	clock                 *clock.Clock
+	stations, mandateKeys string // their folders
+	node                  *node.Node
+	handler               http.Handler
 }
 
 func withKeptNation(t *testing.T, test func(*keptNation)) {
 	memnet.Test(t, func(t *testing.T) {
 		c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 2, Satellites: 1})
-		k := &keptNation{T: t, charter: c, keys: keys, stations: t.TempDir()}
+		k := &keptNation{T: t, charter: c, keys: keys, stations: t.TempDir(), mandateKeys: t.TempDir()}
 		k.must(err)
 		c.Nations[0].Replicas[0].Address, c.Stations[0].Address, c.Stations[1].Address = k.network.Address(), k.network.Address(), k.network.Address()
 		k.must(keys.SignAll(c))
@@ -74,7 +75,10 @@ func (k *keptNation) found() (stop func()) {
 func (k *keptNation) startOn(dir string) (stop func()) {
 	var err error
 	quiet := slog.New(slog.DiscardHandler)
-	k.node, err = node.Open(node.Config{Charter: k.charter, Key: k.keys.Replicas[0][0], NationKey: k.keys.Nations[0], Dir: dir, Network: &k.network, Clock: k.clock, Log: quiet})
+	k.node, err = node.Open(node.Config{
+		Charter: k.charter, Key: k.keys.Replicas[0][0], NationKey: k.keys.Nations[0], MandateKeys: k.mandateKeys,
+		Dir: dir, Network: &k.network, Clock: k.clock, Log: quiet,
+	})
 	k.must(err)
 	stop = k.run(k.node.Run)
 	k.handler, err = newServer(k.node, Config{AdminToken: testToken, Log: quiet}, true).newHandler()
@@ -92,17 +96,32 @@ func (k *keptNation) expect(status int, method, target, body string) string {
 	return w.Body.String()
 }
 
+// revokeAndStop revokes the bootstrap secret, and stops everything once a station has that.
+func (k *keptNation) revokeAndStop() {
+	stopStation, stop := k.startStation(0), k.found()
+	revoked := ledger.BootstrapToken(testToken)
+	revoked.Revoked = true
+	_, err := k.node.Do(k.Context(), &ledger.Command{Does: &ledger.Command_AddToken{AddToken: revoked}})
+	k.must(err)
+	time.Sleep(2 * time.Second)
+	stop()
+	stopStation()
+}
+
+func TestARevokedSecretRemovesNoStationWhileNoneIsHeard(t *testing.T) {
+	if knownbug.Open(t, 505, `stations/0 got 200`) {
+		return
+	}
+	withKeptNation(t, func(k *keptNation) {
+		k.revokeAndStop()
+		k.found()
+		k.expect(http.StatusServiceUnavailable, "DELETE", "/v1/roster/stations/0", "")
+	})
+}
+
 func TestARevokedSecretDoesNothingAtANationThatIsFoundedAgain(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
-		stopStation, stop := k.startStation(0), k.found()
-		revoked := ledger.BootstrapToken(testToken)
-		revoked.Revoked = true
-		_, err := k.node.Do(k.Context(), &ledger.Command{Does: &ledger.Command_AddToken{AddToken: revoked}})
-		k.must(err)
-		time.Sleep(2 * time.Second)
-		stop()
-		stopStation()
-
+		k.revokeAndStop()
 		tryAll := func(status int) {
 			k.expect(status, "POST", "/v1/tokens", `{"name":"back","role":"administer"}`)
 			k.expect(status, "PUT", "/v1/policy", `{"reserve_percent":1}`)

@@ -16,7 +16,8 @@ A model that tested recovery found two ways.
 After all its replicas have restarted, a nation that hears under half of its stations makes no token, backup or vote. So a new nation starts its stations before it makes its first token.
 
 ## Left
-A nation that can't hear its stations must be able to mend that. So `mendingRoutes` in `web/recovery.go` then still take a secret whose revocation only those stations have. A revocation from the last second before a loss is bug 502.
+A nation that can't hear its stations must be able to mend that. So `mendingRoutes` in `web/recovery.go` then still take a secret whose revocation only those stations have. `TestARevokedSecretRemovesNoStationWhileNoneIsHeard` is expected to fail. Those routes could ask for proof of the nation's key meanwhile; that has not been tried.
+A revocation from the last second before a loss is bug 502.
 
 ## Tests
 `TestARevokedSecretDoesNothingAtANationThatIsFoundedAgain`, `TestTheTokensThatARevokedSecretMadeGoWhenItsRevocationIsRead`, `TestTheSecretsThatARestoreEndedStayEndedAfterAFounding`, `TestAnUpgradeGivesTheCopyThePolicyAndTheRevocations` and `TestANewLifeHasEverySetting`.

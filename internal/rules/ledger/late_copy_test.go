@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -160,4 +161,19 @@ func TestAGrantInTheCopyOutlivesAnotherUnderItsSerial(t *testing.T) {
 	w.newLife(0)
 	w.passes(0)
 	w.expectEndings(0, map[*ledger.Order]string{first: "expired superseded", second: "expired superseded"})
+}
+
+func TestANewLifeListsADeedThatItLost(t *testing.T) {
+	if knownbug.Open(t, 513, `only its receiver lists the deed`) {
+		return
+	}
+	w := newWorld(t)
+	backup := w.nations[0].store.Clone()
+	lost := w.collude(0, msg.Encode(&msg.Deed{Id: &msg.DeedID{Mandate: 1, Number: 1}, Receiver: 1, Hour: w.start/hourS + 2, EnergyJ: 1000}))
+	w.handDeeds(1, lost)
+	w.restoreMarked(0, backup)
+	w.newLife(0)
+	if w.handDeeds(0, lost); w.timesListed(1, lost) != w.timesListed(0, lost) {
+		t.Error("only its receiver lists the deed")
+	}
 }

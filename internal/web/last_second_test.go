@@ -1,0 +1,118 @@
+package web
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/world/charter"
+)
+
+// Each of these tests stops a nation as soon as it has answered a desk. Its stations stay up.
+
+// lastAnswer sends a request just after the copy has gone out.
+func (k *keptNation) lastAnswer(status int, target, body string) (o client.Order) {
+	time.Sleep(clock.UntilBeat(time.Second, 0) + time.Second + time.Millisecond)
+	k.must(json.Unmarshal([]byte(k.expect(status, "POST", target, body)), &o))
+	return o
+}
+
+// answer has no serial if it is a problem.
+func (k *keptNation) answer(method, target, body string) (o client.Order) {
+	k.must(json.Unmarshal(ask(k.Context(), k.handler, method, target, body).Body.Bytes(), &o))
+	return o
+}
+
+func (k *keptNation) farOrder(id string) string {
+	return fmt.Sprintf(`{"id":%q,"satellite":0,"duration_s":1,"not_before":%q}`, id, k.charter.Start.Add(60*time.Hour).Format(time.RFC3339))
+}
+
+func (k *keptNation) newLife() {
+	var status client.Status
+	k.must(json.Unmarshal([]byte(k.expect(http.StatusOK, "POST", "/v1/recover", "")), &status))
+	_, key := charter.NewKey()
+	k.must(charter.SaveKey(filepath.Join(k.mandateKeys, "life.key"), key))
+	public := base64.StdEncoding.EncodeToString(key.Public().(ed25519.PublicKey))
+	k.expect(http.StatusOK, "POST", "/v1/motions", fmt.Sprintf(`{"kind":"grant","nation":0,"key":%q,"new_life":%q}`, public, status.Life.Asked))
+	if time.Sleep(15 * time.Second); k.node.Status().Halted != "" {
+		k.Fatal("no life has begun")
+	}
+}
+
+func TestTheLastOrderOutlivesTheLossOfEveryDisk(t *testing.T) {
+	if knownbug.Open(t, 502, `the acknowledged order is gone`) {
+		return
+	}
+	withKeptNation(t, func(k *keptNation) {
+		_, _, stop := k.startStation(0), k.startStation(1), k.found()
+		saved := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
+		stop()
+		if k.found(); k.answer("GET", "/v1/orders/a", "").Serial != saved.Serial {
+			k.Error("the acknowledged order is gone")
+		}
+	})
+}
+
+// The first may have reached its satellite, and run.
+func TestALostOrderThatIsSentAgainIsNotSaidNeverToHaveRun(t *testing.T) {
+	if knownbug.Open(t, 502, `its id is now another order's, which is refused with ran: no`) {
+		return
+	}
+	withKeptNation(t, func(k *keptNation) {
+		_, _, stop := k.startStation(0), k.startStation(1), k.found()
+		saved := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
+		stop()
+		k.found()
+		k.newLife()
+		if again := k.answer("POST", "/v1/orders", k.farOrder("a")); again.Serial != saved.Serial {
+			k.Errorf("its id is now another order's, which is %s with ran: %s", again.State, again.Ran)
+		}
+	})
+}
+
+func TestAnOrderThatHasEndedIsNotOpenAgainInANewLife(t *testing.T) {
+	if knownbug.Open(t, 502, `it was cancelled, and is sealed`) {
+		return
+	}
+	withKeptNation(t, func(k *keptNation) {
+		_, _, stop := k.startStation(0), k.startStation(1), k.found()
+		k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
+		ended := k.lastAnswer(http.StatusOK, "/v1/orders/a/cancel", "")
+		stop()
+		k.found()
+		k.newLife()
+		if now := k.answer("GET", "/v1/orders/a", ""); now.State != client.Cancelled {
+			k.Errorf("it was %s, and is %s", ended.State, now.State)
+		}
+	})
+}
+
+func TestDisksThatGoBackPastTheLastOrderDoNotGrantItsWindowAgain(t *testing.T) {
+	if knownbug.Open(t, 284, `two acknowledged orders start at`) {
+		return
+	}
+	withKeptNation(t, func(k *keptNation) {
+		_, _, dir, old := k.startStation(0), k.startStation(1), k.TempDir(), k.TempDir()
+		k.must(replica.Found(dir))
+		k.startOn(dir)()
+		k.must(os.CopyFS(old, os.DirFS(dir)))
+		stop := k.startOn(dir)
+		first := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
+		stop()
+		k.startOn(old)
+		if second := k.answer("POST", "/v1/orders", k.farOrder("b")); second.Window != nil && second.Window.Start.Equal(first.Window.Start) {
+			k.Errorf("two acknowledged orders start at %v", first.Window.Start)
+		}
+	})
+}
