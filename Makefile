@@ -1,4 +1,4 @@
-.PHONY: test lint promises generate fixture next-ledger
+.PHONY: test lint promises generate fixture frozen-rules next-ledger
 
 test:
 	go test ./...
@@ -30,10 +30,16 @@ fixture:
 	protoc -o internal/lint/testdata/ledger-$(ledger).binpb $$(find internal -name '*.proto' -not -path '*/compat/*' | sort)
 	BOREAL_LONG=1 go test ./internal/lab/drill -count 1 -run GoesOn/ledger-$(ledger) -new-fixture
 
-# Begins a release with other rules. RELEASED is the commit of the last release, whose rules are frozen.
-next-ledger:
-	git grep -q '\bLedger = $(ledger)$$' $(or $(RELEASED),$(error give RELEASED=COMMIT)) -- internal/world/release
+# Copies the rules of the release whose commit is RELEASED into internal/compat.
+released = $(shell git show $(or $(RELEASED),$(error give RELEASED=COMMIT)):internal/world/release/release.go | awk '$$1 == "Ledger" { print $$3 }')
+frozen-rules:
 	source="$$(mktemp -d)" && trap 'rm -r "$$source"' EXIT && git archive $(RELEASED) | tar -xC "$$source" && \
+		$(foreach mend,$(wildcard internal/compat/mends/*$(released)-*),git -C "$$source" apply < $(mend) &&) \
 		go run ./internal/compat/freeze "$$source" internal/compat
-	sed -i "s/\bLedger = $(ledger)$$/Ledger = $$(($(ledger) + 1))/" internal/world/release/release.go
+
+# Begins a release with other rules than the last one's.
+next-ledger:
+	test "$(released)" = $(ledger)
+	$(MAKE) frozen-rules
+	sed -i "s/\bLedger = $(released)$$/Ledger = $$(($(released) + 1))/" internal/world/release/release.go
 	$(MAKE) fixture

@@ -93,6 +93,19 @@ func TestTheFrozenRulesWriteWhatTheLastReleaseWrote(t *testing.T) {
 	}
 }
 
+// Their own releases panic at every start. The folder "mends" has what the frozen rules do instead.
+func TestALedgerThatItsOwnReleaseCannotOpenIsUpgraded(t *testing.T) {
+	for _, f := range []fixture.Fixture{{Ledger: 41, Bug: 650}, {Ledger: 42, Bug: 650}, {Ledger: 42, Bug: 651}} {
+		t.Run(f.String(), func(t *testing.T) {
+			dir := t.TempDir()
+			must(t, f.Unpack(dir))
+			c, err := charter.Load(filepath.Join(dir, "charter.yaml"))
+			must(t, err)
+			replayLog(t, c, 0, filepath.Join(dir, "replica", "raft"))
+		})
+	}
+}
+
 // replayLog checks that a replica's log gives its state, and upgrades it. It counts the orders that the state lacked.
 func replayLog(t *testing.T, c *charter.Charter, nation int, folder string) (inLogOnly uint64) {
 	state, r := open(t, filepath.Join(folder, "state-*"), disk.Adder), load(t, c, nation, store.NewMemory())

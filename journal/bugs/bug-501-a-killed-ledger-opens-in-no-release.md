@@ -16,6 +16,9 @@ and those of ledger 40. For the others it relied on a `Drain`, which a crash doe
 
 Folders that were already stuck open, since their satellites' disks are of a format that this release reads.
 
+A faithful copy also keeps its release's panics, so a ledger that bug 650 or 651 had stopped would have stopped every later release. Two patches in `internal/compat/mends` change the copies only
+where they would panic. `TestALedgerThatItsOwnReleaseCannotOpenIsUpgraded` has disks that the released programs left so. To skip any entry that panics would be more general, but a panic may come from a bad disk, and the entry may have been answered.
+
 ## Options that were dropped
 | option | why not |
 |---|---|

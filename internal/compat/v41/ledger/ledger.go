@@ -5700,7 +5700,7 @@ func (l *Ledger) setBack(to int64, by string) {
 
 	l.saveUsage()
 	l.store.Set(totalsKey, msg.Encode(t))
-	fresh, err := Load(l.charter, l.self, l.store)
+	fresh, err := Load(l.rosters.ToLoadFrom(), l.self, l.store)
 	if err != nil {
 		damaged(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -269,7 +270,13 @@ func Founding(c *charter.Charter) *Set {
 	}
 	return s
 }
-func (s *Set) Charter() *charter.Charter  { return s.edition }
+func (s *Set) Charter() *charter.Charter { return s.edition }
+func (s *Set) ToLoadFrom() *charter.Charter {
+	if _, err := Founding(s.edition).Merge(s.All()...); err != nil {
+		return s.founding
+	}
+	return s.edition
+}
 func headOf(chain []link) *msg.RosterHead { return chain[len(chain)-1].head }
 func (s *Set) Heads() (heads []*msg.RosterHead) {
 	for _, chain := range s.chains {
@@ -308,6 +315,7 @@ func (s *Set) News(heads []*msg.RosterHead, first, mostBytes int) (news []*msg.R
 	}
 	return news
 }
+func (s *Set) All() []*msg.RosterChain { return s.News(nil, 0, math.MaxInt) }
 func (s *Set) Merge(offered ...*msg.RosterChain) (_ *Set, refused error) {
 	chains, changed := slices.Clone(s.chains), false
 	for _, offer := range offered[:min(len(offered), len(chains))] {

@@ -3172,6 +3172,24 @@ type Result struct {
 }
 
 func Load(c *charter.Charter, nation int, r store.Reader) (*Ledger, error) {
+	const mostSetBacks = 16
+	return loadWithDoubles(c, nation, r, mostSetBacks)
+}
+func loadWithDoubles(c *charter.Charter, nation int, r store.Reader, most int) (l *Ledger, err error) {
+	grown := &Ledger{charter: c}
+	if grown.loadRosters(r); most > 0 && len(grown.charter.Satellites) > len(c.Satellites) {
+		defer func() {
+			cause := recover()
+			if _, ok := cause.(interface{ RuntimeError() }); ok {
+				l, err = loadWithDoubles(grown.rosters.Fleet().Charter(), nation, r, most-1)
+			} else if cause != nil {
+				panic(cause)
+			}
+		}()
+	}
+	return loadOnce(c, nation, r)
+}
+func loadOnce(c *charter.Charter, nation int, r store.Reader) (*Ledger, error) {
 	fingerprint := c.Fingerprint()
 	totals := &Totals{
 		Version: release.Ledger, Charter: fingerprint[:], Nation: int32(nation),
@@ -7368,7 +7386,7 @@ func (l *Ledger) setBack(to int64, by string) {
 
 	l.saveUsage()
 	l.store.Set(totalsKey, msg.Encode(t))
-	fresh, err := Load(l.charter, l.self, l.store)
+	fresh, err := Load(l.rosters.ToLoadFrom(), l.self, l.store)
 	if err != nil {
 		damaged(err)
 	}

@@ -12,6 +12,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -314,7 +315,13 @@ func Founding(c *charter.Charter) *Set {
 	}
 	return s
 }
-func (s *Set) Charter() *charter.Charter  { return s.edition }
+func (s *Set) Charter() *charter.Charter { return s.edition }
+func (s *Set) ToLoadFrom() *charter.Charter {
+	if _, err := Founding(s.edition).Merge(s.All()...); err != nil {
+		return s.founding
+	}
+	return s.edition
+}
 func headOf(chain []link) *msg.RosterHead { return chain[len(chain)-1].head }
 func (s *Set) nationsHeads() (heads []*msg.RosterHead) {
 	for _, chain := range s.chains {
@@ -353,6 +360,7 @@ func (s *Set) News(heads []*msg.RosterHead, first, mostBytes int) (news []*msg.R
 	}
 	return append(news, s.fleetNews(heads, mostBytes)...)
 }
+func (s *Set) All() []*msg.RosterChain { return s.News(nil, 0, math.MaxInt) }
 func (s *Set) Merge(offered ...*msg.RosterChain) (_ *Set, refused error) {
 	chains, changed := slices.Clone(s.chains), false
 	next := &Set{founding: s.founding, chains: chains, fleet: s.fleet}
