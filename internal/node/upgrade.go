@@ -11,11 +11,13 @@ package node
 // Package compat says why the log must be drained.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -35,6 +37,8 @@ var (
 	ErrRestart = errors.New("the replica has stopped for an upgrade; start it again")
 	// ErrReplicaMissing means that an upgrade was not begun.
 	ErrReplicaMissing = errors.New("an upgrade restarts every replica, and they would wait for one that is missing")
+	// ErrStationsMissing means the same.
+	ErrStationsMissing = errors.New("an upgrade restarts every replica, and they would wait to hear half of the nation's stations, which don't answer now")
 
 	errStranded = errors.New(`the ledger is an earlier release's, and was not drained, and most of the nation's replicas still run that release: ` +
 		`install this one beside them, and run "boreal upgrade apply"`)
@@ -132,6 +136,9 @@ func (n *Node) Upgrade(ctx context.Context, drains uint64, by string) error {
 			return fmt.Errorf("%w: replica %d is down or behind", ErrReplicaMissing, member)
 		}
 	}
+	if !n.copy.ReachesHalf(ctx) {
+		return cmp.Or(n.Barrier(ctx), ErrStationsMissing)
+	}
 	if err := n.proposeStage(ctx, &ledger.Batch{Version: release.Ledger, Drain: &ledger.Drain{Drains: drains, By: by}}); err != nil {
 		return err
 	}
@@ -177,6 +184,10 @@ func goesOnAsOlder(s *wire.LedgerStatus) bool {
 // openReplica refuses a replica that is stranded, before it has written anything which its earlier program couldn't open.
 func (u *upgrader) openReplica(config replica.Config) (*replica.Replica, error) {
 	r, err := replica.Open(config)
+	if errors.Is(err, syscall.EIO) && u.node.othersServe() {
+		config.Replaceable = true
+		r, err = replica.Open(config)
+	}
 	if err == nil && !u.node.machine.stage.Load().Open() && most(u.node.Ledgers(context.Background()), goesOnAsOlder) {
 		r.Close()
 		return nil, errStranded

@@ -43,7 +43,7 @@ func (s *server) upgrade(ctx context.Context, in *struct{ Body client.UpgradeReq
 	} else if in.Body.Restarts > before.Restarts {
 		return before, invalid.about("restarts", "give the number that GET /v1/upgrade shows, which is %d", before.Restarts)
 	}
-	if err := s.node.Upgrade(ctx, in.Body.Restarts, callerOf(ctx).Name); errors.Is(err, node.ErrReplicaMissing) {
+	if err := s.node.Upgrade(ctx, in.Body.Restarts, callerOf(ctx).Name); errors.Is(err, node.ErrReplicaMissing) || errors.Is(err, node.ErrStationsMissing) {
 		return client.Versions{}, conflict.say("%v", err)
 	} else if err != nil {
 		return client.Versions{}, err
