@@ -30,6 +30,8 @@ type directory struct {
 	// moved is set once a roster has given this replica another address than it started with. Another process may have run there,
 	// so this one stays out until it has started again, even if the address comes back.
 	moved atomic.Bool
+	// writing is set while a save waits for the disk.
+	writing atomic.Bool
 
 	toSave  atomic.Pointer[roster.Set]
 	stuckAt atomic.Pointer[roster.Set] // what a restart would find, while saves fail
@@ -114,6 +116,8 @@ func (d *directory) save() {
 	}
 	d.saving.Lock()
 	defer d.saving.Unlock()
+	d.writing.Store(true)
+	defer d.writing.Store(false)
 	newest := d.toSave.Load()
 	err := errors.Join(durable.MkdirAll(filepath.Dir(d.path), 0o700), durable.Replace(d.path, msg.Encode(&msg.Rosters{Chains: newest.All()}), 0o600))
 	if d.retry != nil {

@@ -133,3 +133,6 @@ func (e *Endpoint) tell(ctx context.Context, path Path, to Identity) ([]*msg.Ros
 	}
 	return c.heads, nil
 }
+
+// SavingRosters reports whether the rosters are being written to the disk. A replica's handshakes wait for that.
+func (e *Endpoint) SavingRosters() bool { return e.directory.writing.Load() }

@@ -36,6 +36,8 @@ const (
 	logFolder   = "log"
 	statePrefix = "state-"
 	corruptFile = "CORRUPT"
+
+	openTries = 3 // while the disk fails with EIO
 )
 
 // founding is where a new group's log begins. It is after an empty disk's, so the two can be told apart.
@@ -76,6 +78,10 @@ func openDisk(config Config) (*disk, error) {
 		return nil, err
 	}
 	d, err := loadDisk(config)
+	for tries := 1; errors.Is(err, syscall.EIO) && tries < openTries; tries++ {
+		config.Log.Warn("the disk failed as it was opened; trying again", "error", err)
+		d, err = loadDisk(config)
+	}
 	// The only replica's disk stays where it is, since nothing can replace it.
 	if errors.Is(err, ErrCorrupt) && config.Members > 1 {
 		damage, aside := err, ""
@@ -228,9 +234,10 @@ func (d *disk) openStores() error {
 
 // blame decides whether a failure to open the stores means that they are damaged. It does, unless the failure is about
 // their version or their surroundings (such as permissions or a limit on open files), which a fresh disk wouldn't cure.
+// A read that fails may work later, so it costs the disk only if the others can replace that.
 func (d *disk) blame(err error) error {
 	errno, isErrno := errors.AsType[syscall.Errno](err)
-	if err == nil || errors.Is(err, ErrFormat) || isErrno && errno != syscall.ENOENT && errno != syscall.EIO {
+	if err == nil || errors.Is(err, ErrFormat) || isErrno && errno != syscall.ENOENT && (errno != syscall.EIO || !d.config.Replaceable) {
 		return err
 	}
 	return fmt.Errorf("%w: %v", ErrCorrupt, err)

@@ -75,8 +75,10 @@ func CheckDisk(dir string, check func(store.Reader) error) error {
 		return nil
 	}
 	defer func() {
-		if d.fuse.Err() != nil {
-			_ = recover() // the reader panics over damage
+		if cause := recover(); cause != nil {
+			if err, _ := cause.(error); !errors.Is(err, store.ErrDamaged) {
+				panic(cause)
+			}
 		}
 	}()
 	return check(storedisk.Reader(d.state.db))

@@ -198,5 +198,10 @@ func (s service) Poll(ctx context.Context, _ *replicapb.Done) (*replicapb.Answer
 	if _, err := s.caller(ctx); err != nil {
 		return nil, err
 	}
+	for s.r.config.Unreachable != nil && s.r.config.Unreachable() {
+		if !clock.Pause(ctx, s.r.config.ElectionTimeout/electionTicks) {
+			return nil, ctx.Err()
+		}
+	}
 	return ask(ctx, s.r, s.r.loop.ownAnswer)
 }

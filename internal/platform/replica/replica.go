@@ -83,9 +83,12 @@ type Config struct {
 	// Authorize says which member is calling, and fails for anybody else.
 	Authorize func(ctx context.Context) (member int, err error)
 	// Roster, if set, names the members' keys. When it changes, the connections of the keys that were replaced are closed already.
-	Roster  func() string
-	Machine Machine
-	Stamper Stamper // may be nil
+	Roster func() string
+	// Unreachable, if set, reports whether new connections to this replica hang just now. It answers no poll meanwhile,
+	// since a sibling that restarted could not call its roll. So the others pair up without it.
+	Unreachable func() bool
+	Machine     Machine
+	Stamper     Stamper // may be nil
 	// ElectionTimeout is the least silence after which a leader is replaced; the most is twice that. By default it is 300 ms,
 	// but a leader whose heartbeats have been punctual is replaced after less than half of that.
 	ElectionTimeout time.Duration
