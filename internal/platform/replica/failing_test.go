@@ -6,8 +6,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"accord.example/boreal/internal/platform/knownbug"
 )
 
 // failingReads asks at each read of a file whether that is to fail.
@@ -76,5 +79,26 @@ func TestAReplicaThatTakesNoNewConnectionsCountsAsGone(t *testing.T) {
 		hung.Store(false)
 		g.await("they have parted", func() bool { return g.at(0).Status().Pair() == nil && g.at(1).Status().Pair() == nil })
 		g.expect("orders", 2, 0, 1, 2)
+	})
+}
+
+func TestACrashedPairGoesOnWithADiskFromBeforeThePair(t *testing.T) {
+	if knownbug.Open(t, 581, `the pair gives no answer`) {
+		return
+	}
+	withGroup(t, 3, func(g *group) {
+		g.add(1, "orders", 1)
+		old := g.copyDisk(1)
+		g.crash(2)
+		g.await("the others have paired up", func() bool { return g.at(0).Status().AllPaired && g.at(1).Status().AllPaired })
+		g.crash(0)
+		g.crash(1)
+		g.disks[1] = old
+		g.start(0)
+		g.start(1)
+		if pass(time.Minute); !g.at(0).Status().Ready {
+			g.Fatalf("the pair gives no answer: %+v", g.at(0).Status())
+		}
+		g.expect("orders", 1, 0, 1)
 	})
 }
