@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -36,8 +37,11 @@ var errSignOff = errors.New("the contact is about to end")
 type link struct {
 	station int
 	stream  wire.Satellite_PassServer
+	sending sync.Mutex
 	uplinks chan *wire.Uplink // closed if the stream fails
 	hangUp  context.CancelFunc
+	// confirms says that the station will confirm what it has received. One of an earlier release doesn't.
+	confirms bool
 }
 
 // Pass serves a station for one contact.
@@ -75,6 +79,7 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 	if !ok {
 		return status.Error(codes.Aborted, "the link ended before it named a contact")
 	}
+	l.confirms = first.Confirms
 	contact, err := s.inView(caller.Index, first.GetContact())
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
@@ -93,6 +98,13 @@ func (s *Satellite) serve(ctx context.Context, caller wire.Identity, l *link) er
 	}
 	if !s.clock.SleepUntil(ctx, contact.Start*1000, nil) {
 		return ctx.Err()
+	}
+	if l.confirms {
+		go func() { // a station that wakes after the contact must confirm nothing
+			if s.clock.SleepUntil(ctx, (contact.End+marginS)*1000, nil) {
+				l.hangUp()
+			}
+		}()
 	}
 	if err := s.talk(ctx, l, contact.End-min(marginS, charter.SignOffS(contact.End-contact.Start))); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
@@ -170,13 +182,36 @@ func (s *Satellite) talk(ctx context.Context, l *link, signOff int64) error {
 
 	answers <- s.hail()
 	err := s.receive(open, l, opened, answers)
-	if err == nil && ctx.Err() == nil && context.Cause(open) == errSignOff {
+	if err == nil && context.Cause(open) == errSignOff && l.confirmed() && ctx.Err() == nil {
 		answers <- s.apply(func(c *onboard.Computer, m onboard.Moment) onboard.Output {
 			return c.SignOff(m, l.station, signOff-opened/1000)
 		})
 	}
 	close(answers)
 	return cmp.Or(<-sent, ctx.Err(), err)
+}
+
+// confirmed asks the station whether it has had all that was sent. A link to one that is paused or cut off
+// doesn't break, and the recorder would give up data that nobody has.
+func (l *link) confirmed() bool {
+	if !l.confirms {
+		return true
+	}
+	if l.transmit(&wire.Downlink{Confirm: true}) != nil {
+		return false
+	}
+	for uplink := range l.uplinks {
+		if uplink.GetConfirmation() {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *link) transmit(down *wire.Downlink) error {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	return l.stream.Send(down)
 }
 
 // receive loads each segment when its last bit would have come, until the link closes.
@@ -211,7 +246,7 @@ func (l *link) send(ctx context.Context, a answer) error {
 		return err
 	}
 	for _, report := range reports {
-		if err := l.stream.Send(&wire.Downlink{Nation: int32(report.Nation), Report: report.Signed}); err != nil {
+		if err := l.transmit(&wire.Downlink{Nation: int32(report.Nation), Report: report.Signed}); err != nil {
 			return err
 		}
 	}

@@ -83,3 +83,30 @@ func TestAWindowIsNotMissedBehindSegmentsThatShareACommit(t *testing.T) {
 		}
 	})
 }
+
+func TestDataStaysOnBoardUnlessTheStationConfirmsIt(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		flyOn(t, 0, nil, func(t *testing.T, s *Satellite, segment *msg.Signed) {
+			ground := antenna{heard: make(chan *wire.Downlink)}
+			l := &link{stream: ground, uplinks: make(chan *wire.Uplink, 1), confirms: true}
+			l.uplinks <- &wire.Uplink{About: &wire.Uplink_Segment{Segment: segment}}
+			go func() { _ = s.talk(t.Context(), l, s.clock.Now()+300); close(ground.heard) }()
+			down := false
+			for d := range ground.heard {
+				if d.Confirm && paused {
+					close(l.uplinks) // as the contact's end does
+				} else if d.Confirm {
+					l.uplinks <- &wire.Uplink{About: &wire.Uplink_Confirmation{Confirmation: true}}
+				}
+				report := new(msg.Report)
+				if err := report.UnmarshalVT(d.Report.GetBody()); err != nil {
+					t.Error(err)
+				}
+				down = down || slices.ContainsFunc(report.Receipts, func(r *msg.Receipt) bool { return r.Data.GetFate() == msg.Data_DOWN })
+			}
+			if down == paused {
+				t.Errorf("the station is paused: %v, and data is reported down: %v", paused, down)
+			}
+		})
+	}
+}

@@ -37,7 +37,7 @@ func flyOn(t *testing.T, commitTakes time.Duration, commitErr error, test func(t
 		clock.Pause(t.Context(), time.Duration(start-2-s.clock.Now())*time.Second)
 		segment := &msg.Segment{Mandate: 1, Written: s.clock.Now()}
 		for i := range uint64(3) {
-			segment.Commands = append(segment.Commands, &msg.Command{Order: 1 + i, Mandate: 1, LaneNumber: 1 + i, Start: start + int64(i), DurationS: 1})
+			segment.Commands = append(segment.Commands, &msg.Command{Order: 1 + i, Mandate: 1, LaneNumber: 1 + i, Start: start + int64(i), DurationS: 1, StorageMb: 1})
 		}
 		ctx, land := context.WithCancel(t.Context())
 		go s.fly(ctx)

@@ -1213,7 +1213,9 @@ type Uplink struct {
 	//
 	//	*Uplink_Contact
 	//	*Uplink_Segment
+	//	*Uplink_Confirmation
 	About         isUplink_About `protobuf_oneof:"about"`
+	Confirms      bool           `protobuf:"varint,1101,opt,name=confirms,proto3" json:"confirms,omitempty"`                 // with the contact: the station will answer Downlink.confirm. One before wire 13 doesn't
 	MissionMs     int64          `protobuf:"varint,3,opt,name=mission_ms,json=missionMs,proto3" json:"mission_ms,omitempty"` // with the contact: the station's time, read after the satellite's header came
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1274,6 +1276,22 @@ func (x *Uplink) GetSegment() *msg.Signed {
 	return nil
 }
 
+func (x *Uplink) GetConfirmation() bool {
+	if x != nil {
+		if x, ok := x.About.(*Uplink_Confirmation); ok {
+			return x.Confirmation
+		}
+	}
+	return false
+}
+
+func (x *Uplink) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
+}
+
 func (x *Uplink) GetMissionMs() int64 {
 	if x != nil {
 		return x.MissionMs
@@ -1293,15 +1311,22 @@ type Uplink_Segment struct {
 	Segment *msg.Signed `protobuf:"bytes,2,opt,name=segment,proto3,oneof"`
 }
 
+type Uplink_Confirmation struct {
+	Confirmation bool `protobuf:"varint,1100,opt,name=confirmation,proto3,oneof"` // answers Downlink.confirm
+}
+
 func (*Uplink_Contact) isUplink_About() {}
 
 func (*Uplink_Segment) isUplink_About() {}
+
+func (*Uplink_Confirmation) isUplink_About() {}
 
 // The first Downlink is empty, and says that the link is open.
 type Downlink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
 	Report        *msg.Signed            `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	Confirm       bool                   `protobuf:"varint,1100,opt,name=confirm,proto3" json:"confirm,omitempty"` // in place of a report: the satellite is signing off, and asks if all that it sent has come
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1348,6 +1373,13 @@ func (x *Downlink) GetReport() *msg.Signed {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *Downlink) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
 }
 
 type FitRequest struct {
@@ -1961,16 +1993,19 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x04Plan\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12#\n" +
 	"\rcontact_start\x18\x02 \x01(\x03R\fcontactStart\x12\x18\n" +
-	"\anations\x18\x03 \x03(\x05R\anations\"\x89\x01\n" +
+	"\anations\x18\x03 \x03(\x05R\anations\"\xcd\x01\n" +
 	"\x06Uplink\x12+\n" +
 	"\acontact\x18\x01 \x01(\v2\x0f.boreal.ContactH\x00R\acontact\x12*\n" +
-	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\asegment\x12\x1d\n" +
+	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedH\x00R\asegment\x12%\n" +
+	"\fconfirmation\x18\xcc\b \x01(\bH\x00R\fconfirmation\x12\x1b\n" +
+	"\bconfirms\x18\xcd\b \x01(\bR\bconfirms\x12\x1d\n" +
 	"\n" +
 	"mission_ms\x18\x03 \x01(\x03R\tmissionMsB\a\n" +
-	"\x05about\"J\n" +
+	"\x05about\"e\n" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
-	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\"\f\n" +
+	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\x12\x19\n" +
+	"\aconfirm\x18\xcc\b \x01(\bR\aconfirm\"\f\n" +
 	"\n" +
 	"FitRequest\"C\n" +
 	"\aFitness\x12\x18\n" +
@@ -2192,6 +2227,7 @@ func file_internal_wire_wire_proto_init() {
 	file_internal_wire_wire_proto_msgTypes[18].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
+		(*Uplink_Confirmation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

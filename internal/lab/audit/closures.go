@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 )
 
@@ -43,6 +44,16 @@ func (e *evidence) holdBlackout(n record.Notice, s *story, f *Finding) {
 	case s.last.Reason == "missed" && s.cancelSent == never && e.nationUpset[s.nation].deadline(heard, restart) < opens && !e.satelliteOut[n.Subject].touch(s.sent, opens):
 		f.violate("%v lay in a blackout, but did not end with that reason", e.tell(s))
 	}
+}
+
+// stoppedByBlackout reports whether an order's satellite ended it once an announced blackout had begun within its window.
+func (e *evidence) stoppedByBlackout(s *story) bool {
+	log := e.logs[s.ran.Satellite]
+	log = log[slices.Index(log, s.ran):]
+	end := slices.IndexFunc(log, func(entry *onboard.Entry) bool { return entry.Event == onboard.Finished })
+	return end >= 0 && log[end].Boot == s.ran.Boot && slices.ContainsFunc(e.flights[s.ran.Satellite].blackouts, func(n record.Notice) bool {
+		return n.Sent <= e.logged(log[end]) && run{s.last.Start, min(s.last.End(), log[end].At+1)}.meets(n.Closed)
+	})
 }
 
 // outagesHold wants a station to fly no contact in its outage, and no grant to rest only on such contacts, once they have had time to hear.

@@ -72,3 +72,16 @@ func TestWhatClosuresAndNewOrbitsRightlyDoIsNoViolation(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABlackoutThatHasBegunExplainsAnOrderThatIsCutShort(t *testing.T) {
+	for beginsAfterS, blamed := range map[int64]bool{1: false, 2: true} {
+		sc := newScene(t)
+		a := sc.own(2000, sec)
+		a.logs(onboard.Executed, "", sc.Run.Wall(a.Start)).logs(onboard.Finished, "cut_short", sc.Run.Wall(a.Start+1)).becomes(record.Expired, "cut_short")
+		sc.SatelliteLog[len(sc.SatelliteLog)-1].At = a.Start + 1
+		sc.closes(record.Blackout, sc.Run.Wall(a.Start))
+		if sc.Notices[0].Closed[0] = a.Start + beginsAfterS; sc.blames(t, "endings_are_true", "nothing had stopped") != blamed {
+			t.Errorf("with a blackout %d s into its window, blamed is %v", beginsAfterS, !blamed)
+		}
+	}
+}

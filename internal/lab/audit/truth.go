@@ -102,7 +102,7 @@ func (e *evidence) notCutShort(s *story, l look) string {
 		return "was reported cut short, but never started"
 	case s.done != nil && !e.diskLost[s.ran.Satellite].touch(e.logged(s.done), l.answered):
 		return "was reported cut short, but its satellite finished it"
-	case !e.satelliteOut[s.ran.Satellite].touch(e.logged(s.ran), l.answered):
+	case !e.satelliteOut[s.ran.Satellite].touch(e.logged(s.ran), l.answered) && !e.stoppedByBlackout(s):
 		return "was reported cut short, but nothing had stopped its satellite"
 	}
 	return ""

@@ -109,6 +109,7 @@ func lastByteIn(c *charter.Charter, contacts []Contact, from, mb int64) (Contact
 			if mb -= seconds * (c.DownlinkBitS / 8) / 1e6; mb <= 0 {
 				return contact, true
 			}
+			from = contact.End // contacts that overlap share one transmitter
 		}
 	}
 	return Contact{}, false

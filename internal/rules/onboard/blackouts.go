@@ -54,6 +54,24 @@ func (c *Computer) restoreBlackouts(value []byte) error {
 // blackedOut reports whether an order's window, or the slew before it, lies in a blackout. It is asked only as the window
 // opens, since the pilot may lift that before then.
 func (c *Computer) blackedOut(o *order) bool {
-	closed := c.owners[pilot.Of(c.config.Charter, c.mandates, c.config.Satellite)].blackouts.Closed
-	return len(closed.Within(escrow.Run{Start: o.Start - c.model().SlewS, End: o.Start + o.DurationS})) > 0
+	_, closed := c.firstClosed(o.Start-c.model().SlewS, o.Start+o.DurationS)
+	return closed
+}
+
+// stopsAt returns when a blackout will stop the running order, if one meets what is left of its window.
+func (c *Computer) stopsAt() (at int64, ok bool) {
+	if c.running == nil {
+		return 0, false
+	}
+	return c.firstClosed(max(c.running.Start, c.watch.clockS), c.running.Start+c.running.DurationS)
+}
+
+// firstClosed returns the first second between two times that lies in a blackout.
+func (c *Computer) firstClosed(from, to int64) (at int64, ok bool) {
+	for _, run := range c.owners[pilot.Of(c.config.Charter, c.mandates, c.config.Satellite)].blackouts.Closed {
+		if at := max(from, run.Start); at < min(to, run.End) {
+			return at, true
+		}
+	}
+	return 0, false
 }

@@ -154,6 +154,9 @@ func (c *Computer) Next() (at int64, ok bool) {
 	if end := c.watch.clockAt(c.busyToS); overdue || c.running != nil && (!ok || end < at) {
 		at, ok = end, true
 	}
+	if stopAt, stops := c.stopsAt(); stops {
+		at = min(at, stopAt)
+	}
 	return at - c.correctionS, ok
 }
 

@@ -18,9 +18,10 @@ func (c *Computer) advance(m Moment) {
 	if forwardS := m.SetS - c.watch.setS; forwardS > roundingS {
 		c.redateRuns(forwardS)
 	}
+	stopAt, stops := c.stopsAt() // since the last moment, so that a late one overlooks no blackout
 	c.watch.read(m)
 	c.keepTime()
-	if c.running != nil && m.Paused {
+	if c.running != nil && m.Paused || stops && stopAt <= c.watch.clockS {
 		c.finish(msg.Reason_CUT_SHORT)
 	}
 	c.finishIfDue()

@@ -20,9 +20,11 @@ type ground struct {
 	start   int64
 }
 
-func newGround(t testing.TB) *ground {
+func newGround(t testing.TB) *ground { return newGroundOf(t, 3) }
+
+func newGroundOf(t testing.TB, nations int) *ground {
 	t.Helper()
-	c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 6})
+	c, keys, err := charter.Reference(charter.Size{Nations: nations, Stations: 3, Satellites: 6})
 	if err != nil {
 		t.Fatal(err)
 	}

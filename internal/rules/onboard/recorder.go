@@ -13,8 +13,9 @@ const bitsPerMB = 8_000_000
 // A recorder holds the data of the orders that have started, until it comes down or grows too old. It is
 // not saved: a boot fills it from the outcomes whose data has not left.
 type recorder struct {
-	orders []*order // oldest first
-	usedMB int64
+	linkedTo int64    // when the last link ended. There is one transmitter, so links that overlap count once
+	orders   []*order // oldest first
+	usedMB   int64
 	// sentBits is how much of the oldest has come down. After a restart it is all sent again.
 	sentBits int64
 }
@@ -60,7 +61,9 @@ func (c *Computer) SignOff(m Moment, station int, linkS int64) Output {
 	c.advance(m)
 	c.eraseOldData(c.past())
 	r, bitS := &c.recorder, c.config.Charter.DownlinkBitS
-	for sentToMs := (c.now - linkS) * 1000; len(r.orders) > 0 && r.orders[0] != c.running; {
+	from := max(c.now-linkS, r.linkedTo)
+	r.linkedTo = c.now
+	for sentToMs := from * 1000; len(r.orders) > 0 && r.orders[0] != c.running; {
 		o := r.orders[0]
 		sentToMs = max(sentToMs, (o.Data.At+o.DurationS)*1000)
 		needMs := float64(o.Budget.StorageMB*bitsPerMB-r.sentBits) * 1000 / float64(bitS)
@@ -109,6 +112,7 @@ func (c *Computer) checkRecorder(o *order) msg.Reason {
 
 // setBack redates the data that was recorded by a time which has proved wrong. It would otherwise stay until then.
 func (r *recorder) setBack(now int64) {
+	r.linkedTo = min(r.linkedTo, now)
 	for _, o := range r.orders {
 		o.Data.At = min(o.Data.At, now)
 	}
