@@ -55,18 +55,19 @@ func checkRequest(c *charter.Charter, r *client.Request) (*ledger.Request, *prob
 		return nil, wrong
 	}
 	usual := escrow.Most(kind.Draw(r.DurationS), request.SafeCost(c))
-	request.EnergyJ, request.StorageMb = orUsual(r.EnergyJ, r.ZeroEnergy, usual.EnergyJ), orUsual(r.StorageMB, r.ZeroStorage, usual.StorageMB)
+	request.EnergyJ, request.EnergySource = orUsual(r.EnergyJ, r.ZeroEnergy, usual.EnergyJ)
+	request.StorageMb, request.StorageSource = orUsual(r.StorageMB, r.ZeroStorage, usual.StorageMB)
 	if err := request.Check(c); err != nil {
 		return nil, explain(err)
 	}
 	return request, nil
 }
 
-func orUsual(given int64, evenZero bool, usual int64) int64 {
-	if evenZero {
-		return given
+func orUsual(given int64, evenZero bool, usual int64) (int64, ledger.Request_Source) {
+	if evenZero || given != 0 {
+		return given, ledger.Request_GIVEN
 	}
-	return cmp.Or(given, usual)
+	return usual, ledger.Request_DEFAULT
 }
 
 // checkName keeps ids and names fit for URLs, logs and terminals.

@@ -8,16 +8,46 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// SameOrder reports whether two requests differ in nothing but their attempts.
+// SameOrder reports whether two requests differ in nothing but their attempts. An amount that both left out is the same,
+// whatever was filled in for each. One that is spelled out is the same as a default of that size.
 func (r *Request) SameOrder(other *Request) bool {
-	if r.Attempt != other.Attempt {
-		r = decode(msg.Encode(r), new(Request))
-		r.Attempt = other.Attempt
+	r = decode(msg.Encode(r), new(Request))
+	if r.EnergySource == Request_DEFAULT && other.EnergySource == Request_DEFAULT {
+		r.EnergyJ = other.EnergyJ
 	}
+	if r.StorageSource == Request_DEFAULT && other.StorageSource == Request_DEFAULT {
+		r.StorageMb = other.StorageMb
+	}
+	r.Attempt, r.EnergySource, r.StorageSource = other.Attempt, other.EnergySource, other.StorageSource
 	return bytes.Equal(msg.Encode(r), msg.Encode(other))
+}
+
+// withSources guesses the sources that an earlier release did not record, where a default can have changed since.
+// An amount counts as left out if it has ever been the request's default.
+func (r *Request) withSources(c *charter.Charter) *Request {
+	if r.EnergySource != Request_UNRECORDED || r.Target == nil || r.OnSatellite {
+		return r
+	}
+	r = decode(msg.Encode(r), new(Request))
+	r.EnergySource, r.StorageSource = Request_GIVEN, Request_GIVEN
+	usual := charter.Imaging.Draw(r.DurationS)
+	for i := range c.Satellites {
+		if r.allows(c, i) {
+			usual = escrow.Most(usual, c.Satellites[i].LeastCost(r.DurationS))
+		}
+		if i+1 >= c.Founders() && r.EnergyJ == usual.EnergyJ {
+			r.EnergySource = Request_DEFAULT
+		}
+		if i+1 >= c.Founders() && r.StorageMb == usual.StorageMB {
+			r.StorageSource = Request_DEFAULT
+		}
+	}
+	return r
 }
 
 // Answers reports whether a saved order is the answer to a request with its id, so that the request is not decided again. The order may be nil.
@@ -28,7 +58,7 @@ func (o *Order) Answers(r *Request) bool {
 // answered returns the saved order that answers a request, or nil if the request is to be decided.
 func (l *Ledger) answered(r *Request) (*Order, error) {
 	earlier := l.archive().Find(r.Id)
-	if earlier != nil && !earlier.Request.SameOrder(r) {
+	if earlier != nil && !earlier.Request.withSources(l.charter).SameOrder(r) {
 		return nil, fmt.Errorf("order %q: %w", r.Id, ErrConflict)
 	}
 	// A later attempt may have been granted in entries that are lost, so a doubtful refusal is tried no more.
@@ -43,6 +73,10 @@ func (l *Ledger) answered(r *Request) (*Order, error) {
 func (l *Ledger) newOrder(r *Request) *Order {
 	if r.Attempt > 0 {
 		if earlier := l.archive().Find(r.Id); earlier != nil {
+			// A next attempt may spell out what the first left out, and a late copy of the first is still the same order.
+			first := earlier.Request.withSources(l.charter)
+			r = decode(msg.Encode(r), new(Request))
+			r.EnergySource, r.StorageSource = max(r.EnergySource, first.EnergySource), max(r.StorageSource, first.StorageSource)
 			l.forget(earlier)
 			l.store.Delete(key(stragglerPrefix, earlier.Serial))
 		}

@@ -73,6 +73,56 @@ func (Request_Acknowledge) EnumDescriptor() ([]byte, []int) {
 	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{0, 0}
 }
 
+// A Source says where an amount came from.
+type Request_Source int32
+
+const (
+	Request_UNRECORDED Request_Source = 0 // as by ledger 42 and earlier
+	Request_GIVEN      Request_Source = 1
+	Request_DEFAULT    Request_Source = 2 // the desk left it out. A default rises when a costlier imager joins the fleet
+)
+
+// Enum value maps for Request_Source.
+var (
+	Request_Source_name = map[int32]string{
+		0: "UNRECORDED",
+		1: "GIVEN",
+		2: "DEFAULT",
+	}
+	Request_Source_value = map[string]int32{
+		"UNRECORDED": 0,
+		"GIVEN":      1,
+		"DEFAULT":    2,
+	}
+)
+
+func (x Request_Source) Enum() *Request_Source {
+	p := new(Request_Source)
+	*p = x
+	return p
+}
+
+func (x Request_Source) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Request_Source) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_rules_ledger_order_proto_enumTypes[1].Descriptor()
+}
+
+func (Request_Source) Type() protoreflect.EnumType {
+	return &file_internal_rules_ledger_order_proto_enumTypes[1]
+}
+
+func (x Request_Source) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Request_Source.Descriptor instead.
+func (Request_Source) EnumDescriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{0, 1}
+}
+
 type Event_Kind int32
 
 const (
@@ -118,11 +168,11 @@ func (x Event_Kind) String() string {
 }
 
 func (Event_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_rules_ledger_order_proto_enumTypes[1].Descriptor()
+	return file_internal_rules_ledger_order_proto_enumTypes[2].Descriptor()
 }
 
 func (Event_Kind) Type() protoreflect.EnumType {
-	return &file_internal_rules_ledger_order_proto_enumTypes[1]
+	return &file_internal_rules_ledger_order_proto_enumTypes[2]
 }
 
 func (x Event_Kind) Number() protoreflect.EnumNumber {
@@ -151,6 +201,8 @@ type Request struct {
 	Attempt       uint32                 `protobuf:"varint,12,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // a higher one takes the place of a refusal that is worth trying again
 	OnSatellite   bool                   `protobuf:"varint,13,opt,name=on_satellite,json=onSatellite,proto3" json:"on_satellite,omitempty"` // with a target: only the named satellite may take it
 	Image         *Image                 `protobuf:"bytes,600,opt,name=image,proto3" json:"image,omitempty"`                                // only with a target, and nil if it would say nothing
+	EnergySource  Request_Source         `protobuf:"varint,1120,opt,name=energy_source,json=energySource,proto3,enum=boreal.ledger.Request_Source" json:"energy_source,omitempty"`
+	StorageSource Request_Source         `protobuf:"varint,1121,opt,name=storage_source,json=storageSource,proto3,enum=boreal.ledger.Request_Source" json:"storage_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +333,20 @@ func (x *Request) GetImage() *Image {
 		return x.Image
 	}
 	return nil
+}
+
+func (x *Request) GetEnergySource() Request_Source {
+	if x != nil {
+		return x.EnergySource
+	}
+	return Request_UNRECORDED
+}
+
+func (x *Request) GetStorageSource() Request_Source {
+	if x != nil {
+		return x.StorageSource
+	}
+	return Request_UNRECORDED
 }
 
 // An Image says what would make a picture useful. A limit that is the default is left out.
@@ -1171,7 +1237,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\x80\x04\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xbe\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1190,11 +1256,18 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x04note\x18\v \x01(\tR\x04note\x12\x18\n" +
 	"\aattempt\x18\f \x01(\rR\aattempt\x12!\n" +
 	"\fon_satellite\x18\r \x01(\bR\vonSatellite\x12+\n" +
-	"\x05image\x18\xd8\x04 \x01(\v2\x14.boreal.ledger.ImageR\x05image\"1\n" +
+	"\x05image\x18\xd8\x04 \x01(\v2\x14.boreal.ledger.ImageR\x05image\x12C\n" +
+	"\renergy_source\x18\xe0\b \x01(\x0e2\x1d.boreal.ledger.Request.SourceR\fenergySource\x12E\n" +
+	"\x0estorage_source\x18\xe1\b \x01(\x0e2\x1d.boreal.ledger.Request.SourceR\rstorageSource\"1\n" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
-	"\aIN_TURN\x10\x02\"\xb9\x01\n" +
+	"\aIN_TURN\x10\x02\"0\n" +
+	"\x06Source\x12\x0e\n" +
+	"\n" +
+	"UNRECORDED\x10\x00\x12\t\n" +
+	"\x05GIVEN\x10\x01\x12\v\n" +
+	"\aDEFAULT\x10\x02\"\xb9\x01\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06sensor\x18\x01 \x01(\x05R\x06sensor\x12#\n" +
 	"\vmin_sun_deg\x18\x02 \x01(\x01H\x00R\tminSunDeg\x88\x01\x01\x12.\n" +
@@ -1308,57 +1381,60 @@ func file_internal_rules_ledger_order_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_order_proto_rawDescData
 }
 
-var file_internal_rules_ledger_order_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_rules_ledger_order_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_rules_ledger_order_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
-	(Event_Kind)(0),          // 1: boreal.ledger.Event.Kind
-	(*Request)(nil),          // 2: boreal.ledger.Request
-	(*Image)(nil),            // 3: boreal.ledger.Image
-	(*Submit)(nil),           // 4: boreal.ledger.Submit
-	(*Resight)(nil),          // 5: boreal.ledger.Resight
-	(*Sighting)(nil),         // 6: boreal.ledger.Sighting
-	(*Order)(nil),            // 7: boreal.ledger.Order
-	(*Missing)(nil),          // 8: boreal.ledger.Missing
-	(*Bounds)(nil),           // 9: boreal.ledger.Bounds
-	(*Advice)(nil),           // 10: boreal.ledger.Advice
-	(*Event)(nil),            // 11: boreal.ledger.Event
-	(*Pass)(nil),             // 12: boreal.ledger.Pass
-	(*msg.Point)(nil),        // 13: boreal.Point
-	(msg.State)(0),           // 14: boreal.State
-	(msg.Reason)(0),          // 15: boreal.Reason
-	(*msg.Stretch)(nil),      // 16: boreal.Stretch
-	(*Awaited)(nil),          // 17: boreal.ledger.Awaited
-	(*msg.Data)(nil),         // 18: boreal.Data
+	(Request_Source)(0),      // 1: boreal.ledger.Request.Source
+	(Event_Kind)(0),          // 2: boreal.ledger.Event.Kind
+	(*Request)(nil),          // 3: boreal.ledger.Request
+	(*Image)(nil),            // 4: boreal.ledger.Image
+	(*Submit)(nil),           // 5: boreal.ledger.Submit
+	(*Resight)(nil),          // 6: boreal.ledger.Resight
+	(*Sighting)(nil),         // 7: boreal.ledger.Sighting
+	(*Order)(nil),            // 8: boreal.ledger.Order
+	(*Missing)(nil),          // 9: boreal.ledger.Missing
+	(*Bounds)(nil),           // 10: boreal.ledger.Bounds
+	(*Advice)(nil),           // 11: boreal.ledger.Advice
+	(*Event)(nil),            // 12: boreal.ledger.Event
+	(*Pass)(nil),             // 13: boreal.ledger.Pass
+	(*msg.Point)(nil),        // 14: boreal.Point
+	(msg.State)(0),           // 15: boreal.State
+	(msg.Reason)(0),          // 16: boreal.Reason
+	(*msg.Stretch)(nil),      // 17: boreal.Stretch
+	(*Awaited)(nil),          // 18: boreal.ledger.Awaited
+	(*msg.Data)(nil),         // 19: boreal.Data
 }
 var file_internal_rules_ledger_order_proto_depIdxs = []int32{
-	13, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
+	14, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
 	0,  // 1: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	3,  // 2: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
-	2,  // 3: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	6,  // 4: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 5: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	2,  // 6: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	14, // 7: boreal.ledger.Order.state:type_name -> boreal.State
-	15, // 8: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	16, // 9: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	11, // 10: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	15, // 11: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
-	10, // 12: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	6,  // 13: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	17, // 14: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
-	18, // 15: boreal.ledger.Order.data:type_name -> boreal.Data
-	9,  // 16: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
-	8,  // 17: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	15, // 18: boreal.ledger.Order.lack:type_name -> boreal.Reason
-	1,  // 19: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	14, // 20: boreal.ledger.Event.state:type_name -> boreal.State
-	12, // 21: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	4,  // 2: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
+	1,  // 3: boreal.ledger.Request.energy_source:type_name -> boreal.ledger.Request.Source
+	1,  // 4: boreal.ledger.Request.storage_source:type_name -> boreal.ledger.Request.Source
+	3,  // 5: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	7,  // 6: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	7,  // 7: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	3,  // 8: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	15, // 9: boreal.ledger.Order.state:type_name -> boreal.State
+	16, // 10: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	17, // 11: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	12, // 12: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	16, // 13: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
+	11, // 14: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	7,  // 15: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	18, // 16: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
+	19, // 17: boreal.ledger.Order.data:type_name -> boreal.Data
+	10, // 18: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
+	9,  // 19: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
+	16, // 20: boreal.ledger.Order.lack:type_name -> boreal.Reason
+	2,  // 21: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	15, // 22: boreal.ledger.Event.state:type_name -> boreal.State
+	13, // 23: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }
@@ -1374,7 +1450,7 @@ func file_internal_rules_ledger_order_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_order_proto_rawDesc), len(file_internal_rules_ledger_order_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,

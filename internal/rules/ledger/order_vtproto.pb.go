@@ -51,6 +51,20 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StorageSource != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageSource))
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.EnergySource != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnergySource))
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Image != nil {
 		size, err := m.Image.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1125,6 +1139,12 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Image.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EnergySource != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EnergySource))
+	}
+	if m.StorageSource != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StorageSource))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1833,6 +1853,44 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnergySource", wireType)
+			}
+			m.EnergySource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnergySource |= Request_Source(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageSource", wireType)
+			}
+			m.StorageSource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StorageSource |= Request_Source(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
