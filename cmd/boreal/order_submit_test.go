@@ -82,6 +82,11 @@ func TestAnOrderThatWasSavedLateCanBeRetriedAndIsNeverToldToChooseANewID(t *test
 		if output, ok := submit("--not-before 3h --not-after 8h --id " + id); ok {
 			t.Errorf("another time passed for a retry: %s", output)
 		}
+		for _, kept := range []string{"--not-before 2027-01-01T02:00", "--not-after 2027-01-01T08:00"} {
+			if output, ok := submit(kept + " --id " + id); ok {
+				t.Errorf("a command with only %s passed for a retry: %s", kept, output)
+			}
+		}
 	}
 }
 
