@@ -39,7 +39,7 @@ type watchFilter struct {
 }
 
 func (f watchFilter) matches(o *ledger.Order) bool {
-	return (f.id == "" || f.id == o.Request.Id) && (f.satellite.matches(int(o.Satellite)) || o.QueuedOn != nil && f.satellite.matches(int(*o.QueuedOn)))
+	return (f.id == "" || f.id == o.Request.Id) && (f.satellite.matches(o.ListedOn()) || o.QueuedOn != nil && f.satellite.matches(int(*o.QueuedOn)))
 }
 
 func (s *server) parseWatchFilter(ctx context.Context, query url.Values) (f watchFilter, _ error) {

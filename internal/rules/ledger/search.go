@@ -38,7 +38,15 @@ func glanceAt(o *Order, horizonS int64) glance {
 	if o.Start == 0 {
 		span = o.asked(horizonS)
 	}
-	return glance{o.Filed(), int(o.Satellite), o.State, span, o}
+	return glance{o.Filed(), o.ListedOn(), o.State, span, o}
+}
+
+// ListedOn returns the satellite that an order was given, or else the one that it named, or -1.
+func (o *Order) ListedOn() int {
+	if o.Satellite < 0 && o.Request.OnSatellite {
+		return int(o.Request.Satellite)
+	}
+	return int(o.Satellite)
 }
 
 // maxFiledS bounds the days under which one order is filed, however far the time leaps while it waits.
@@ -94,9 +102,9 @@ func peek(serial uint64, stored []byte) glance {
 	return g
 }
 
-// mayMatch is matches without the time.
+// mayMatch is matches without the time. An order that was given no satellite must be read, since it may have named one.
 func (s Search) mayMatch(g glance) bool {
-	return (s.Satellite == nil || *s.Satellite == g.satellite) && (s.States == nil || slices.Contains(s.States, g.state))
+	return (s.Satellite == nil || *s.Satellite == g.satellite || g.satellite < 0 && g.order == nil) && (s.States == nil || slices.Contains(s.States, g.state))
 }
 
 func (s Search) matches(g glance) bool {
@@ -125,7 +133,9 @@ func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
 			case !s.matches(g):
 				g.order = nil
 			case g.order == nil:
-				g.order = a.stored(endedPrefix, g.serial) // nil if it has been swept
+				if o := a.stored(endedPrefix, g.serial); o != nil && s.mayMatch(glanceAt(o, s.HorizonS)) { // it may have been swept
+					g.order = o
+				}
 			}
 			if !yield(g.serial, g.order) {
 				return
