@@ -32,6 +32,7 @@ type thinHost struct {
 	*memnet.Network
 	byteNs  atomic.Int64
 	node    *node.Node
+	clock   *clock.Clock
 	handler http.Handler
 }
 
@@ -70,12 +71,12 @@ func succeed(t *testing.T, err error) {
 	}
 }
 
-// startThree runs a nation of three replicas, with one station and one satellite, in virtual time.
+// startThree runs a nation of three replicas, with one station and one imager, in virtual time.
 func startThree(t *testing.T) (leader, follower *thinHost) {
 	c, keys, err := charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 1, Satellites: 1})
 	succeed(t, err)
 	network, still := new(memnet.Network), clock.Fixed(clock.Setting{Mission: c.Start})
-	c.Stations[0].Address = network.Address()
+	c.Stations[0].Address, c.Satellites[0].Kind = network.Address(), charter.Imaging
 	for i := range c.Nations[0].Replicas {
 		c.Nations[0].Replicas[i].Address = network.Address()
 	}
@@ -87,7 +88,7 @@ func startThree(t *testing.T) (leader, follower *thinHost) {
 	runUntilEnd(t, func(ctx context.Context) error { return keeper.Run(ctx, listener) })
 	var hosts []*thinHost
 	for i, key := range keys.Replicas[0] {
-		h, dir, quiet := &thinHost{Network: network}, t.TempDir(), slog.New(slog.DiscardHandler)
+		h, dir, quiet := &thinHost{Network: network, clock: still}, t.TempDir(), slog.New(slog.DiscardHandler)
 		succeed(t, replica.Found(dir))
 		h.node, err = node.Open(node.Config{Charter: c, Replica: i, Key: key, NationKey: keys.Nations[0], Dir: dir, Network: h, Clock: still, Log: quiet})
 		succeed(t, err)

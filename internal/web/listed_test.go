@@ -8,7 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // watchWhile returns what a watch sends while something happens, and for two seconds after.
@@ -44,5 +50,31 @@ func TestARefusalIsListedUnderTheSatelliteThatItNamed(t *testing.T) {
 				t.Errorf("%s has %s", where, text)
 			}
 		}
+	})
+}
+
+func TestAWatchOfOneOrderTellsWhatComesWithTimeAlone(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		leader, _ := startThree(t)
+		var order client.Order
+		succeed(t, json.Unmarshal([]byte(leader.post(t, "/v1/orders", client.Request{ID: "a", Satellite: new(0), DurationS: 4})), &order))
+		leader.clock.Set(clock.Setting{Mission: leader.node.Charter().Start, Wall: time.Now(), Speed: 600})
+		start := order.Window.Start.Unix()
+		expect := func(afterS int64, word string) {
+			sent := leader.watchWhile(t, "id=a&data=true", func() { succeed(t, leader.clock.SleepUntil(t.Context(), start+afterS)) })
+			if first, rest, _ := strings.Cut(sent, "\n\n"); strings.Contains(first, word) || strings.Count(rest, word) != 1 {
+				t.Errorf("the watch should send %s once, as news, and sent %s", word, strings.ReplaceAll(sent, ": alive\n\n", ""))
+			}
+		}
+		expect(overdueAfterS, `"overdue"`)
+
+		receipt := &msg.Receipt{
+			Order: order.Serial, Mandate: order.Mandate, State: msg.State_EXECUTED, At: start, Start: start, AheadS: start - leader.node.Charter().Start.Unix(),
+			Data: &msg.Data{Fate: msg.Data_ABOARD},
+		}
+		report := &msg.Report{Boot: 1, Receipts: []*msg.Receipt{receipt}}
+		_, err := leader.node.Do(t.Context(), &ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: report}}})
+		succeed(t, err)
+		expect(leader.node.Charter().Satellites[0].RetentionS, `"no_news"`)
 	})
 }

@@ -42,6 +42,20 @@ func (f watchFilter) matches(o *ledger.Order) bool {
 	return (f.id == "" || f.id == o.Request.Id) && (f.satellite.matches(o.ListedOn()) || o.QueuedOn != nil && f.satellite.matches(int(*o.QueuedOn)))
 }
 
+// A derivedState is the part of an order's view that can change while its record doesn't.
+type derivedState struct {
+	overdue, satelliteSilent bool
+	data                     client.DataState
+}
+
+func (f watchFilter) derivedState(view client.Order) derivedState {
+	state := derivedState{overdue: view.Overdue, satelliteSilent: view.SatelliteSilent}
+	if f.data && view.Data != nil {
+		state.data = view.Data.State
+	}
+	return state
+}
+
 func (s *server) parseWatchFilter(ctx context.Context, query url.Values) (f watchFilter, _ error) {
 	for name, values := range query {
 		switch name {
@@ -84,12 +98,19 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 	out := stream{w}
 	beat := time.NewTicker(heartbeat)
 	defer beat.Stop()
+	var followed *ledger.Order // the last that a watch of one order has sent
+	var told derivedState
+	view := func(o *ledger.Order) client.Order { return s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())) }
 	for open := true; open; {
 		for _, o := range orders {
 			if !filter.matches(o) {
 				continue
 			}
-			data, _ := json.Marshal(s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())), leniently)
+			shown := view(o)
+			if filter.id != "" {
+				followed, told = o, filter.derivedState(shown)
+			}
+			data, _ := json.Marshal(shown, leniently)
 			fmt.Fprintf(out, "event: order\ndata: %s\n\n", data)
 		}
 		if http.NewResponseController(w).Flush() != nil {
@@ -98,7 +119,9 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 		select {
 		case orders, open = <-changes:
 		case <-beat.C:
-			orders = nil
+			if orders = nil; followed != nil && filter.derivedState(view(followed)) != told {
+				orders = []*ledger.Order{followed}
+			}
 			fmt.Fprint(out, ": alive\n\n")
 		}
 		// A replica that has lost touch or fallen behind would show a nation in which nothing happens, and no token is revoked.
