@@ -123,5 +123,5 @@ func (c *Client) Orbits(ctx context.Context) ([]Orbit, error) {
 // LoadOrbits gives the nation fresh elements. A file that can't be read is an error, and changes
 // nothing. Otherwise each satellite's elements are taken or refused by themselves.
 func (c *Client) LoadOrbits(ctx context.Context, file OrbitFile) (OrbitResults, error) {
-	return fetch[OrbitResults](ctx, c, call{method: http.MethodPost, path: "/v1/orbits", body: file, bulk: true})
+	return fetch[OrbitResults](ctx, c, call{method: http.MethodPost, path: "/v1/orbits", body: file, bulk: true, upload: true})
 }

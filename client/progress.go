@@ -69,15 +69,15 @@ func (b notedBody) Read(into []byte) (int, error) {
 }
 
 // stillMoving returns how much longer a call should make no new attempt because one is moving, or 0.
-// On a thin link a copy would take half of it, and then neither might arrive in time. Once
-// the call has seen an attempt break off, it leaves even one that crawls alone.
-func stillMoving(tries []try, patience time.Duration, brokeOff bool) (wait time.Duration) {
+// On a thin link a copy would take half of it, and then neither might arrive in time. An upload,
+// or a call that has seen an attempt break off, leaves even one that crawls alone.
+func stillMoving(tries []try, patience time.Duration, mayCrawl bool) (wait time.Duration) {
 	for _, t := range tries {
 		if t.progress == nil {
 			continue
 		}
 		age, moved := time.Since(t.began), time.Duration(t.moved.Load())
-		if moved > 0 && (age < crawlAfter || brokeOff) {
+		if moved > 0 && (age < crawlAfter || mayCrawl) {
 			wait = max(wait, moved+patience-age)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// A thinLink is shared by all attempts. Like a replica, it waits 10 s for a body and 30 s for an answer.
+// A thinLink is shared by all attempts. Like a replica, it waits 10 s for a body other than orbits, and 30 s for an answer.
 type thinLink struct {
 	up, down   time.Duration // what a request and its answer take alone
 	pausedAt   time.Duration // replica 0 stops so far into a body, if this is set
@@ -49,7 +49,7 @@ func (l *thinLink) RoundTrip(r *http.Request) (*http.Response, error) {
 			<-ctx.Done()
 		}
 		part, err := l.carry(ctx)
-		if up -= part; err != nil || time.Since(reading) > 10*time.Second {
+		if up -= part; err != nil || time.Since(reading) > 10*time.Second && r.URL.Path != "/v1/orbits" {
 			return nil, cmp.Or(err, io.ErrUnexpectedEOF)
 		}
 		if r.Header.Get(ProgressHeader) != "" && time.Since(reading) >= l.lag {
@@ -183,5 +183,18 @@ func TestACallerInAHurryLeavesAReplicaThatCrawls(t *testing.T) {
 		if err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestALongUploadIsSentOnceAndNotCutShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, link := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2"), &thinLink{up: 3 * time.Minute}
+		c.transport.RegisterProtocol("http", link)
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+		defer cancel()
+		if _, err := c.LoadOrbits(ctx, OrbitFile{Text: strings.Repeat("1", 1<<20)}); err != nil || link.all.Load() != 1 {
+			t.Errorf("%v after %d attempts", err, link.all.Load())
+		}
+		time.Sleep(2 * lingerFor)
 	})
 }

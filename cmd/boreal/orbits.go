@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"strings"
 
@@ -55,6 +57,11 @@ It fails if any satellite's elements are refused. The others' are loaded even so
 		}
 		d.patience.Reset(d.timeout)
 		d.findReplica(ctx)
+		// A replica sends interim answers while the file is arriving, and that time is no failure to reach it.
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			d.patience.Reset(d.timeout)
+			return nil
+		}})
 		answer, err := d.LoadOrbits(ctx, client.OrbitFile{Text: string(text), Force: *force})
 		if client.CodeOf(err) == client.CodeInvalid {
 			return fmt.Errorf("%s: %s", args[0], strings.Replace(err.Error(), "text: ", "", 1))

@@ -20,7 +20,7 @@ const orbitsAtOnce = 512
 func (s *server) mountOrbits(r *router) {
 	serve(r, route{pattern: "GET /v1/orbits", id: "list-orbits", role: client.Read, gate: s.listGate, tag: "fleet",
 		summary: "List each satellite's pilot, and the age of its elements"}, s.listOrbits)
-	serve(r, route{pattern: "POST /v1/orbits", id: "load-orbits", role: client.Administer, gate: s.orbitsGate, maxBodyBytes: 2 * orbit.MaxFileBytes, tag: "fleet",
+	serve(r, route{pattern: "POST /v1/orbits", id: "load-orbits", role: client.Administer, gate: s.orbitsGate, maxBodyBytes: 2 * orbit.MaxFileBytes, hasOwnDeadline: true, tag: "fleet",
 		summary: "Load fresh elements", details: "Those of satellites that this nation pilots go to every nation, and the rest are for its own use. " +
 			"Contacts follow the new orbits. Granted windows stay, and orders that can no longer run end as new_orbit."}, s.loadOrbits)
 }

@@ -127,6 +127,9 @@ func serve[In, Out any](r *router, to route, handle func(context.Context, *In) (
 	if _, hasBody := reflect.TypeFor[In]().FieldByName("Body"); !hasBody && op.Method != http.MethodGet {
 		op.Middlewares = huma.Middlewares{refuseFields}
 	}
+	if to.maxBodyBytes > maxChangeBytes {
+		op.BodyReadTimeout, op.Middlewares = -1, huma.Middlewares{takeUpload}
+	}
 	if op.Method != http.MethodGet && !to.namesVersion {
 		op.Parameters, op.Middlewares = []*huma.Param{writeIDParameter}, append(op.Middlewares, readWriteID)
 	}

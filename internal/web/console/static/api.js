@@ -26,7 +26,7 @@ async function call(path, options) {
   let response, body;
   try {
     response = await fetch(`/v1/${path}`, {
-      ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000),
+      ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000 + Math.floor((options?.body?.length ?? 0) / 4)), // a file may go at 4 kB/s
       headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json', 'Boreal-Time': Math.floor(Date.now() / 1000), ...write },
     });
     body = await response.json();
