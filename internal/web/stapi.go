@@ -275,13 +275,14 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	listing := ledger.Listing{Backward: true}
-	if wrong := query.place(&listing.From); wrong != nil {
+	search := ledger.Search{Backward: true}
+	if wrong := query.placeAmongOrders(&search); wrong != nil {
 		return nil, wrong
 	}
 	var page client.Page[client.Order]
 	page.Incomplete, err = s.markingDoubt(c.Context(), s.browseOrders, func(archive ledger.Archive) error {
-		orders, next := withTargets(archive.Orders(listing), query.Limit)
+		search.Began = cmp.Or(search.Began, ledger.ReadTotals(archive.Reader).GetOrders())
+		orders, next := withTargets(archive.Search(search), search.Began, query.Limit)
 		for _, o := range orders {
 			page.Items = append(page.Items, s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())))
 		}
@@ -292,13 +293,14 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 }
 
 // withTargets picks one page of orders. It may be short, but is empty only at the end.
-func withTargets(all iter.Seq[*ledger.Order], limit int) (page []*ledger.Order, next string) {
+func withTargets(all iter.Seq2[uint64, *ledger.Order], began uint64, limit int) (page []*ledger.Order, next string) {
 	looks := 0
-	for o := range all {
-		if looks++; looks > maxLooks && len(page) > 0 || o.Request.Target != nil && len(page) == limit {
-			return page, cursorAt(o.Filed())
+	for place, o := range all {
+		aimed := o.GetRequest().GetTarget() != nil
+		if looks++; looks > maxLooks && len(page) > 0 || aimed && len(page) == limit {
+			return page, cursorAt(place, began)
 		}
-		if o.Request.Target != nil {
+		if aimed {
 			page = append(page, o)
 		}
 	}

@@ -24,14 +24,14 @@ func TestSTAPIsLinksLeadThroughAProxy(t *testing.T) {
 
 func TestAPageOfSTAPIsOrdersIsEmptyOnlyAtTheEnd(t *testing.T) {
 	plain, aimed := &ledger.Order{Request: new(ledger.Request)}, &ledger.Order{Request: &ledger.Request{Target: new(msg.Point)}}
-	page, next := withTargets(func(yield func(*ledger.Order) bool) {
+	page, next := withTargets(func(yield func(uint64, *ledger.Order) bool) {
 		for range 2 * maxLooks {
-			if !yield(plain) {
+			if !yield(1, plain) {
 				return
 			}
 		}
-		_ = yield(aimed) && yield(plain)
-	}, 10)
+		_ = yield(1, aimed) && yield(1, plain)
+	}, 1, 10)
 	if len(page) != 1 || next == "" {
 		t.Errorf("the page has %d orders, and the cursor %q", len(page), next)
 	}

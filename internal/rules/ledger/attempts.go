@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -79,9 +80,24 @@ func (l *Ledger) newOrder(r *Request) *Order {
 			r.EnergySource, r.StorageSource = max(r.EnergySource, first.EnergySource), max(r.StorageSource, first.StorageSource)
 			l.forget(earlier)
 			l.store.Delete(key(stragglerPrefix, earlier.Serial))
+			l.store.Set(key(retriedPrefix, l.totals.Orders+1), binary.AppendUvarint(nil, earlier.Filed()))
 		}
 	}
 	l.totals.Orders++
 	l.store.Set(nameKey(idPrefix, r.Id), binary.AppendUvarint(nil, l.totals.Orders))
 	return &Order{Serial: l.totals.Orders, Request: r}
+}
+
+// placesSince maps the serial of each order that has been tried again since some serial to the number that it had then, or first.
+func (a Archive) placesSince(serial uint64) map[uint64]uint64 {
+	if serial == 0 {
+		return nil
+	}
+	places := map[uint64]uint64{}
+	for k, value := range scan(a.Reader, retriedPrefix, serial+1) {
+		refusal, _ := binary.Uvarint(value)
+		places[keyNumber(k, 0)] = cmp.Or(places[refusal], refusal)
+		delete(places, refusal)
+	}
+	return places
 }

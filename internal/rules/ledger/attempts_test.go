@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
@@ -22,5 +24,42 @@ func TestALateCopyIsTheSameOrderThoughTheNextAttemptSpelledItsDefaultsOut(t *tes
 	late := w.do(0, admitting(&ledger.Request{Id: "a", DurationS: 1, EnergyJ: energyJ + 50, EnergySource: ledger.Request_DEFAULT}, false))
 	if late.Order.GetRequest().GetAttempt() != 1 {
 		t.Errorf("once the default had risen, a copy of the first attempt got %v", late)
+	}
+}
+
+func TestAPagedListHasEachOrderOnceThoughSomeAreTriedAgain(t *testing.T) {
+	for seed := range uint64(20) {
+		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 0))
+		ids, attempts := []string{"a", "b", "c", "d", "e"}, map[string]uint32{}
+		try := func(id string) {
+			w.refuseForNow(&ledger.Request{Id: id, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1, Attempt: attempts[id]})
+			attempts[id]++
+		}
+		for _, id := range ids {
+			try(id)
+		}
+		var listed []string
+		search := ledger.Search{Backward: seed%2 == 0, Began: uint64(len(ids))}
+		for more := true; more; { // pages of one
+			onPage := 0
+			more = false
+			for place, o := range w.archive(0).Search(search) {
+				if more = onPage == 1 && len(listed) < 20; more {
+					search.From = place
+					break
+				} else if o != nil {
+					listed, onPage = append(listed, o.Request.Id), onPage+1
+				}
+			}
+			for range random.IntN(4) {
+				try(ids[random.IntN(len(ids))])
+			}
+		}
+		if search.Backward {
+			slices.Reverse(listed)
+		}
+		if !slices.Equal(listed, ids) {
+			t.Errorf("seed %d: the pages have %v", seed, listed)
+		}
 	}
 }

@@ -30,6 +30,7 @@ const (
 	earmarkPrefix        = '1' // borrower: Earmarked
 	epochPrefix          = '2' // nothing: the WordID that the nation's words begin from
 	writtenPrefix        = '!' // 0, a write's id: Written. The Settled time at which it ended, its id: nothing
+	retriedPrefix        = '$' // serial: the number of the refusal whose place that attempt took
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
 	rulingPrefix         = 'c' // record: Certificate

@@ -67,12 +67,15 @@ func (l *Ledger) forget(o *Order) {
 	}
 }
 
-// forgetDays deletes what is past retention of the gifts and the audit trail.
+// forgetDays deletes what is past retention of the gifts, the index of attempts and the audit trail.
 func (l *Ledger) forgetDays(keptFrom int64) {
 	for k, value := range scan(l.store, giftPrefix) {
 		if (decode(value, new(Gift)).Give.Hour+1)*escrow.HourS <= keptFrom {
 			l.store.Delete(k) // its hour has passed, so a late retry can't give again
 		}
+	}
+	for k := range l.store.Scan(key(retriedPrefix), key(retriedPrefix, l.totals.SweptThrough+1)) {
+		l.store.Delete(k)
 	}
 	young := func(act *Act) bool { return l.noLaterThan(act.At) >= min(keptFrom, l.Settled()-actRetentionS) }
 	var lastOld uint64

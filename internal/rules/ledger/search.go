@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -22,6 +24,9 @@ type Search struct {
 	// must overlap the range that was asked for.
 	During   *escrow.Run
 	HorizonS int64 // the charter's
+	// Began, if it is set, is the newest serial at a list's first page. An order that has been tried again since then keeps
+	// its place in the list, though it has a new serial. Otherwise it would be on two pages, or on none.
+	Began uint64
 }
 
 // A glance is what a search needs to know of an order.
@@ -124,13 +129,14 @@ func (l *Ledger) file(o *Order) {
 	}
 }
 
-// Search yields the serial of each order that it looks at, in order, so that the
+// Search yields the place of each order that it looks at, in order, so that the
 // caller can bound the work. The order comes too if it matches, and otherwise nil.
 func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
 	return func(yield func(uint64, *Order) bool) {
-		for g := range store.Merge(a.sources(s), s.Backward, func(g glance) uint64 { return g.serial }) {
+		places := a.placesSince(s.Began)
+		for g := range store.Merge(append(a.sources(s), a.inPlaces(places, s)...), s.Backward, func(g glance) uint64 { return g.serial }) {
 			switch {
-			case !s.matches(g):
+			case !s.matches(g) || places[g.serial] != 0:
 				g.order = nil
 			case g.order == nil:
 				if o := a.stored(endedPrefix, g.serial); o != nil && s.mayMatch(glanceAt(o, s.HorizonS)) { // it may have been swept
@@ -173,6 +179,31 @@ func (a Archive) sources(s Search) (sources []iter.Seq[glance]) {
 		}
 	}
 	return sources
+}
+
+// inPlaces returns one more source, if some orders are to be listed in other places than under their serials.
+func (a Archive) inPlaces(places map[uint64]uint64, s Search) []iter.Seq[glance] {
+	if len(places) == 0 {
+		return nil
+	}
+	serials := slices.SortedFunc(maps.Keys(places), func(a, b uint64) int { return cmp.Compare(places[a], places[b]) })
+	if s.Backward {
+		slices.Reverse(serials)
+	}
+	return []iter.Seq[glance]{func(yield func(glance) bool) {
+		for _, serial := range serials {
+			place := places[serial]
+			if passed := s.From != 0 && place != s.From && place > s.From == s.Backward; passed {
+				continue
+			}
+			if o := a.Order(serial); o != nil {
+				g := glanceAt(o, s.HorizonS)
+				if g.serial = place; !yield(g) {
+					return
+				}
+			}
+		}
+	}}
 }
 
 // nextDay returns the first day from the given one that has any ended orders.
