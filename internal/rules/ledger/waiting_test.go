@@ -88,3 +88,16 @@ func TestARefusalAnswersEveryAttemptThatWaitedForIt(t *testing.T) {
 	}
 	w.compareTwins()
 }
+
+func TestACopyOfAWaitingOrderLetsNoLaterOneOfItsBatchOvertake(t *testing.T) {
+	w := newWorld(t)
+	short := func(id string) *ledger.Request {
+		return &ledger.Request{Id: id, DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1}
+	}
+	b := w.do(0, admitting(short("b"), false))
+	batch := w.apply(0, admitting(short("a"), false), admitting(short("b"), true), admitting(&ledger.Request{Id: "c", DurationS: 1}, true))
+	w.apply(0, deciding(&ledger.Decide{Turn: b.Waits}), deciding(&ledger.Decide{Turn: batch[2].Waits}))
+	if c := w.archive(0).Find("c"); c != nil || batch[0].Waits == 0 || batch[1].Waits != b.Waits || !errors.Is(batch[2].Err, ledger.ErrUndecided) {
+		t.Errorf("the batch got %v, and while its first order waits, its last is %v", batch, c)
+	}
+}
