@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
@@ -99,5 +100,29 @@ func TestACopyOfAWaitingOrderLetsNoLaterOneOfItsBatchOvertake(t *testing.T) {
 	w.apply(0, deciding(&ledger.Decide{Turn: b.Waits}), deciding(&ledger.Decide{Turn: batch[2].Waits}))
 	if c := w.archive(0).Find("c"); c != nil || batch[0].Waits == 0 || batch[1].Waits != b.Waits || !errors.Is(batch[2].Err, ledger.ErrUndecided) {
 		t.Errorf("the batch got %v, and while its first order waits, its last is %v", batch, c)
+	}
+}
+
+func TestATokenThatFillsTheWaitlistShutsNoOtherOut(t *testing.T) {
+	w := newWorld(t)
+	sent := 0
+	send := func(token string, orders int) (last ledger.Result) {
+		batch := &ledger.Batch{Now: w.now}
+		for range orders {
+			sent++
+			command := admitting(&ledger.Request{Id: fmt.Sprint(sent), DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1}, false)
+			command.By = token
+			batch.Commands = append(batch.Commands, command)
+		}
+		return w.commit(0, batch)[orders-1]
+	}
+	if last := send("greedy", 17_000); !errors.Is(last.Err, ledger.ErrTooManyWaiting) {
+		t.Fatalf("the flood's last order got %v", last)
+	}
+	if last := send("modest", 10); last.Waits == 0 {
+		t.Errorf("the other token's order got %v", last)
+	}
+	if last := send("greedy", 1); !errors.Is(last.Err, ledger.ErrTooManyWaiting) {
+		t.Errorf("the flood went on: %v", last)
 	}
 }
