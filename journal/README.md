@@ -369,10 +369,12 @@ One file for each that was fixed or tried. [The README](../README.md#known-issue
 - [Bug 380](bugs/bug-380-a-deed-that-only-a-third-nation-has.md): a deed that counted stayed pending at its giver.
 - [Bug 381](bugs/bug-381-a-late-timetable-in-the-simulator.md): the simulator repeated an old timetable.
 - [Bug 382](bugs/bug-382-safe-mode-without-a-restart.md): new mandates put a satellite back into safe mode.
+- [Bug 421](bugs/bug-421-a-ruling-took-no-room.md): the auditor gave a ruling no room on the uplink.
 - [Bug 514](bugs/bug-514-a-flush-on-board-cost-windows.md): a slow disk on board cost windows and receipts.
 - [Bug 517](bugs/bug-517-direct-too-soon.md): the status said `direct` too soon.
 - [Bug 520](bugs/bug-520-work-in-a-blackout.md): a satellite worked in a blackout.
 - [Bug 525](bugs/bug-525-data-that-nobody-received.md): data counted as down too soon.
+- [Bug 550](bugs/bug-550-four-tests-that-failed-in-ci.md): four tests that failed in CI, and three that failed once.
 - [Bug 553](bugs/bug-553-checks-that-were-weakened.md): checks had been weakened.
 - [Bug 600](bugs/bug-600-a-lost-best-angle.md): a short silence cost a desk its best angle. See also [links on a full machine](steady-tests.md).
 - [Bug 283](bugs/bug-283-a-lost-attempt.md): an old ledger said that a retryable refusal never ran, though its next attempt had.

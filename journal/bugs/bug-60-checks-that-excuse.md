@@ -64,3 +64,6 @@ An order that ended `no_key` was not judged at all. It now needs a vote for a ne
 
 ## Review of the check of `no_key`
 The planted `no_key` goes uncaught without the check. By reading, a nation lacks a key only after a grant, and drills and the simulator record each vote before they send it. 300 seeds blamed no honest run.
+
+## The tenth is now counted
+Each grant that the tenth lets pass is reported under `excused`. [Bug 514](bug-514-a-flush-on-board-cost-windows.md) removed one cause of those. The tenth stays until full-size drills show what others there are.

@@ -16,6 +16,9 @@ import (
 // A record doesn't say what was within reach, so the audit excuses that whenever such a giver had a command of that hour on board.
 const bugRolledBack = 60
 
+// Nor does a record show a busy host, for which grantsRun allows.
+const bugBusyHost = 60
+
 // An Excused is the violations of one check that are put down to one of the README's known issues.
 type Excused struct {
 	Bug     int    `json:"bug"`

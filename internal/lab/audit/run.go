@@ -29,9 +29,12 @@ func grantsRun(e *evidence, f *Finding) {
 		}
 	}
 	for nation, lost := range lost {
-		if len(lost) > max(2, due[nation]/10) {
-			for _, s := range lost {
-				f.violate("%v did not run, with no fault in its way; that befell %d of its nation's %d such grants", e.tell(s), len(lost), due[nation])
+		const notRun = "%v did not run, with no fault in its way; that befell %d of its nation's %d such grants"
+		for _, s := range lost {
+			if len(lost) > max(2, due[nation]/10) {
+				f.violate(notRun, e.tell(s), len(lost), due[nation])
+			} else {
+				f.excuse(bugBusyHost, notRun, e.tell(s), len(lost), due[nation])
 			}
 		}
 	}

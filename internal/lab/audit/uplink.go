@@ -30,7 +30,7 @@ func (e *evidence) mostUplinkBytes(lane *laneUse, from int64, at time.Duration) 
 	bytes, counted := envelopeBytes+commandBytes, map[*hour]bool{}
 	for _, c := range e.Certificates {
 		if c.Holder == lane.nation && c.Seen <= at && covers(c.Motion, lane.satellite) {
-			bytes += len(c.Voters) * voteBytes
+			bytes += max(len(c.Voters), len(c.Signers)) * voteBytes // a ruling in the sequence has signatures in place of votes
 		}
 	}
 	for _, s := range lane.grants {
