@@ -33,7 +33,7 @@ func grantsRun(e *evidence, f *Finding) {
 		for _, s := range lost {
 			if len(lost) > max(2, due[nation]/10) {
 				f.violate(notRun, e.tell(s), len(lost), due[nation])
-			} else {
+			} else if !e.tainted(s) { // another check reports those
 				f.excuse(bugBusyHost, notRun, e.tell(s), len(lost), due[nation])
 			}
 		}
