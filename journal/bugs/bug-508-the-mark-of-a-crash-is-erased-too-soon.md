@@ -14,4 +14,4 @@ It renames the message to `crash.unchecked`, which counts as a crash for as long
 An only replica whose scrub fails now stays down until it is restored.
 
 ## Test
-The test of `WatchCrashes` in `store/disk/manifest_test.go` had required the second start to forget. It now requires it to remember.
+`TestOnlyAStoresCrashIsBlamedOnIt` had required the second start to forget. It now requires it to remember.

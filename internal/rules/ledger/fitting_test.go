@@ -18,11 +18,12 @@ func (w *world) fitAdded(n int) {
 	w.meet(0, n)
 }
 
-func (w *world) expectOnAdded(when string, withinS int64, reason msg.Reason, pending ...int32) {
+func (w *world) expectOnAdded(when string, withinS int64, reason msg.Reason, pending ...int32) *ledger.Missing {
 	no := w.nations[0].Explain(&ledger.Request{Id: "a", Satellite: w.firstAdded(), NotAfter: w.now + withinS, DurationS: 5}, nil, nil)
 	if no.Reason != reason || !slices.Equal(no.Missing.GetTimetables(), pending) {
 		w.t.Fatalf("%s: %+v", when, no)
 	}
+	return no.Missing
 }
 
 func justAdded(t *testing.T) *world {
@@ -48,7 +49,10 @@ func TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite(t *testing.T) {
 	w.fitAdded(1)
 	founders := w.nations[0].Earliest(0)
 	w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, OldStations: []int32{0, 1}}}})
-	w.expectOnAdded("before its upgrade", 2*hourS, msg.Reason_TIMETABLE_PENDING, 0, 1, 2, 3)
+	missing := w.expectOnAdded("before its upgrade", 2*hourS, msg.Reason_TIMETABLE_PENDING, 0, 1, 2, 3)
+	if !slices.Equal(missing.GetOldStations(), []int32{1}) {
+		t.Errorf("the refusal names stations %v as too old, want the one that has the contact", missing.GetOldStations())
+	}
 	if w.nations[0].Earliest(0) != founders {
 		t.Error("a founding satellite has lost a contact")
 	}

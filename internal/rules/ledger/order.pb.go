@@ -852,15 +852,16 @@ func (x *Order) GetDisplacedTo() uint64 {
 type Missing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stations      []int32                `protobuf:"varint,1,rep,packed,name=stations,proto3" json:"stations,omitempty"`
-	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`                     // that may hold quota which would do
-	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`               // lenders that hear too few of their witnesses
-	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`                 // nations that have yet to publish contacts for the order's range
-	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                // the search met a limit before its end
-	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                 // the nation's own, that have yet to clear the order's hours
-	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                    // the leader lacks the key of its mandate
-	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`               // that have yet to report the nation's new life
-	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"` // the log is so slow that the order's last cutoff is too close
-	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                     // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
+	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`                             // that may hold quota which would do
+	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // lenders that hear too few of their witnesses
+	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`                         // nations that have yet to publish contacts for the order's range
+	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                        // the search met a limit before its end
+	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                         // the nation's own, that have yet to clear the order's hours
+	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                            // the leader lacks the key of its mandate
+	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                       // that have yet to report the nation's new life
+	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"`         // the log is so slow that the order's last cutoff is too close
+	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                             // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
+	OldStations   []int32                `protobuf:"varint,1140,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"` // that must be upgraded to fly an added satellite. Their nations are in timetables
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +962,13 @@ func (x *Missing) GetSlowCommits() bool {
 func (x *Missing) GetHolders() []int32 {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *Missing) GetOldStations() []int32 {
+	if x != nil {
+		return x.OldStations
 	}
 	return nil
 }
@@ -1322,7 +1330,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\x10\n" +
 	"\x0e_off_nadir_degB\f\n" +
 	"\n" +
-	"_queued_on\"\xad\x02\n" +
+	"_queued_on\"\xd1\x02\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1337,7 +1345,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"satellites\x18\xfc\x02 \x03(\x05R\n" +
 	"satellites\x12\"\n" +
 	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\x12\x19\n" +
-	"\aholders\x18\xf4\x03 \x03(\x05R\aholders\"<\n" +
+	"\aholders\x18\xf4\x03 \x03(\x05R\aholders\x12\"\n" +
+	"\fold_stations\x18\xf4\b \x03(\x05R\voldStations\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\x8b\x01\n" +
