@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // Station 0's contact ends at :10, station 1's at :30 and station 2's at :50.
@@ -14,5 +15,20 @@ func TestAStationsBriefSilenceClosesNoLane(t *testing.T) {
 	w.silence(0)
 	if o := w.submit(0, &ledger.Request{Id: "sooner", NotAfter: held.Start, DurationS: 1}); o.Start == 0 {
 		t.Errorf("an order before the held one is %v: %v", o.State, o.Reason)
+	}
+}
+
+func TestAnOutageSpoilsOnlyOrdersThatNoStationIsLeftToCarry(t *testing.T) {
+	w := newWorld(t)
+	w.spreadNews()
+	order := w.order(0, &ledger.Request{NotBefore: w.start + 11*hourS, DurationS: 1, Acknowledge: ledger.Request_IN_TURN})
+	w.silence(0, 1, 2)
+	for n, want := range []bool{false, false, true} {
+		w.must(w.close(n, &ledger.Close{Kind: msg.Closures_OUTAGES, Subject: int32(n), End: w.start + 12*hourS}))
+		w.spreadNews()
+		w.tick(0)
+		if o := w.archive(0).Order(order.Serial); (o.Spoiled == msg.Reason_STATION_OUTAGE || o.Reason == msg.Reason_STATION_OUTAGE) != want {
+			t.Errorf("with %d of 3 stations closed, the order is %v", n+1, o)
+		}
 	}
 }

@@ -103,7 +103,7 @@ func (l *Ledger) nextChance(ln *lane) (next, calledOff int64) {
 		case c.End <= l.Now():
 		case l.closures.callOff(c):
 			calledOff = min(calledOff, c.Start)
-		case !l.Lost(c.Station) || l.brieflySilent(int32(c.Station)):
+		default: // a silent station too, which may be back by then
 			return c.Start, calledOff
 		}
 	}
