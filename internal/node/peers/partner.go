@@ -168,6 +168,19 @@ func (r *partner) NewStream(ctx context.Context, kind *grpc.StreamDesc, method s
 	return conn.NewStream(ctx, kind, method, options...)
 }
 
+// detourStreams keeps a partner's direct links free of streams. On a thin link, the answers to calls would wait behind a log's backlog.
+type detourStreams struct{ *partner }
+
+var errNoDetour = status.Error(codes.Unavailable, "the partner's leader is not being reached by a detour")
+
+func (r detourStreams) NewStream(ctx context.Context, kind *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	conn, _, _ := r.current()
+	if conn == nil || slices.Contains(r.peers.Replicas(r.nation), conn) {
+		return nil, errNoDetour
+	}
+	return conn.NewStream(ctx, kind, method, options...)
+}
+
 func (r *partner) current() (conn *grpc.ClientConn, calls context.Context, changed <-chan struct{}) {
 	r.peers.mu.Lock()
 	defer r.peers.mu.Unlock()

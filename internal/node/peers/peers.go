@@ -140,9 +140,10 @@ func (p *Peers) cutOff() bool {
 // is sent once. It fails if its route falls silent and another is found, or a later leader is. A stream fails at once if there is no route.
 func (p *Peers) Leader(nation int) grpc.ClientConnInterface { return p.nations[nation] }
 
-// Gauged is Leader, with the gauge of what arrives by detours.
+// Gauged is Leader for a caller with direct connections of its own, so its streams open only over a detour. It comes with
+// the gauge of what arrives by detours.
 func (p *Peers) Gauged(nation int) (grpc.ClientConnInterface, *wire.Inflow) {
-	return p.nations[nation], &p.nations[nation].inflow
+	return detourStreams{p.nations[nation]}, &p.nations[nation].inflow
 }
 
 // Replicas returns the direct connections to a partner's replicas, for calls that need no leader.

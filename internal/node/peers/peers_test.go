@@ -212,3 +212,19 @@ func TestAPartnerIsCarriedOnlyToALeader(t *testing.T) {
 		}
 	})
 }
+
+// A log's backlog on the direct link would hold up the answers to asks.
+func TestALogIsStreamedOnlyOverADetour(t *testing.T) {
+	simulate(t, 3, nil, func(r *rig) {
+		conn, _ := r.replicas[0][0].Gauged(1)
+		r.reachesLeader()
+		if _, err := wire.NewPartnerClient(conn).Follow(r.Context(), new(wire.Cursor)); status.Code(err) != codes.Unavailable {
+			r.Errorf("with a direct link, the stream got %v", err)
+		}
+		r.fault(r.Cut(between(0, 1), links.Silent))
+		r.watch(10 * time.Second)
+		if _, err := wire.NewPartnerClient(conn).Follow(r.Context(), new(wire.Cursor)); err != nil {
+			r.Errorf("with a detour, the stream got %v", err)
+		}
+	})
+}
