@@ -2,12 +2,15 @@ package node
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/lab/rostertest"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -57,6 +60,29 @@ func TestAReplicaThatIsMovedGivesWayToItsNewProcessThoughItStillRuns(t *testing.
 		}
 		if err := old.replica.Barrier(a.Context()); !errors.Is(err, replica.ErrNoLeader) {
 			a.Errorf("the old process is still of the group: %v", err)
+		}
+	})
+}
+
+// The replica has a change that was signed in an old file, and its partner has the true one.
+func TestNothingIsSignedOntoARosterThatRivalsAConfirmedOne(t *testing.T) {
+	if knownbug.Open(t, 653, `the removed station is back`) {
+		return
+	}
+	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
+		confirmed, rival := rostertest.New(a, a.charter, a.keys, 0), rostertest.New(a, a.charter, a.keys, 0)
+		own, partner := a.nodes[0][0], a.nodes[1][0]
+		a.must(partner.endpoint.Learn(confirmed.Make(rostertest.Removal(0))))
+		a.must(own.endpoint.Learn(rival.Make(rival.NewStation("Vardo"))))
+		grant := rival.NewCharterKey(2)
+		start := a.stop(0, 0)
+		own.config.MandateKeys = a.TempDir()
+		a.must(charter.SaveKey(filepath.Join(own.config.MandateKeys, "mandate-2.key"), rival.Key))
+		own = start()
+		time.Sleep(10 * time.Second)
+		a.Log(own.ChangeRoster(a.Context(), grant, "")) // to refuse would be right too
+		if time.Sleep(10 * time.Second); !partner.endpoint.Charter().Stations[0].OutOfService {
+			a.Error("the removed station is back")
 		}
 	})
 }
