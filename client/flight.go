@@ -15,7 +15,8 @@ type Closing struct {
 
 // An Opening says which blackouts or outages to lift.
 type Opening struct {
-	At time.Time `json:"at,omitzero" doc:"Lift those that hold this time. Left out: all"`
+	At   time.Time `json:"at,omitzero" doc:"Lift those that hold this time. Left out: all"`
+	Only *Closure  `json:"only,omitempty" doc:"Lift no other than this one, as it is listed"`
 }
 
 // A Blackout is a span in which a satellite is closed to all orders.

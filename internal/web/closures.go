@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -86,7 +87,11 @@ func (d closureDoor[T]) close(ctx context.Context, subject int32, c client.Closi
 }
 
 func (d closureDoor[T]) open(ctx context.Context, subject int32, o client.Opening) (client.Page[T], error) {
-	return d.change(ctx, subject, &ledger.Command{Does: &ledger.Command_Reopen{Reopen: &ledger.Reopen{Kind: d.kind, Subject: subject, At: stated(o.At)}}})
+	reopen := &ledger.Reopen{Kind: d.kind, Subject: subject, At: stated(o.At)}
+	if c := o.Only; c != nil {
+		reopen.Only = &msg.Closure{Start: stated(c.Start), End: cmp.Or(stated(c.End), pilot.Forever), Reason: c.Reason}
+	}
+	return d.change(ctx, subject, &ledger.Command{Does: &ledger.Command_Reopen{Reopen: reopen}})
 }
 
 func (d closureDoor[T]) change(ctx context.Context, subject int32, command *ledger.Command) (client.Page[T], error) {

@@ -173,7 +173,10 @@ func (l *Ledger) reopen(r *Reopen, by string) error {
 		return err
 	}
 	had := l.closures.after(k, l.Now())
-	left := slices.DeleteFunc(slices.Clone(had), func(c *msg.Closure) bool { return r.At == 0 || c.Start <= r.At && r.At < c.End })
+	left := slices.DeleteFunc(slices.Clone(had), func(c *msg.Closure) bool {
+		named := r.Only == nil || c.Start == r.Only.Start && c.End == r.Only.End && c.Reason == r.Only.Reason
+		return named && (r.At == 0 || c.Start <= r.At && r.At < c.End)
+	})
 	if len(left) < len(had) {
 		l.changeClosures(k, left)
 		l.note(by, closureWords[k.kind], "lifted %d of the %d on %s", len(had)-len(left), len(had), k.name(l.charter))

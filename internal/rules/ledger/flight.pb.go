@@ -106,7 +106,8 @@ type Reopen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          msg.Closures_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=boreal.Closures_Kind" json:"kind,omitempty"`
 	Subject       int32                  `protobuf:"varint,2,opt,name=subject,proto3" json:"subject,omitempty"`
-	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"` // only those that hold this second; 0 for all
+	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`       // only those that hold this second; 0 for all
+	Only          *msg.Closure           `protobuf:"bytes,1200,opt,name=only,proto3" json:"only,omitempty"` // if set, no other is lifted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +161,13 @@ func (x *Reopen) GetAt() int64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *Reopen) GetOnly() *msg.Closure {
+	if x != nil {
+		return x.Only
+	}
+	return nil
 }
 
 // LoadOrbits brings elements from an administrator. The proposer has checked that they can be flown.
@@ -431,11 +439,12 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\asubject\x18\x02 \x01(\x05R\asubject\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"]\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\x83\x01\n" +
 	"\x06Reopen\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.boreal.Closures.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x05R\asubject\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x03R\x02at\"I\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12$\n" +
+	"\x04only\x18\xb0\t \x01(\v2\x0f.boreal.ClosureR\x04only\"I\n" +
 	"\n" +
 	"LoadOrbits\x12%\n" +
 	"\x06orbits\x18\x01 \x03(\v2\r.boreal.OrbitR\x06orbits\x12\x14\n" +
@@ -478,22 +487,24 @@ var file_internal_rules_ledger_flight_proto_goTypes = []any{
 	(*Recheck)(nil),        // 4: boreal.ledger.Recheck
 	(*Rechecks)(nil),       // 5: boreal.ledger.Rechecks
 	(msg.Closures_Kind)(0), // 6: boreal.Closures.Kind
-	(*msg.Orbit)(nil),      // 7: boreal.Orbit
-	(*msg.Elements)(nil),   // 8: boreal.Elements
-	(*msg.Contact)(nil),    // 9: boreal.Contact
+	(*msg.Closure)(nil),    // 7: boreal.Closure
+	(*msg.Orbit)(nil),      // 8: boreal.Orbit
+	(*msg.Elements)(nil),   // 9: boreal.Elements
+	(*msg.Contact)(nil),    // 10: boreal.Contact
 }
 var file_internal_rules_ledger_flight_proto_depIdxs = []int32{
-	6, // 0: boreal.ledger.Close.kind:type_name -> boreal.Closures.Kind
-	6, // 1: boreal.ledger.Reopen.kind:type_name -> boreal.Closures.Kind
-	7, // 2: boreal.ledger.LoadOrbits.orbits:type_name -> boreal.Orbit
-	8, // 3: boreal.ledger.OrbitInUse.elements:type_name -> boreal.Elements
-	9, // 4: boreal.ledger.Recheck.unseen:type_name -> boreal.Contact
-	4, // 5: boreal.ledger.Rechecks.rechecks:type_name -> boreal.ledger.Recheck
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6,  // 0: boreal.ledger.Close.kind:type_name -> boreal.Closures.Kind
+	6,  // 1: boreal.ledger.Reopen.kind:type_name -> boreal.Closures.Kind
+	7,  // 2: boreal.ledger.Reopen.only:type_name -> boreal.Closure
+	8,  // 3: boreal.ledger.LoadOrbits.orbits:type_name -> boreal.Orbit
+	9,  // 4: boreal.ledger.OrbitInUse.elements:type_name -> boreal.Elements
+	10, // 5: boreal.ledger.Recheck.unseen:type_name -> boreal.Contact
+	4,  // 6: boreal.ledger.Rechecks.rechecks:type_name -> boreal.ledger.Recheck
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_flight_proto_init() }

@@ -93,6 +93,15 @@ func TestNoPageStatesWhatItsReplicaHasNotSaid(t *testing.T) {
 		b.press(t, "textarea", "1 25544U")
 		b.expect(t, "location.hash", "#fleet")
 	})
+	step("two blackouts", "flight", func(t *testing.T) {
+		b.eval(t, "import('./api.js').then(async api => { for (const reason of ['fault', 'raise']) await api.post('satellites/0/close', { reason }); })")
+		b.press(t, ".closures tr:has([title=raise]) button", kb.Enter)
+		b.see(t, ".closures:not(:has([title=raise])) td.rest", "fault")
+	})
+	step("an added satellite", "accord", func(t *testing.T) {
+		b.eval(t, "import('./live.js').then(({ live }) => { live.satellites.pop(); setInterval(() => document.body.dataset.fleet = live.satellites.length, 100); })")
+		b.see(t, "body[data-fleet='12']", "")
+	})
 	step("a replica that is silent", "orders", func(t *testing.T) {
 		b.eval(t, "window.lose = /./")
 		b.see(t, ".alarm", "Not live")

@@ -39,7 +39,7 @@ export function alarms() {
     });
   }
   if (status.revoked_on) {
-    const rest = satellites.length - status.revoked_on;
+    const rest = Math.max(0, satellites.length - status.revoked_on);
     raised.push({
       level: 'grave', title: 'Mandate revoked',
       what: `The partners have revoked ${us}’s mandate on ${rest ? plural(status.revoked_on, 'satellite') : 'every satellite'}. Orders there are refused, and those that were waiting expire.`,

@@ -34,9 +34,9 @@ export function open(root, _, signal) {
     hurryClosures();
     hurryOrbits();
   }
-  function lift({ path, name, start }) {
+  function lift({ path, name, nation, start, end, reason }) {
     if (!confirm(`Open ${name} for that time again?`)) return;
-    attempt(closed, () => post(`${path}/open`, { at: start }).then(() => `Lifted. Orders that it has spoiled stay so.`));
+    attempt(closed, () => post(`${path}/open`, { only: { nation, start, end, reason } }).then(() => `Lifted. Orders that it has spoiled stay so.`));
   }
   function close({ path, start, hours, reason }) {
     const name = subjects.selectedOptions[0].text, fromS = start ? seconds(`${start}Z`) : now();

@@ -21,6 +21,7 @@ export async function connect() {
 export function follow(signal) {
   poll(signal, 1000, readStatus);
   poll(signal, 2000, readStations);
+  poll(signal, 5000, async () => { live.satellites = await list('satellites'); });
 }
 
 async function readStations() {

@@ -32,7 +32,6 @@ export function open(root, parameters, signal) {
   // Following the clock, it moves in steps, since a chart that slides can't be read.
   const startS = () => fixedS ?? Math.floor(now() / (span.value / 4)) * (span.value / 4);
 
-  poll(signal, 5000, async () => { live.satellites = await list('satellites'); });
   const ownOrders = orderReader();
   const hurry = poll(signal, 2000, async () => {
     const number = +satellite.value, fromS = startS(), toS = fromS + +span.value, asked = changes;
