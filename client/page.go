@@ -25,8 +25,8 @@ type Paging struct {
 type Page[T any] struct {
 	Items []T    `json:"items"`
 	Next  string `json:"next,omitempty" doc:"The cursor of the next page, if there may be one"`
-	// Incomplete is set only on lists of orders and deeds.
-	Incomplete string `json:"incomplete,omitempty" doc:"Why the list may lack orders or deeds that the nation had saved. Absent if it is whole"`
+	// Incomplete is set only on lists of orders, deeds and passes.
+	Incomplete string `json:"incomplete,omitempty" doc:"Why the list may lack passes, or orders or deeds that the nation had saved. Absent if it is whole"`
 }
 
 // All yields the items of every page from paging on, and stops after an error.

@@ -3,7 +3,9 @@ package web
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"accord.example/boreal/client"
@@ -181,13 +183,17 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 	if err != nil {
 		return page, err
 	}
+	lacking := map[string]bool{} // by name, the nations of which a timetable is missing
 	err = s.browse(ctx, func(archive ledger.Archive) error {
 		looks := 0
 		// A contact that is under way may have started in the hour before.
 		for hour := max(from-escrow.HourS, int64(first[0]), s.charter.Start.Unix()) / escrow.HourS; hour*escrow.HourS < to; hour++ {
 			var contacts []*msg.Contact
 			for nation := range s.charter.Nations {
-				contacts = append(contacts, archive.Flown(nation, hour).GetContacts()...)
+				flown := archive.Flown(nation, hour)
+				if contacts = append(contacts, flown.GetContacts()...); flown == nil && hour >= max(from, now)/escrow.HourS && s.hasStation(nation, q.Station) {
+					lacking[s.charter.Nations[nation].Name] = true
+				}
 			}
 			if looks > maxLooks {
 				page.Next = cursorAt(uint64(hour*escrow.HourS), 0, 0)
@@ -213,5 +219,17 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 		}
 		return nil
 	})
+	if len(lacking) > 0 {
+		page.Incomplete = "for some of these hours, this nation has no timetable yet from " + strings.Join(slices.Sorted(maps.Keys(lacking)), ", ")
+	}
 	return page, err
+}
+
+func (s *server) hasStation(nation int, wanted pick) bool {
+	for number, station := range s.node.Rosters().Charter().StationsInService() {
+		if station.Nation == nation && wanted.matches(number) {
+			return true
+		}
+	}
+	return false
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +31,8 @@ func TestAnOldLedgerDoesNotSayThatARetryableRefusalNeverRan(t *testing.T) {
 	if _, err := d.node.Do(t.Context(), &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: newer}}); err != nil {
 		t.Fatal(err)
 	}
-	if order, _, text := answerTo[client.Order](t, d, http.MethodGet, "/v1/orders/x", ""); order.Ran != client.RanUnknown || order.Reason != "no_record" || order.Retryable {
+	if order, _, text := answerTo[client.Order](t, d, http.MethodGet, "/v1/orders/x", ""); order.Ran != client.RanUnknown || order.Reason != "no_record" || order.Retryable ||
+		order.History[len(order.History)-1].State != client.Expired || strings.Contains(text, "new id") { // STAPI goes by the history
 		t.Errorf("the halted ledger says %s", text)
 	}
 }

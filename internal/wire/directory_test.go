@@ -3,6 +3,8 @@ package wire
 import (
 	"crypto/ed25519"
 	"errors"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -156,6 +158,19 @@ func TestARosterThatCouldNotBeSavedIsNotConfirmedUntilItIs(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if saved, unread := WithSavedRosters(roster.Founding(a.charter), dir); errors.Join(err, unread) != nil || saved.Digest() != n.Set.Digest() {
 			t.Errorf("the mended disk lacks the roster: %v", errors.Join(err, unread))
+		}
+	})
+}
+
+func TestCallsFollowAStationToItsNewAddress(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, a testAccord) {
+		e, n := a.endpoint(server, ""), rostertest.New(t, a.charter, a.keys, 0)
+		near, old := net.Pipe()
+		e.track(&connection{Conn: near, raw: near, peer: Identity{Role: Station}, key: a.charter.Stations[0].Key})
+		err := e.Learn(n.Make(&msg.RosterChange{Does: &msg.RosterChange_Station{Station: &msg.Listing{Address: "station.example:7100"}}}))
+		_ = old.SetReadDeadline(time.Now().Add(time.Second))
+		if _, ended := old.Read(make([]byte, 1)); err != nil || ended != io.EOF {
+			t.Errorf("the connection to the old address stays open: %v, %v", err, ended)
 		}
 	})
 }

@@ -58,7 +58,7 @@ func (l *Ledger) notePasses(passes []*PassOutcome) {
 func (l *Ledger) listSilent() {
 	l.silent = nil
 	for satellite := range l.hearings {
-		if l.Silent(satellite) && l.Now() < l.charter.Satellites[satellite].ServesUntil() {
+		if l.Silent(satellite) {
 			l.silent = append(l.silent, satellite)
 		}
 	}
@@ -74,11 +74,12 @@ func (l *Ledger) LastHeard(satellite int) (at int64, missed int) {
 	return h.GetHeardAt(), int(h.GetMissed())
 }
 
-// Silent reports whether a satellite has missed its last contacts, by the word of the nation's own stations or of
+// Silent reports whether a satellite in service has missed its last contacts, by the word of the nation's own stations or of
 // two partners'. One partner alone could otherwise steer the nation's orders away from a satellite that it wants.
 //
 // A silent satellite may come back before a window, so that is no reason to refuse an order. It only makes it the last choice.
 func (l *Ledger) Silent(satellite int) bool {
 	h := l.hearings[satellite]
-	return h.GetMissed() >= silentAfter && (len(h.MissedBy) > 1 || slices.Contains(h.MissedBy, int32(l.self)))
+	return h.GetMissed() >= silentAfter && (len(h.MissedBy) > 1 || slices.Contains(h.MissedBy, int32(l.self))) &&
+		l.Now() < l.charter.Satellites[satellite].ServesUntil()
 }

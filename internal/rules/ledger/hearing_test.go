@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func TestASatelliteIsSilentOnlyByTheWordOfOwnStationsOrOfTwoPartners(t *testing.T) {
@@ -38,5 +39,17 @@ func TestASatelliteIsSilentOnlyByTheWordOfOwnStationsOrOfTwoPartners(t *testing.
 				t.Errorf("after step %d it was heard at %d and silent is %v, want %d and %v", i, at, l.Silent(0), heardAt, step.silent)
 			}
 		}
+	}
+}
+
+func TestARetiredSatelliteIsNotSilent(t *testing.T) {
+	w := fourUpgraded(t)
+	for _, c := range slices.Clone(w.nations[0].Contacts(0)[:4]) {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: []*ledger.PassOutcome{{Station: int32(c.Station), Start: c.Start}}}}})
+	}
+	was := w.nations[0].Silent(0)
+	w.changeFleet(&msg.FleetChange{Number: 1, Retire: []int32{0}, RetireAt: w.now + hourS}, 0, 1, 2, 3)
+	if w.wait(w.now + 2*hourS); !was || w.nations[0].Silent(0) {
+		t.Errorf("that it is silent was %v, and is %v", was, w.nations[0].Silent(0))
 	}
 }

@@ -93,7 +93,7 @@ func (s Site) Opportunities(search Search, page client.Page[client.Opportunity])
 		})
 	}
 	var links []Link
-	if filter := search.payload.Filter; len(filter) == 0 || applyOrderFilter(new(r), filter) == nil {
+	if filter, ordered := search.payload.Filter, r; len(filter) == 0 || applyOrderFilter(&ordered, filter) == nil && ordered.Sensor == r.Sensor {
 		links = append(links, order(r, search.payload.Datetime, filter))
 	}
 	if next := search.payload; page.Next != "" {

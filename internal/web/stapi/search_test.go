@@ -62,6 +62,17 @@ func TestNoLinkOrdersAnotherSatelliteThanWasOfferedOrAskedFor(t *testing.T) {
 	}
 }
 
+// In an order, a filter on the sun asks for an optical image.
+func TestAPageThatMayListRadarHasNoLinkThatOrdersOnlyOptical(t *testing.T) {
+	sunny := is(sunElevation, ">=", "30")
+	for filter, want := range map[string]int{sunny: 0, join("and", sunny, is("sensor", "=", `"optical"`)): 1} {
+		search, _ := ParseSearch(body(`"../.."`, `, "filter": `+filter))
+		if links := Site("").Opportunities(search, client.Page[client.Opportunity]{})["links"].([]Link); len(links) != want {
+			t.Errorf("%s has the links %v", filter, links)
+		}
+	}
+}
+
 func TestStatusesHaveTheSpecificationsMeanings(t *testing.T) {
 	for _, c := range []struct {
 		state        client.State
