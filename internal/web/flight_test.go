@@ -39,3 +39,11 @@ func TestAListOfPassesSaysWhoseTimetablesItLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartnerThatWasNeverHeardCountsAsStale(t *testing.T) {
+	t.Parallel()
+	d := startLoneNation(t, charter.Size{Nations: 2, Stations: 2, Satellites: 1}, 0)
+	if text := ask(t.Context(), d.handler, "GET", "/metrics", "").Body.String(); !strings.Contains(text, `boreal_feed_lag_seconds{partner="Brennia"} +Inf`) {
+		t.Errorf("the metrics are:\n%s", text)
+	}
+}

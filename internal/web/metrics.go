@@ -1,6 +1,7 @@
 package web
 
 import (
+	"math"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,9 +48,11 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		labels := prometheus.Labels{"partner": partner.Name}
 		emit(gauge, "partner_reachable", "Whether a partner's news comes in, directly or relayed.", one[partner.Link != "none"], labels)
 		emit(counter, "partner_incidents_total", "How often a partner has misbehaved.", float64(incidents[partner.Nation]), labels)
+		lagS := math.Inf(1)
 		if partner.AgeMs >= 0 {
-			emit(gauge, "feed_lag_seconds", "How old the view of a partner's orders is.", float64(partner.AgeMs)/1000, labels)
+			lagS = float64(partner.AgeMs) / 1000
 		}
+		emit(gauge, "feed_lag_seconds", "How old the view of a partner's orders is: infinite, if it has not been heard since the start.", lagS, labels)
 	}
 	for _, g := range c.gates.all {
 		labels := prometheus.Labels{"sort": g.sort}

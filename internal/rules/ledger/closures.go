@@ -143,7 +143,7 @@ func (l *Ledger) close(c *Close, by string) error {
 	if k.kind == msg.Closures_OUTAGES {
 		added.SparesBefore = l.soonest()
 	}
-	standing := l.closures.after(k, l.Now())
+	standing := l.closures.after(k, l.Settled())
 	switch err := pilot.Check(added); {
 	case errors.Is(err, pilot.ErrReason):
 		return invalid("reason", "%v", err)
@@ -154,7 +154,7 @@ func (l *Ledger) close(c *Close, by string) error {
 	case err != nil:
 		return invalid("end", "%v", err)
 	case len(standing) == pilot.MaxClosures:
-		return invalid("start", "%s has %d %ss already; lift one first", k.name(l.charter), pilot.MaxClosures, closureWords[k.kind])
+		return invalid("start", "%s has %d %ss already; lift one first, such as that at %s", k.name(l.charter), pilot.MaxClosures, closureWords[k.kind], stamp(standing[0].Start))
 	}
 	standing = append(standing, added)
 	slices.SortStableFunc(standing, func(a, b *msg.Closure) int { return cmp.Compare(a.Start, b.Start) })
@@ -172,7 +172,7 @@ func (l *Ledger) reopen(r *Reopen, by string) error {
 	if err != nil {
 		return err
 	}
-	had := l.closures.after(k, l.Now())
+	had := l.closures.after(k, l.Settled())
 	left := slices.DeleteFunc(slices.Clone(had), func(c *msg.Closure) bool {
 		named := r.Only == nil || c.Start == r.Only.Start && c.End == r.Only.End && c.Reason == r.Only.Reason
 		return named && (r.At == 0 || c.Start <= r.At && r.At < c.End)

@@ -45,3 +45,19 @@ func TestALedgerThatHadASatelliteTwiceOpensAfterItsUpgrade(t *testing.T) {
 	w.expectFleet(0, "new")
 	w.expectStanding(granted, msg.State_EXPIRED, msg.Reason_NO_PASS)
 }
+
+func TestAClosureAtATimeThatIsAheadErasesNoOther(t *testing.T) {
+	w := fourUpgraded(t)
+	closeDay := func(day int64) {
+		w.must(w.close(0, &ledger.Close{Start: w.start + day*24*hourS, End: w.start + (day*24+1)*hourS}))
+	}
+	closeDay(1)
+	w.leap(0, 3*24*hourS)
+	closeDay(5)
+	closeDay(6)
+	w.must(w.reopen(0, &ledger.Reopen{At: w.start + 6*24*hourS}))
+	w.must(w.setTime(0))
+	if standing := w.nations[0].Closures(msg.Closures_BLACKOUTS); len(standing) != 2 {
+		t.Errorf("the blackouts are %v", standing)
+	}
+}
