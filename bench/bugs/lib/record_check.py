@@ -10,7 +10,7 @@ import itertools
 import json
 import math
 import sys
-from typing import Any, Callable, Iterator
+from typing import Any, Iterator
 
 import loans
 from loans import stamp
