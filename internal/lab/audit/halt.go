@@ -24,14 +24,14 @@ func lostLedgerHalts(e *evidence, f *Finding) {
 
 // knewOf is when a nation must have found out that it has lost its ledger, or never.
 func (e *evidence) knewOf(loss loss) time.Duration {
-		knew := never
-		for partner := range e.Charter.Nations {
-			broken := union(cutBetween(e.Faults, loss.nation, partner), e.nationOut[partner], e.nationUpset[loss.nation])
-			if told := broken.deadline(loss.to, promised); partner != loss.nation && e.witnessed(loss, partner, told) {
-				knew = min(knew, told)
-			}
+	knew := never
+	for partner := range e.Charter.Nations {
+		broken := union(cutBetween(e.Faults, loss.nation, partner), e.nationOut[partner], e.nationUpset[loss.nation])
+		if told := broken.deadline(loss.to, promised); partner != loss.nation && e.witnessed(loss, partner, told) {
+			knew = min(knew, told)
 		}
-return knew
+	}
+	return knew
 }
 
 // witnessed reports whether a partner was seen to have something that was lost,

@@ -69,7 +69,7 @@ type Motion struct {
 	Satellites []int  `json:"satellites,omitempty"` // none means all
 	// Continues, for a grant, is the earliest mandate on each satellite whose revocation ends this one too.
 	Continues []uint32 `json:"continues,omitempty"`
-	NewLife bool `json:"new_life,omitempty"`
+	NewLife   bool     `json:"new_life,omitempty"`
 }
 
 // A Vote is one that a nation was told to cast. It may have, even if it never

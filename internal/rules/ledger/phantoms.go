@@ -14,18 +14,37 @@ func dropPhantoms(l *Ledger) {
 		return
 	}
 	fleet := uint64(len(edition.charter.Satellites))
-	var changes []func()                   // a store can't be changed during a scan
+	var changes []func() // a store can't be changed during a scan
+	dropIfPhantom := func(satellite uint64, k []byte) {
+		if k := slices.Clone(k); satellite >= fleet {
+			changes = append(changes, func() { l.store.Delete(k) })
+		}
+	}
 	for place, prefixes := range [][]byte{ // by which number of the key is the satellite
 		{lanePrefix, hearingPrefix, orbitPrefix, spoilagePrefix, unseenPrefix, recorderPrefix, enquiryPrefix, testimonyPrefix},
-		{askedPrefix, aboardPrefix},
+		{askedPrefix, aboardPrefix, deedPrefix, latePrefix, awaitedPrefix},
 		{replanPrefix},
 	} {
 		for _, prefix := range prefixes {
 			for k := range scan(l.store, prefix) {
-				if k := slices.Clone(k); keyNumber(k, place) >= fleet {
-					changes = append(changes, func() { l.store.Delete(k) })
-				}
+				dropIfPhantom(keyNumber(k, place), k)
 			}
+		}
+	}
+	for k := range scan(l.store, closuresPrefix) {
+		if keyNumber(k, 0) == uint64(msg.Closures_BLACKOUTS) {
+			dropIfPhantom(keyNumber(k, 1), k)
+		}
+	}
+	for k, deedKey := range scan(l.store, unsignedPrefix) {
+		dropIfPhantom(keyNumber(deedKey, 1), k)
+		dropIfPhantom(keyNumber(deedKey, 1), key(stalledPrefix, keyNumber(k, 0)))
+	}
+	for k, value := range scan(l.store, waitingPrefix) { // these have had no answer, so their desks send them again
+		waiting := decode(value, new(Waiting))
+		dropIfPhantom(uint64(max(waiting.Request.Satellite, 0)), k)
+		for _, sighting := range waiting.Sightings {
+			dropIfPhantom(uint64(sighting.Satellite), k)
 		}
 	}
 	isPhantoms := func(c *msg.Contact) bool { return uint64(c.Satellite) >= fleet }

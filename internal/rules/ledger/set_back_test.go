@@ -29,12 +29,15 @@ func TestALedgerThatHadASatelliteTwiceOpensAfterItsUpgrade(t *testing.T) {
 	n.Ledger, err = ledger.Load(n.Charter(), 0, n.store) // as ledger 42 did
 	w.must(err)
 	replan := &msg.Replan{Hour: start / hourS, Satellite: phantom, Contacts: []*msg.Contact{{Satellite: phantom, Start: start, End: start + 200}}}
-	granted := n.Apply(n.store, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{
+	results := n.Apply(n.store, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{
 		{Does: &ledger.Command_Replans{Replans: &msg.Replans{Replans: []*msg.Replan{replan}}}},
 		{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{Id: "a", Satellite: phantom, DurationS: 1}}}},
-	}}).Results[1].Order
-	if granted.GetStart() == 0 {
-		t.Fatalf("the order is %v", granted)
+		{Does: &ledger.Command_Give{Give: &ledger.Give{Id: "gift", Receiver: 1, Satellite: phantom, Hour: start/hourS + 9, EnergyJ: 1}}},
+		{Does: &ledger.Command_Close{Close: &ledger.Close{Subject: phantom, Start: start + 20*hourS}}},
+	}}).Results
+	granted := results[1].Order
+	if granted.GetStart() == 0 || results[2].Deed == nil || results[3].Err != nil {
+		t.Fatalf("the results are %v", results)
 	}
 	totals := ledger.ReadTotals(n.store)
 	totals.Version = 42
@@ -43,6 +46,7 @@ func TestALedgerThatHadASatelliteTwiceOpensAfterItsUpgrade(t *testing.T) {
 	ledger.Migrate(w.charter, 0, n.store)
 	w.restore(0, n.store)
 	w.expectFleet(0, "new")
+	w.wait(w.now + 25*hourS) // when all that is in force is published again
 	w.expectStanding(granted, msg.State_EXPIRED, msg.Reason_NO_PASS)
 }
 

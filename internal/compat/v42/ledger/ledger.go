@@ -3180,7 +3180,7 @@ func loadWithDoubles(c *charter.Charter, nation int, r store.Reader, most int) (
 	if grown.loadRosters(r); most > 0 && len(grown.charter.Satellites) > len(c.Satellites) {
 		defer func() {
 			cause := recover()
-			if _, ok := cause.(interface{ RuntimeError() }); ok {
+			if _, ok := cause.(error); ok {
 				l, err = loadWithDoubles(grown.rosters.Fleet().Charter(), nation, r, most-1)
 			} else if cause != nil {
 				panic(cause)
