@@ -153,6 +153,8 @@ func (r *partner) Invoke(ctx context.Context, method string, request, answer any
 		}
 		select {
 		case <-changed:
+		case <-r.peers.stopped:
+			return errNoRoute
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		}

@@ -40,7 +40,8 @@ type Peers struct {
 	self        wire.Identity
 	began       time.Time
 	running     sync.WaitGroup
-	unwitnessed atomic.Bool // at the last tick
+	stopped     chan struct{} // closed when Run returns
+	unwitnessed atomic.Bool   // at the last tick
 
 	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
 	detector *health.Detector
@@ -50,7 +51,7 @@ type Peers struct {
 
 // New connects to nobody until Run.
 func New(config Config) (*Peers, error) {
-	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now(), elected: make(chan struct{})}
+	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now(), stopped: make(chan struct{}), elected: make(chan struct{})}
 	p.detector = health.NewDetector(0, len(config.Charter.Nations), health.PartnerBeat)
 	for nation, members := range config.Charter.Nations {
 		partner := &partner{peers: p, nation: nation, routed: make(chan struct{})}
@@ -87,6 +88,7 @@ func (p *Peers) Run(ctx context.Context) {
 		p.unwitnessed.Store(p.config.Witnessed != nil && !p.config.Witnessed())
 	}
 	p.running.Wait() // not deferred, or a panic would hang here with mu held
+	close(p.stopped)
 }
 
 // Partners judges every nation's leader. It leaves Mirror for the caller to fill in. Our own nation is Up.
@@ -136,7 +138,7 @@ func (p *Peers) cutOff() bool {
 	return 2*down > len(p.nations)-1
 }
 
-// Leader returns a connection to whichever replica leads a partner. A call waits for a route until its context ends, and
+// Leader returns a connection to whichever replica leads a partner. A call waits for a route until its context or Run ends, and
 // is sent once. It fails if its route falls silent and another is found, or a later leader is. A stream fails at once if there is no route.
 func (p *Peers) Leader(nation int) grpc.ClientConnInterface { return p.nations[nation] }
 

@@ -228,3 +228,15 @@ func TestALogIsStreamedOnlyOverADetour(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatWaitsForARouteEndsWhenItsReplicaStops(t *testing.T) {
+	simulate(t, 2, nil, func(r *rig) {
+		r.fault(r.Cut(between(0, 1), links.Reset))
+		r.want(health.Down, health.UnknownAtMost)
+		time.AfterFunc(time.Second, r.replicas[0][0].stop)
+		began := time.Now()
+		if _, err := r.call(time.Minute); status.Code(err) != codes.Unavailable || time.Since(began) > 2*time.Second {
+			r.Errorf("the call ended after %v with %v", time.Since(began), err)
+		}
+	})
+}
