@@ -72,7 +72,7 @@ func (l *Ledger) Stuck() (lacks []Lack) {
 
 func (l *Ledger) fetchable(lacks []Lack) []Lack {
 	slices.SortFunc(lacks, Lack.Compare)
-	return slices.DeleteFunc(slices.Compact(lacks), func(lack Lack) bool { return l.weight(lack.Giver) >= l.rooms(lack.Giver)*deedsRoomBytes })
+	return slices.DeleteFunc(slices.Compact(lacks), func(lack Lack) bool { return l.weight(lack.Giver) >= l.deedsRoom(lack.Giver) })
 }
 
 // HasDeed reports whether the book has a deed with its countersignatures.
@@ -152,7 +152,7 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 			if saved := l.totals.Records; d.Receiver != l.self && l.keepWhereItBelongs(d) == nil {
 				applied += int(l.totals.Records - saved)
 			}
-		case l.weight(d.ID.Giver) < int64(len(l.charter.Nations))*l.rooms(d.ID.Giver)*deedsRoomBytes:
+		case l.weight(d.ID.Giver) < int64(len(l.charter.Nations))*l.deedsRoom(d.ID.Giver):
 			woken, _ := l.keepDeed(d)
 			applied += len(woken)
 		}

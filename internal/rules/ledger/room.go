@@ -10,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -26,6 +27,9 @@ const (
 	loanBytesADay, mostParts = 48 << 20, 6
 	// deedsRoomBytes is how much memory one giver's deeds may take, for the hours that are not over.
 	deedsRoomBytes = 64 << 20
+	// A giver has both of those once for each roomSatellites that its share of the founding fleet comes to, or part of
+	// that. Programs before roomsByShareWire allow it one.
+	roomSatellites, roomsByShareWire = 128, 13
 	// tokensRoomBytes is for the orders that were refused or cancelled, which no quota bounds.
 	tokensRoomBytes = 4 << 30
 	// keyBytes is what a record costs on top of its contents.
@@ -172,10 +176,20 @@ func (l *Ledger) weight(giver int) (bytes int64) {
 // rooms counts a partner's rooms of each kind. A thief may have filled them, so each new key that a majority gives the nation adds one.
 func (l *Ledger) rooms(nation int) int64 { return int64(1 + len(l.mandates.Voices().Ever(nation))) }
 
+// roomsByShare is how many times a giver has deedsRoomBytes and loanBytesADay. The more it holds, the more it is asked for.
+func roomsByShare(c *charter.Charter, giver int) int64 {
+	return max(1, (c.Part(giver, int64(c.Founders()))+roomSatellites-1)/roomSatellites)
+}
+
+// deedsRoom is how many bytes of memory a partner's deeds may take.
+func (l *Ledger) deedsRoom(giver int) int64 {
+	return l.rooms(giver) * roomsByShare(l.charter, giver) * deedsRoomBytes
+}
+
 // RoomToHear says why no more of a partner's log should be taken in for now, if so. Nothing is lost
 // by that: the log is read on from the same place once hours have passed, or the disk is larger.
 func (l *Ledger) RoomToHear(nation int, diskBytes int64) error {
-	memoryBytes, diskBytes := l.rooms(nation)*deedsRoomBytes, l.rooms(nation)*diskBytes
+	memoryBytes, diskBytes := l.deedsRoom(nation), l.rooms(nation)*diskBytes
 	if l.weight(nation) >= memoryBytes {
 		return fmt.Errorf("%w: its deeds for hours to come take %d MiB of memory, and its log is not read until some have passed", ErrNoRoom, memoryBytes>>20)
 	}
@@ -189,10 +203,14 @@ func (l *Ledger) RoomToHear(nation int, diskBytes int64) error {
 // of the room that others have for its deeds, so that no borrower can make them stop reading its log.
 func (l *Ledger) RoomToGive(receiver int) error {
 	parts := int64(min(max(len(l.charter.Nations)-1, 1), mostParts))
-	if l.book.Weight(l.self, receiver) >= deedsRoomBytes*3/4-l.weight(l.self) {
+	rooms := int64(1)
+	if slices.Min(l.wires) >= roomsByShareWire {
+		rooms = roomsByShare(l.charter, l.self)
+	}
+	if l.book.Weight(l.self, receiver) >= rooms*deedsRoomBytes*3/4-l.weight(l.self) {
 		return fmt.Errorf("%s: %w for deeds from this nation, until some of their hours have passed", l.charter.Nations[receiver].Name, ErrNoRoom)
 	}
-	if l.usage.bytes[givenTo.of(receiver)] >= loanBytesADay/parts {
+	if l.usage.bytes[givenTo.of(receiver)] >= rooms*loanBytesADay/parts {
 		return fmt.Errorf("%s: %w for deeds from this nation, until tomorrow", l.charter.Nations[receiver].Name, ErrNoRoom)
 	}
 	return nil
