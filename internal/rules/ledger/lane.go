@@ -282,14 +282,15 @@ func (l *Ledger) Free(satellite int, hour int64) escrow.Bundle {
 
 // FreeBudget is Free without the seconds, and much cheaper.
 func (l *Ledger) FreeBudget(satellite int, hour int64) charter.Budget {
-	return escrow.NotNegative(l.freeBudget(&l.lanes[satellite], hour))
+	return l.freeBudget(&l.lanes[satellite], hour)
 }
 
+// freeBudget is never negative, so a resource that is overdrawn bars no order that needs none of it.
 func (l *Ledger) freeBudget(ln *lane, hour int64) charter.Budget {
 	if l.barred(ln, hour) {
 		return charter.Budget{}
 	}
-	return escrow.Minus(l.book.Balance(ln.satellite, hour, l.self), ln.used(hour))
+	return escrow.Excess(l.book.Balance(ln.satellite, hour, l.self), ln.used(hour))
 }
 
 // freeTime returns the seconds of an hour that the nation holds and has not booked. The result is

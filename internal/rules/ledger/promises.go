@@ -173,10 +173,10 @@ func (l *Ledger) redeemPromises() {
 	})
 	for _, serial := range freed {
 		o := l.order(serial)
-		ln, slot := &l.lanes[o.Satellite], escrow.Slot{Satellite: int(o.Satellite), Hour: o.Start / escrow.HourS}
+		ln := &l.lanes[o.Satellite]
 		// Its backing named places on the trial's page. The new one leaves out what other orders still await.
 		o.Awaits = nil
-		o.back(l.book.Backing(l.self, slot, escrow.Minus(ln.used(slot.Hour), l.Overdrawn(slot))))
+		o.back(l.backing(ln, o.Start/escrow.HourS, charter.Budget{}))
 		l.store.Set(key(livePrefix, serial), msg.Encode(o))
 		if l.index(o); l.timed {
 			l.seal(ln, l.pressing(ln), pressingOrders)

@@ -299,7 +299,7 @@ func (l *Ledger) Forgotten(satellite int) (toHour int64, by []int) {
 func (l *Ledger) reasonToTell(r *Request, p Placement) msg.Reason {
 	for hour := p.Range.Start / escrow.HourS; p.Short() && hour <= (p.Range.End-r.DurationS)/escrow.HourS; hour++ {
 		if l.Uncleared(p.Satellite, hour) &&
-			escrow.Covers(l.book.Balance(p.Satellite, hour, l.self), escrow.Plus(l.lanes[p.Satellite].used(hour), r.Budget())) {
+			escrow.Covers(escrow.Excess(l.book.Balance(p.Satellite, hour, l.self), l.lanes[p.Satellite].used(hour)), r.Budget()) {
 			return msg.Reason_UNCLEARED
 		}
 	}
