@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 )
 
@@ -53,5 +54,21 @@ func TestOnlyCommitsThatStaySlowShowASwampedReplica(t *testing.T) {
 		if r.committed(now, now.Add(time.Second)); commits <= 3*batchesInFlight && r.swamped() || commits == 100 && !r.swamped() {
 			t.Fatalf("after %d slow commits it is swamped: %v", commits, r.swamped())
 		}
+	}
+}
+
+// An order that needs the further notice is refused cutoff_too_close, which says that commits are too slow "just now".
+func TestOneSlowCommitIsNotBlamedAfterASecondOfQuickOnes(t *testing.T) {
+	if knownbug.Open(t, 518, `grants still need 1.5s more notice`) {
+		return
+	}
+	r, now := newRation(), time.Now()
+	r.committed(now.Add(-600*time.Millisecond), now)
+	for range 200 {
+		now = now.Add(5 * time.Millisecond)
+		r.committed(now.Add(-5*time.Millisecond), now)
+	}
+	if delay := r.delay(now); delay != 0 {
+		t.Errorf("grants still need %v more notice", delay)
 	}
 }

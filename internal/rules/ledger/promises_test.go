@@ -22,6 +22,12 @@ func (w *world) promise(lender int, give *ledger.Give) []byte {
 // grantOn has an order of a nation's wait, and proposes to grant it on some promised deeds. It returns nil if the ledger won't.
 func (w *world) grantOn(n int, id string, window escrow.Run, energyJ int64, under *msg.WordID, deeds ...[]byte) *ledger.Order {
 	r := &ledger.Request{Id: id, NotBefore: window.Start, NotAfter: window.End, DurationS: window.Len(), EnergyJ: energyJ}
+	return w.grantRequestOn(n, r, under, deeds...)
+}
+
+// grantRequestOn is grantOn for a request whose range is its window.
+func (w *world) grantRequestOn(n int, r *ledger.Request, under *msg.WordID, deeds ...[]byte) *ledger.Order {
+	id, window := r.Id, escrow.Run{Start: r.NotBefore, End: r.NotAfter}
 	turn := w.do(n, &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r}}}).Waits
 	if turn == 0 {
 		w.t.Fatalf("order %q does not wait", id)

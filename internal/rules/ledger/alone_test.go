@@ -1,0 +1,105 @@
+package ledger_test
+
+// These tests hold a nation that is cut off to the brief: it goes on tasking its own quota, and is granted no more than that.
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// Nation 1 is cut off between a grant on promised storage and the deed. Its next order needs no storage.
+func TestAnOrderThatAwaitsALoanDoesNotBlockTheNationsOwnQuota(t *testing.T) {
+	for name, deedComes := range map[string]bool{"the deed comes": true, "it never does": false} {
+		t.Run(name, func(t *testing.T) {
+			w, hour := newEarmarkWorld(t)
+			start := w.dealtBlock(1, hour).Start
+			big := &ledger.Request{Id: "big", NotBefore: start, NotAfter: start + 5, DurationS: 5, StorageMb: w.charter.Share(0, 1).StorageMB + 1000}
+			loan := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, StorageMb: 1000})
+			if o := w.grantRequestOn(1, big, w.newEpoch(1), loan); len(o.GetAwaits()) != 1 {
+				t.Fatalf("the order on the promise is %v", o)
+			}
+			own := w.submit(1, &ledger.Request{Id: "own", NotBefore: start, NotAfter: (hour + 1) * hourS, DurationS: 4, EnergyJ: 800})
+			if own.State != msg.State_ACCEPTED {
+				t.Fatalf("the order within the nation's own quota is %v", own)
+			}
+			more := w.submit(1, &ledger.Request{Id: "more", NotBefore: start, NotAfter: (hour + 1) * hourS, DurationS: 1, StorageMb: 1})
+			if more.State != msg.State_REFUSED {
+				t.Errorf("an order for more of the overdrawn storage is %v", more)
+			}
+			if deedComes {
+				w.must(w.hear(1, 0, false))
+			}
+			w.pass(1)
+			w.wait((hour + 1) * hourS)
+			w.pass(1)
+			if o := w.findOrder(1, "own"); o.State != msg.State_EXECUTED {
+				t.Errorf("the order within the nation's own quota ends %v %v", o.State, o.Reason)
+			}
+			if o := w.findOrder(1, "big"); (o.State == msg.State_EXECUTED) != deedComes {
+				t.Errorf("the order on the promise ends %v %v", o.State, o.Reason)
+			}
+			w.compareTwins()
+		})
+	}
+}
+
+func TestNoOrderIsGrantedOnQuotaThatACutCanStillKeepAway(t *testing.T) {
+	if knownbug.Open(t, 584, `was acknowledged, and ends EXPIRED LOAN_UNCONFIRMED`) {
+		return
+	}
+	w, hour := newEarmarkWorld(t)
+	window := w.dealtBlock(0, hour)
+	o := w.grantOn(1, "beyond", window, 0, w.newEpoch(1), w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)}))
+	acknowledged := o.GetLaneNumber() != 0
+	w.pass(1)
+	w.wait((hour + 1) * hourS)
+	w.pass(1)
+	if o = w.findOrder(1, "beyond"); acknowledged && o.State != msg.State_EXECUTED {
+		t.Errorf("an order beyond the nation's quota was acknowledged, and ends %v %v", o.State, o.Reason)
+	}
+}
+
+func TestANationAloneGoesOnTaskingASatelliteThatRestarts(t *testing.T) {
+	if knownbug.Open(t, 521, `(?s)the satellite restarts.*nation 0's order is expired`) {
+		return
+	}
+	w := newWorld(t)
+	w.expectToRun(0, 0)
+	t.Log("the satellite restarts, with its disk")
+	w.reboot(w.disk)
+	w.expectToRun(0, 0)
+}
+
+// ruleBehindACut has nations 1 and 2 carry motions about nation 0, which hears of them only from the satellite.
+func (w *world) ruleBehindACut(kinds ...msg.Motion_Kind) {
+	for _, kind := range kinds {
+		w.voteFor(1, w.motion(kind, 0))
+		w.voteFor(2, w.motion(kind, 0))
+		w.must(w.hear(1, 2, false))
+		w.must(w.hear(2, 1, false))
+		w.passes(1, 2, 0)
+	}
+	w.fetchKey()
+	if mandate, live := w.nations[0].Mandates().Current(0, 0); !live || mandate != escrow.FirstMandate+1 {
+		w.t.Fatalf("nation 0 has not heard of its new mandate")
+	}
+}
+
+func TestANationThatIsReinstatedDuringACutGoesOnTasking(t *testing.T) {
+	if knownbug.Open(t, 583, `nation 0's order is refused \(uncleared\)`) {
+		return
+	}
+	w := newWorld(t)
+	w.ruleBehindACut(msg.Motion_REVOKE, msg.Motion_GRANT)
+	w.expectToRun(0, 0)
+}
+
+func TestANationWhoseKeyIsChangedDuringACutGoesOnTasking(t *testing.T) {
+	w := newWorld(t)
+	w.ruleBehindACut(msg.Motion_GRANT)
+	w.expectToRun(0, 0)
+}

@@ -1,0 +1,40 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func TestTheCopyHasTheOrdersThatEndedUnderLedger40(t *testing.T) {
+	if knownbug.Open(t, 663, `the copy lacks the order that had ended`) {
+		return
+	}
+	w := newWorld(t)
+	w.submit(0, &ledger.Request{Id: "ended", NotBefore: w.now + hourS, DurationS: 1})
+	w.pass(0)
+	w.wait(w.now + 6*hourS)
+	w.pass(0)
+	w.wait(w.now + 6*hourS)
+	w.submit(0, &ledger.Request{Id: "open", NotBefore: w.now + hourS, DurationS: 1})
+	if o := w.findOrder(0, "ended"); o.State != msg.State_EXECUTED {
+		t.Fatalf("the first order is %v", o)
+	}
+	disk := w.nations[0].store.Clone()
+	ledger.ChangeLog(0).Erase(disk) // ledger 40 had none
+	totals := ledger.ReadTotals(disk)
+	totals.Version = 40
+	disk.Set([]byte("T"), msg.Encode(totals))
+	ledger.Migrate(w.charter, 0, disk)
+	w.restore(0, store.NewMemory())
+	w.readBack(0, new(kept).catchUp(0, disk))
+	if w.findOrder(0, "open") == nil {
+		t.Fatal("the copy was not read")
+	}
+	if w.findOrder(0, "ended") == nil {
+		t.Error("the copy lacks the order that had ended")
+	}
+}
