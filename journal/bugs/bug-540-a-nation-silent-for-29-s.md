@@ -1,0 +1,5 @@
+# Bug 540: a nation answered nothing for 29 s (open)
+
+A model that checked the promises saw it once, in the scenario `disaster`, seed 90117, on busy cores. Two of the nation's replicas were running with their disks. One replay on seven cores held.
+
+The cause is not known, so it has no test. It may be [bug 375](bug-375-elections-that-feed-themselves.md), which is fixed, or bug 543, which is open.
