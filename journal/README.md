@@ -118,7 +118,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [breaking-earmarks](breaking-earmarks.md): faults inside loans, and beside the last release, on real processes.
 
 ## Bugs
-One file for each that was fixed or tried. [The README](../README.md#known-issues) lists those that are open.
+One file for each that was fixed or tried. [The list of known bugs](bugs/README.md) has those of ledger 42 and later. [The README](../README.md#known-issues) lists those that are open.
 - [work-that-did-not-land](work-that-did-not-land.md): where the mending began, and leads that have not been tried.
 - [countersigning](countersigning.md): a deed counts once its witnesses have signed it, and then for good.
 - [Bug 1](bugs/bug-01-a-leader-that-is-elected-again.md): a leader that was elected again never resumed its duties.

@@ -1,0 +1,154 @@
+# Known bugs
+
+Every bug that was known in commit a16cec8c, or has been found since. Models found them all. Each number links to the bug's story and its tests.
+[The journal's index](../README.md#bugs) has the bugs that were fixed earlier. [Bug 551](bug-551-what-the-held-back-work-showed.md) stood for several, which are listed by their own numbers.
+
+## Open
+
+Each has a test that is expected to fail. Some are fixed in part, and the [known issues](../../README.md#known-issues) say what is left.
+
+| bug | what was reported |
+|---|---|
+| [60](bug-60-checks-that-excuse.md) | The auditor and the simulator excused real violations |
+| [107](bug-107-strangers-handshakes.md) | Nothing bounds the processor time of strangers' handshakes |
+| [129](bug-129-deeds-that-nobody-signs.md) | A gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever |
+| [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
+| [201](bug-201-a-change-of-key-undoes-a-reinstatement.md) | A change of key undid a reinstatement that was open beside it |
+| [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
+| [284](bug-284-two-branches.md) | A rollback that a start did not notice |
+| [303](bug-303-a-rollback-past-a-delivered-loan.md) | A lender that is rolled back past a delivered loan grants its seconds again |
+| [370](bug-370-asks-behind-a-backlog.md) | A returning nation's asks go unanswered |
+| [502](bug-502-the-last-second.md) | A nation answers before its stations have the answer |
+| [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
+| [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
+| [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
+| [518](bug-518-slow-commits-are-blamed.md) | `cutoff_too_close` with no fault, and a slow refusal |
+| [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
+| [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
+| [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
+| [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
+| [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
+| [584](bug-584-a-grant-on-a-promise.md) | An order is granted on a loan that is only promised |
+| [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
+| [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
+| [653](bug-653-relist-in-an-old-file.md) | `relist` in an old file, and a new charter key, undo confirmed changes |
+| [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
+
+## Open, with no test
+
+These have neither a whole fix nor a test that is expected to fail.
+
+| bug | what was reported |
+|---|---|
+| 511 | Some final refusals may have been false |
+| 512 | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
+| 515 | A granted order's proof can outgrow its last contact |
+| 526 | A partner may never take forced elements, and a replan may spoil an order too soon |
+| 537 | The documents contradict each other or the program |
+| [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
+| [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
+| [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
+| [565](bug-565-a-floor-withholds-an-idle-loan.md) | A floor withholds an idle loan |
+| [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
+| 577 | A watch sends no event when an order's loan is confirmed |
+| 631 | A lender's floor counts its own orders as room |
+| 633 | A missed reinstatement causes a false final `no_time` |
+| 636 | After a lapsed vote is renewed, a majority revokes nobody |
+| 642 | A satellite's watch lacks some of its refusals |
+| 646 | One token can take every watch |
+| 657 | A new life drops an order whose id had been used before |
+| [664](bug-551-what-the-held-back-work-showed.md#bug-664) | Earmarks stood for up to 2.8 s on a starved machine |
+| [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
+| 680 | A restore from a deposed leader's folder applies entries that were never committed |
+| 681 | The migration for bug 651 keeps the records of a doubled satellite |
+| 682 | An old backup outranks the copy's later closures |
+
+## Fixed
+
+| bug | what was reported |
+|---|---|
+| [375](bug-375-elections-that-feed-themselves.md) | Each election caused the next |
+| [380](bug-380-a-deed-that-only-a-third-nation-has.md) | A deed counted at a third nation, and stayed pending at its giver |
+| [381](bug-381-a-late-timetable-in-the-simulator.md) | The simulator gave a station a timetable that had been replanned |
+| [382](bug-382-safe-mode-without-a-restart.md) | New mandates put a satellite back into safe mode |
+| [400](bug-400-a-late-mirror-counted-as-current.md) | A late mirror counted as current |
+| [420](bug-420-one-token-filled-the-waitlist.md) | One token's flood could fill the waitlist for all |
+| [421](bug-421-a-ruling-took-no-room.md) | The auditor gave a ruling no room on the uplink |
+| [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
+| [501](bug-501-a-killed-ledger-opens-in-no-release.md) | A ledger that was killed opened in no later release |
+| [503](bug-503-a-restore-skips-the-log.md) | A restore from a folder dropped writes that were in its log |
+| [504](bug-504-a-new-life-lost-the-policy.md) | A new life lost the policy, and then deleted orders |
+| [506](bug-506-a-keeper-confirmed-what-it-lacked.md) | A keeper confirmed what it had not flushed, and took a read error for the end |
+| [507](bug-507-closures-that-were-read-late.md) | A new life dropped the closures and orbits that it read late |
+| [508](bug-508-the-mark-of-a-crash-is-erased-too-soon.md) | The mark of a store's crash was erased before the scrub |
+| [509](bug-509-up-drains-with-an-old-secret.md) | After a restore, `up` stopped without draining |
+| [514](bug-514-a-flush-on-board-cost-windows.md) | A slow disk on board cost windows and receipts |
+| [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
+| [517](bug-517-direct-too-soon.md) | The status said `direct` just before an order was refused for that partner |
+| [519](bug-519-old-stations-are-not-named.md) | A refusal didn't say that the stations were too old |
+| [522](bug-522-a-promised-loan-blocked-own-quota.md) | An order that awaited a loan blocked the nation's own quota |
+| [523](bug-523-a-bar-kept-loans.md) | A borrower whose policy barred a partner kept its loans |
+| [524](bug-524-a-batch-out-of-turn.md) | A copy of a waiting order let the rest of its batch overtake |
+| [525](bug-525-data-that-nobody-received.md) | Data counted as down too soon |
+| [530](bug-530-a-retry-after-the-fleet-grew.md) | After a costlier imager was added, a retry got `id_reused` |
+| [531](bug-531-a-link-drops-the-filter.md) | A STAPI link drops the filter's limits |
+| [532](bug-532-a-watch-of-data-never-ended.md) | `order watch --data` never ended once the data was `unknown` |
+| [533](bug-533-a-satellites-list-lacked-refusals.md) | A satellite's list lacked some of its refused orders |
+| [534](bug-534-joined-orbit-files.md) | Joined files of orbits, an empty OMM, and a raw control character |
+| [535](bug-535-a-dropped-deadline-passed-for-a-retry.md) | A command that dropped `--not-after` passed for a retry |
+| [536](bug-536-a-slow-upload-of-orbits.md) | A file of orbits that took over 5 s to send was never loaded |
+| [538](bug-538-the-console-orders-twice.md) | The console orders an image twice |
+| [539](bug-539-untrue-screens.md) | The console states what it can't know |
+| [541](bug-541-carried-to-any-address.md) | A partner is carried to an address of its choice |
+| [542](bug-542-relayed-questions-used-up-a-limit.md) | Relayed questions about keys used up the relay's own limit |
+| [552](bug-380-a-deed-that-only-a-third-nation-has.md) | New simulator seeds failed CI now and then, by bugs 380 and 381 |
+| [553](bug-553-checks-that-were-weakened.md) | Checks had been weakened |
+| [560](bug-560-a-moved-replica-votes-twice.md) | A moved replica votes twice |
+| [561](bug-561-a-replaced-only-replica-grants.md) | A nation's only replica grants after it was replaced |
+| [562](bug-562-revoked-in-parts.md) | A nation that was revoked in parts commanded an added satellite |
+| [563](bug-563-a-change-of-key-lifted-a-revocation.md) | A change of key lifted a revocation on an added satellite |
+| [564](bug-564-a-queued-order-used-up-the-deeds.md) | A queued order borrowed and gave back until its nation had no deeds left |
+| [566](bug-566-an-old-count-of-the-floor.md) | A lender judged loans by a floor that was two minutes old |
+| [567](bug-567-a-refusal-on-old-terms.md) | A final refusal rested on a policy that the lender had dropped |
+| [568](bug-568-a-gift-was-sent-back.md) | A gift was sent back to repay a loan |
+| [569](bug-569-a-steady-desk-kept-loans.md) | Orders with no deadline kept every loan on their satellite |
+| [570](bug-570-a-reserve-kept-seconds-away.md) | A lender with a reserve never got its seconds back |
+| [571](bug-571-a-reserve-counted-loans.md) | A reserve held back a loan, and let the nation's own share go |
+| [572](bug-572-a-floor-in-a-blackout.md) | A lender kept its floor on a closed satellite |
+| [574](bug-574-a-stale-fleet-denies-an-order.md) | A replica that had missed an added satellite denied an accepted order |
+| [575](bug-575-a-watch-that-lags-says-alive.md) | A follower that lagged kept its watches open, and said that it was ready |
+| [576](bug-576-paging-and-a-retried-order.md) | A paged list missed an order that was tried again, or had it twice |
+| [578](bug-578-stapi-required-parameters.md) | STAPI refuses two parameters that its schema requires |
+| [579](bug-579-a-failed-recover-halted.md) | A `boreal recover` that failed had halted the nation |
+| [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
+| [582](bug-582-a-fleet-change-before-the-partners-are-heard.md) | A change of the fleet was refused just after the founding |
+| [600](bug-600-a-lost-best-angle.md) | A moment's silence cost a desk its best angle |
+| [605](bug-605-a-watch-test-raced-the-leader.md) | A test of watches failed on a busy machine |
+| [615](bug-615-a-late-revocation-hit-a-namesake.md) | A revocation that was read late overwrote a new token of the same name |
+| [625](bug-625-a-lag-that-vanishes.md) | A restart ends the alert for a stale partner |
+| [632](bug-632-a-short-cut-closes-a-lane.md) | A cut of three seconds closes a lane for up to an hour |
+| [635](bug-635-a-second-vote-is-dropped.md) | A vote that is cast again gets 200, and does nothing |
+| [637](bug-637-a-short-cut-spoils-grants.md) | An outage that is announced in a short cut expires grants hours early |
+| [640](bug-640-stapi-rejects-what-may-have-run.md) | STAPI calls an order `rejected` that may have run |
+| [641](bug-641-open-lifts-other-blackouts.md) | The console's Open lifts other blackouts than its row's |
+| [643](bug-643-a-pages-link-orders-none-of-it.md) | A STAPI page's link can order none of its opportunities |
+| [644](bug-644-a-retired-satellite-alarms.md) | A retired satellite raises its alarm for good |
+| [645](bug-645-passes-without-timetables.md) | The list of passes is incomplete, and doesn't say so |
+| [647](bug-647-the-console-misses-a-satellite.md) | An open console doesn't learn of an added satellite |
+| [650](bug-650-set-time-after-a-roster.md) | Setting the time back, after any change of a roster, kills the nation |
+| [651](bug-651-set-time-doubles-a-satellite.md) | Setting the time back doubles each added satellite |
+| [652](bug-652-an-upgrade-without-the-stations.md) | `upgrade apply` stopped a nation whose stations were down |
+| [654](bug-654-the-steps-for-a-stolen-roster.md) | The steps for a stolen roster lead to a `boreal recover` that can't work |
+| [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
+| [656](bug-656-rosters-that-were-not-saved.md) | A station that failed to save its rosters takes a replaced key again |
+| [658](bug-658-a-moved-station-gets-no-copy.md) | A moved station gets no copy while its old process runs |
+| [659](bug-659-a-closure-while-ahead.md) | A `close` while the time is ahead erases earlier blackouts |
+| [661](bug-661-a-call-outlived-its-node.md) | A call to a partner outlived its node |
+| [662](bug-662-a-large-share-ran-out-of-room.md) | A nation with a large share ran out of room for deeds |
+
+## Not a bug
+
+| bug | what was reported |
+|---|---|
+| [410](bug-551-what-the-held-back-work-showed.md#bug-410) | The copy lacked lane numbers that only unreleased work changes |
+| [660](bug-551-what-the-held-back-work-showed.md#bug-660) | A list of deeds drops `pending` before the giver has published the deed |
