@@ -9,8 +9,9 @@ Each second's try at a queued order began with no memory of the last, and went b
 ## The fix
 A try knows how many earlier ones brought loans. After one, the order asks only if a survey shows that it can have all that it needs.
 A survey can mislead, so from the fifth the order also rests for 1 s, 2 s, 4 s and so on. In three days that allows some 23 such tries. A new leader counts from nought.
-`TestAQueuedOrderCausesFewDeeds` has both cases, and `TestAQueuedOrderThatHasBorrowedInVainIsGrantedOnceItCanBe` the other side.
+`TestAQueuedOrderCausesFewDeeds` has those cases, and `TestAQueuedOrderThatHasBorrowedInVainIsGrantedOnceItCanBe` the other side.
 
+The first version still made 120 deeds on real processes, where this one makes 20. An order that woke on the first answers of a survey asked without waiting for the rest.
 To keep the loans while the order is queued would be simpler, but would keep lenders' quota idle for days.
 
 ## The cost

@@ -58,6 +58,14 @@ func TestAQueuedOrderCausesFewDeeds(t *testing.T) {
 		most     int // deeds, once the first loans have gone back
 	}{
 		"a lender is at its floor": {func(a *accord) { a.closeOtherLanes(2) }, 0},
+		"a lender at its floor answers now first and now last": {func(a *accord) {
+			a.closeOtherLanes(2)
+			for second := range time.Duration(700) {
+				a.after(second*time.Second, func() {
+					a.leaders[1].lag, a.leaders[2].lag = 50*time.Millisecond, second%2*500*time.Millisecond
+				})
+			}
+		}, 0},
 		"a lender offers what it never lends": {func(a *accord) {
 			hour := escrow.Hour(a.Slot.Hour)
 			a.leaders[2].answers = func(ask *msg.Ask) *msg.Answer {

@@ -205,6 +205,8 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 	switch {
 	case !s.rules.Timely(want.slot), !want.lendable && want.err != nil:
 		return &msg.Spare{Later: true}
+	case !want.lendable && !s.rules.MayDeal(s.Ledger.Nation(), borrower, want.slot.Satellite):
+		return &msg.Spare{Later: true} // the borrower takes both mandates for live, so one of the two has yet to hear of a ruling
 	case !want.lendable:
 		return &msg.Spare{Spent: true, Refused: true}
 	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):

@@ -100,8 +100,27 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 	case possible:
 		p.refuse(w, p.silent(w, hoped, booking), msg.Reason_NO_REASON)
 	default:
-		p.refuse(w, nil, hoped.Witnessed().Lack(chances))
+		if missing := p.perhapsReinstated(chances); missing != nil {
+			p.refuse(w, missing, msg.Reason_NO_REASON)
+		} else {
+			p.refuse(w, nil, hoped.Witnessed().Lack(chances))
+		}
 	}
+}
+
+// perhapsReinstated names the lenders that no market has, since they are revoked, but that may have been reinstated unheard of.
+func (p *pass) perhapsReinstated(chances []ledger.Demand) (missing *ledger.Missing) {
+	for nation, partner := range p.Partners {
+		if !slices.ContainsFunc(chances, func(d ledger.Demand) bool { return p.rules.MayBeReinstated(nation, d.Satellite) }) {
+			continue
+		}
+		if missing = cmp.Or(missing, new(ledger.Missing)); partner.State == health.Up {
+			missing.Search = true
+		} else {
+			missing.Partners = append(missing.Partners, int32(nation))
+		}
+	}
+	return missing
 }
 
 // awaitsNews reports whether an order should wait for what the nation is about to find out. Stations that keep
@@ -187,7 +206,7 @@ func (p *pass) surveyFirst(w *waiter) bool {
 		w.surveyed = true
 		p.survey(w, chancesOf(p.Ledger, w.request, w.sightings, p.Ledger.Place(w.request, w.sightings)), true)
 	}
-	return w.surveyed && w.surveys > 0
+	return (w.surveyed || w.inVain > 0) && w.surveys > 0
 }
 
 // pastRace moves a booking on if the order has just lost the seconds before it. Whoever took those is probably

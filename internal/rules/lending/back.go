@@ -96,7 +96,7 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 
 // canRepay reports whether a loan can go back now. The nation's policy bars only its own lending.
 func (v View) canRepay(lender, satellite int) bool {
-	return v.mayDeal(v.Ledger.Nation(), lender, satellite) && v.inTouch(lender)
+	return v.MayDeal(v.Ledger.Nation(), lender, satellite) && v.inTouch(lender)
 }
 
 func giveBack(lender int, slot escrow.Slot, gift escrow.Bundle) *ledger.Give {

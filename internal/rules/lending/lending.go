@@ -51,11 +51,28 @@ func (v View) inTouch(partner int) bool {
 	return v.Partners[partner].State == health.Up && v.mirrors(partner)
 }
 
-// mayDeal reports whether two nations' mandates allow a deed between them on a satellite.
-func (v View) mayDeal(giver, receiver, satellite int) bool {
+// MayDeal reports whether two nations' mandates allow a deed between them on a satellite.
+func (v View) MayDeal(giver, receiver, satellite int) bool {
 	_, mayGive := v.Ledger.Mandates().Current(giver, satellite)
 	_, mayUse := v.Ledger.Mandates().Current(receiver, satellite)
 	return giver != receiver && mayGive && mayUse
+}
+
+// MayBeReinstated reports whether a partner is revoked on a satellite by news that may be old. A majority whose
+// news is current has one of any grant's voters.
+func (v View) MayBeReinstated(partner, satellite int) bool {
+	l, current := v.Ledger, 0
+	if _, live := l.Mandates().Current(partner, satellite); live || partner == l.Nation() || v.mirrors(partner) {
+		return false
+	}
+	for nation := range v.Partners {
+		if nation == l.Nation() || v.mirrors(nation) {
+			current++
+		}
+	}
+	return current < l.Charter().Majority() || slices.ContainsFunc(l.Motions(), func(m *ledger.Motion) bool {
+		return m.Ruling == nil && m.Motion.Kind == msg.Motion_GRANT && int(m.Motion.Nation) == partner && !l.Failed(m.Motion)
+	})
 }
 
 // terms returns on what terms a nation lends. They are nil, and so withhold nothing, for a partner whose news
@@ -70,7 +87,7 @@ func (v View) terms(nation int) *msg.Terms {
 // lends reports whether one nation would lend to another on a satellite.
 func (v View) lends(lender, borrower, satellite int) bool {
 	terms := v.terms(lender)
-	return v.mayDeal(lender, borrower, satellite) &&
+	return v.MayDeal(lender, borrower, satellite) &&
 		!slices.Contains(terms.GetRefusedPartners(), int32(borrower)) && !slices.Contains(terms.GetRefusedSatellites(), int32(satellite))
 }
 
