@@ -34,9 +34,14 @@ type nearMiss struct {
 	votes    *msg.Certificate
 	lastHour int64 // the date of the latest vote
 	ownHour  int64 // that of the nation's own, or 0
+	// voidHour is the date from which its renewal is reckoned. It is lastHour, unless the nation has since voted again.
+	voidHour int64
 }
 
 func nearMissKey(motion msg.Digest) []byte { return append([]byte{nearMissPrefix}, motion[:]...) }
+
+// laterMissKey is for the latest near miss of a motion that has several. It sorts after the first one's key.
+func laterMissKey(motion msg.Digest) []byte { return append(nearMissKey(motion), 0) }
 
 func loadNearMisses(c *charter.Charter, self int, mandates *escrow.Mandates, r store.Reader) *nearMisses {
 	n := &nearMisses{c, self, mandates, map[msg.Digest]nearMiss{}}
@@ -45,7 +50,7 @@ func loadNearMisses(c *charter.Charter, self int, mandates *escrow.Mandates, r s
 		if err != nil {
 			damaged(err)
 		}
-		n.byMotion[escrow.MotionID(miss.motion)] = miss
+		n.keep(miss)
 	}
 	return n
 }
@@ -78,8 +83,19 @@ func (n *nearMisses) open(votes *msg.Certificate) (nearMiss, error) {
 	return miss, nil
 }
 
-// add saves a near miss, and returns its votes if it is news. Only a later vote of the nation's own replaces one that
-// is known, so that no liar can put its renewal off for ever.
+// keep notes a near miss. A motion fails by its first, which every nation has. A later one only puts its renewal off.
+func (n *nearMisses) keep(miss nearMiss) {
+	id := escrow.MotionID(miss.motion)
+	first, known := n.byMotion[id]
+	if !known {
+		first = miss
+	}
+	first.voidHour = miss.lastHour
+	n.byMotion[id] = first
+}
+
+// add saves a near miss, and returns its votes if it is news. For a motion that has one, that takes a later vote of the
+// nation's own, so that no liar can put its renewal off for ever.
 func (n *nearMisses) add(w store.Store, votes *msg.Certificate, hour int64) (*msg.Certificate, error) {
 	miss, err := n.open(votes)
 	if err != nil {
@@ -88,11 +104,14 @@ func (n *nearMisses) add(w store.Store, votes *msg.Certificate, hour int64) (*ms
 	id := escrow.MotionID(miss.motion)
 	known, isKnown := n.byMotion[id]
 	carried := slices.ContainsFunc(n.mandates.Concerning(int(miss.motion.Nation)), func(r *escrow.Ruling) bool { return r.ID == id })
-	if isKnown && miss.ownHour <= known.lastHour || carried || n.mandates.Void(miss.motion) || miss.lastHour > hour+clockSlackHours {
+	if isKnown && miss.ownHour <= known.voidHour || carried || n.mandates.Void(miss.motion) || miss.lastHour > hour+clockSlackHours {
 		return nil, nil
 	}
-	n.byMotion[id] = miss
-	w.Set(nearMissKey(id), msg.Encode(miss.votes))
+	if n.keep(miss); isKnown {
+		w.Set(laterMissKey(id), msg.Encode(miss.votes))
+	} else {
+		w.Set(nearMissKey(id), msg.Encode(miss.votes))
+	}
 	return miss.votes, nil
 }
 
@@ -103,6 +122,7 @@ func (n *nearMisses) settle(w store.Store, ruling *escrow.Ruling) {
 	if _, known := n.byMotion[id]; known {
 		delete(n.byMotion, id)
 		w.Delete(nearMissKey(id))
+		w.Delete(laterMissKey(id))
 	}
 }
 
@@ -115,7 +135,7 @@ func (n *nearMisses) lapsed(motion msg.Digest, hour int64) bool {
 // due returns the motions that it is time to void, by id.
 func (n *nearMisses) due(hour int64) (motions []*msg.Motion) {
 	for _, miss := range n.all() {
-		if n.lapsed(escrow.MotionID(miss.motion), hour-renewAfterHours) {
+		if miss.voidHour < hour-escrow.VoteLifeHours-renewAfterHours {
 			motions = append(motions, miss.motion)
 		}
 	}
