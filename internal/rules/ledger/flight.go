@@ -81,7 +81,7 @@ func (l *Ledger) republishFlight() {
 	var orbits []*msg.Orbit
 	for satellite := range l.lanes {
 		if o := l.orbits.inUse[satellite]; o != nil && !o.Own && l.totals.AllReadFlight && l.Pilot(satellite) == l.self {
-			orbits = append(orbits, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements})
+			orbits = append(orbits, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: o.Corrects})
 		}
 	}
 	l.publishOrbits(orbits)
@@ -117,7 +117,7 @@ func (l *Ledger) restoreFlight(piece *Records) {
 			later = o.Life > had.Life
 		}
 		if later {
-			published = l.useOwnOrbit(o, published, false)
+			published = l.useOwnOrbit(o, published)
 		}
 	}
 	l.publishOrbits(published)

@@ -231,8 +231,9 @@ type OrbitInUse struct {
 	Own           bool                   `protobuf:"varint,3,opt,name=own,proto3" json:"own,omitempty"`                                            // they were loaded here, and no pilot has published them
 	NewestEpochUs int64                  `protobuf:"varint,4,opt,name=newest_epoch_us,json=newestEpochUs,proto3" json:"newest_epoch_us,omitempty"` // a pilot's elements replace them only if they are newer than this
 	Since         int64                  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
-	Version       uint64                 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"` // of the ledger, then
-	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`     // if they were loaded here: the mandate of that life
+	Version       uint64                 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"`     // of the ledger, then
+	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`         // if they were loaded here: the mandate of that life
+	Corrects      bool                   `protobuf:"varint,1180,opt,name=corrects,proto3" json:"corrects,omitempty"` // they, or earlier ones that were loaded here, overruled elements that a partner may take for newer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +315,13 @@ func (x *OrbitInUse) GetLife() uint32 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *OrbitInUse) GetCorrects() bool {
+	if x != nil {
+		return x.Corrects
+	}
+	return false
 }
 
 // A Recheck is what the leader has worked out from a satellite's orbit. That takes floating point, on which replicas might differ.
@@ -448,7 +456,7 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\n" +
 	"LoadOrbits\x12%\n" +
 	"\x06orbits\x18\x01 \x03(\v2\r.boreal.OrbitR\x06orbits\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xd7\x01\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xf4\x01\n" +
 	"\n" +
 	"OrbitInUse\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12,\n" +
@@ -457,7 +465,8 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\x0fnewest_epoch_us\x18\x04 \x01(\x03R\rnewestEpochUs\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x06R\aversion\x12\x13\n" +
-	"\x04life\x18\x88\t \x01(\rR\x04life\"\x84\x01\n" +
+	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x1b\n" +
+	"\bcorrects\x18\x9c\t \x01(\bR\bcorrects\"\x84\x01\n" +
 	"\aRecheck\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12'\n" +

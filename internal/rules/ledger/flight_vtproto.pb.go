@@ -225,6 +225,18 @@ func (m *OrbitInUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Corrects {
+		i--
+		if m.Corrects {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x49
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Life != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Life))
 		i--
@@ -492,6 +504,9 @@ func (m *OrbitInUse) SizeVT() (n int) {
 	}
 	if m.Life != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Life))
+	}
+	if m.Corrects {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1121,6 +1136,26 @@ func (m *OrbitInUse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Corrects", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Corrects = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

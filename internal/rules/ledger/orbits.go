@@ -104,13 +104,13 @@ func (l *Ledger) useOrbit(o *OrbitInUse) {
 }
 
 // useOwnOrbit is useOrbit for elements that were loaded here. It adds them to those to publish, if the nation is their pilot.
-func (l *Ledger) useOwnOrbit(o *OrbitInUse, published []*msg.Orbit, corrects bool) []*msg.Orbit {
+func (l *Ledger) useOwnOrbit(o *OrbitInUse, published []*msg.Orbit) []*msg.Orbit {
 	l.useOrbit(o)
 	l.copyOrbit(o)
 	if o.Own {
 		return published
 	}
-	return append(published, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: corrects})
+	return append(published, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: o.Corrects})
 }
 
 func (l *Ledger) copyOrbit(o *OrbitInUse) {
@@ -149,7 +149,8 @@ func (l *Ledger) loadElements(load *LoadOrbits, by string) error {
 		if own { // or the pilot's daily repeat would bring back what has just been overruled
 			fresh.NewestEpochUs = max(epoch, had.NewestEpochUs)
 		}
-		published = l.useOwnOrbit(fresh, published, load.Force || epoch <= had.NewestEpochUs)
+		fresh.Corrects = had.Corrects || load.Force || epoch <= had.NewestEpochUs
+		published = l.useOwnOrbit(fresh, published)
 		loaded++
 	}
 	if l.publishOrbits(published); loaded > 0 {
@@ -166,7 +167,7 @@ func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
 			return err
 		}
 		had, fresh := l.Orbit(int(o.Satellite)), pilot.Pack(pilot.Unpack(o.Elements))
-		newer := fresh.EpochUs > had.NewestEpochUs || o.Corrects && !had.Own || had.Own && had.has(fresh)
+		newer := fresh.EpochUs > had.NewestEpochUs || o.Corrects && !had.Own && !had.has(fresh) || had.Own && had.has(fresh)
 		if newer && l.Pilot(int(o.Satellite)) == nation && fresh.EpochUs/1e6 <= l.Now()+pilot.MaxAheadS {
 			l.useOrbit(&OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Version()})
 		}
