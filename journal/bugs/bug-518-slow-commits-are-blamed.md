@@ -8,3 +8,4 @@ An order that needs the difference is told that commits are too slow "just now".
 **No fix has been tried.** Forgetting a slow commit sooner would trade such refusals for grants that miss their cutoffs when the disk stalls again. The order could instead wait while its cutoff allows.
 
 `TestOneSlowCommitIsNotBlamedAfterASecondOfQuickOnes` is expected to fail. The slow refusal has no known cause, and no test.
+Both scenarios were replayed once on three cores, and held. That shows little: the machine stalled for 87% and 50% of those runs, and the check of slow refusals judged none.
