@@ -13,10 +13,6 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-// WriteHeader names a write other than an order, which has an id of its own. Requests that share a name and a token take
-// effect once at most, and never after one of them has had a final answer. A Client draws a name for each call.
-const WriteHeader = "Boreal-Write-Id"
-
 var jsonContent = []string{"application/json"}
 
 func (c *Client) roundTrip(ctx context.Context, to *replica, call call, payload []byte) (*http.Response, error) {

@@ -37,5 +37,5 @@ func (c *Client) Upgrade(ctx context.Context) (Versions, error) {
 	if err != nil {
 		return before, err
 	}
-	return fetch[Versions](ctx, c, call{method: http.MethodPost, path: "/v1/upgrade", body: UpgradeRequest{before.Restarts}})
+	return fetch[Versions](ctx, c, call{method: http.MethodPost, path: "/v1/upgrade", body: UpgradeRequest{before.Restarts}, ownIDs: true})
 }

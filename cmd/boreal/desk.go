@@ -41,6 +41,7 @@ type deskFlags struct {
 	endpoints                       []string
 	timeout                         time.Duration
 	asJSON                          bool
+	writeID                         string
 }
 
 // atDesk makes cmd a client command. Give cmd its own flags first.
@@ -54,6 +55,8 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 	flags.StringVar(&f.token, "token", "", "the token; $BOREAL_TOKEN keeps it out of the process list")
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "how long to keep trying the replicas")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON, one value a line")
+	flags.StringVar(&f.writeID, "write-id", "", "repeat the write that has this `id`")
+	cobra.CheckErr(flags.MarkHidden("write-id")) // the error that calls for it says so
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("nation", f.offerNations))
 	flags.VisitAll(readStrictly)
 	if cmd.Args == nil {
@@ -79,9 +82,21 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 		if err := f.checkNation(ctx, d); err != nil {
 			return err
 		}
-		return run(ctx, d, args)
+		return f.adviseOnWrite(run(client.WithWriteID(ctx, f.writeID), d, args))
 	}
 	return cmd
+}
+
+// adviseOnWrite says how to repeat a write that got no answer, so that it can't take effect later as well.
+func (f deskFlags) adviseOnWrite(err error) error {
+	if write, ok := errors.AsType[*client.UnansweredWrite](err); ok {
+		return fmt.Errorf("%w\nIt may yet take effect. To settle that, repeat the command with --write-id %s", err, write.ID)
+	}
+	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Code == client.CodeIDReused && problem.Field == client.WriteHeader {
+		// A time such as 2h moves with the clock, so the very same command can come here.
+		return fmt.Errorf("the write %s has been decided, with other times or contents, and can take no further effect: look at how things stand", f.writeID)
+	}
+	return err
 }
 
 // checkNation fails if endpoints that were given by hand are not those of the nation that was named.

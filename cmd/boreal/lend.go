@@ -140,7 +140,7 @@ func policyCommand() *cobra.Command {
 	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
 		policy, err := change(ctx, d)
 		for client.CodeOf(err) == client.CodeConflict {
-			policy, err = change(ctx, d)
+			policy, err = change(client.WithWriteID(ctx, ""), d) // a refused write stays so
 		}
 		if err != nil {
 			return err

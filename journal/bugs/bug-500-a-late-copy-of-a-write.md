@@ -19,6 +19,8 @@ Three cases need more than a record of what took effect:
 - So is a refusal, with its words. Otherwise a cancellation that got 404 could end an order that was sent afterwards.
 - A large file of orbits takes several commands, and two copies may split it differently. Only the last command ends the write.
 
+At first each call drew a new id. But a call that timed out and was made again was then two writes, and the first could still come late. So its error now has the id, for the repeat.
+
 ## Rejected
 - *Send such writes once.* That leaves proxies and other clients exposed, and gives up failing over.
 - *An expected version.* It costs a read before each write and a version for each kind of state, and refuses writes that merely overlap.
@@ -30,4 +32,4 @@ About 200 bytes for each write, for as long as an order's id is kept, counted in
 
 ## Tests
 `TestALateCopyOfAnyWriteChangesNothing` walks every described operation that writes, and fails for one that has no case. `TestEveryCopyOfAWriteHasTheSameIDAndNoOtherWriteHasIt`
-holds the client to its part, and `ledger/writes_test.go` the ledger.
+holds the client to its part, `TestAnUnansweredCommandSaysHowToRepeatItsWrite` the command line, and `ledger/writes_test.go` the ledger.

@@ -19,10 +19,14 @@ export class Problem extends Error {
   get refilling() { return this.code === 'refilling'; }
 }
 
+let unanswered; // the last write, until it has a final answer
+
 async function call(path, options) {
   const secret = token.get();
-  // The id keeps a copy that the browser or a proxy makes from taking effect again.
-  const write = options?.method && { 'Boreal-Write-Id': crypto.getRandomValues(new Uint32Array(4)).join('-') };
+  // The id keeps a copy of a write from taking effect again, whether a proxy makes it or a second press.
+  const request = options?.method && `${options.method} ${path} ${options.body}`;
+  if (request && unanswered?.request !== request) unanswered = { request, id: crypto.getRandomValues(new Uint32Array(4)).join('-') };
+  const write = request && { 'Boreal-Write-Id': unanswered.id };
   let response, body;
   try {
     response = await fetch(`/v1/${path}`, {
@@ -33,6 +37,7 @@ async function call(path, options) {
   } catch {
     throw new Problem(0, 'this replica does not answer');
   }
+  if (unanswered?.request === request && response.status < 429) unanswered = undefined;
   if (response.status === 401 && secret === token.get()) dispatchEvent(new Event('unauthorized'));
   if (response.ok || body.state === 'refused') return body; // a refusal is an answer
   throw new Problem(response.status, body.detail, body.code);

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+
+	"accord.example/boreal/client"
+)
+
+func TestAnUnansweredCommandSaysHowToRepeatItsWrite(t *testing.T) {
+	ids := make(chan string, 3)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			ids <- r.Header.Get(client.WriteHeader)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(w, "{}")
+	}))
+	defer node.Close()
+	create := func(flags string) string {
+		output, _ := runBoreal(t, []string{"BOREAL_ENDPOINT=" + node.URL, "BOREAL_TOKEN=t"}, strings.Fields("token create desk "+flags)...)
+		return output
+	}
+	advice := create("")
+	create(regexp.MustCompile(`--write-id \w+`).FindString(advice))
+	create("")
+	close(ids)
+	if first, repeat, other := <-ids, <-ids, <-ids; first == "" || repeat != first || other == first {
+		t.Errorf("the advice was %sand the ids %q, %q when it was followed, and %q when not", advice, first, repeat, other)
+	}
+}
