@@ -63,12 +63,15 @@ type closureDoor[T any] struct {
 }
 
 func (d closureDoor[T]) all(ctx context.Context, _ *struct{}) (client.Page[T], error) {
-	return d.list(ctx, func(int) bool { return true })
+	if err := d.catchUp(ctx); err != nil {
+		return client.Page[T]{}, err
+	}
+	return d.list(func(int) bool { return true })
 }
 
-func (d closureDoor[T]) list(ctx context.Context, wanted func(subject int) bool) (page client.Page[T], err error) {
+func (d closureDoor[T]) list(wanted func(subject int) bool) (page client.Page[T], err error) {
 	var closures []ledger.Closure
-	err = d.read(ctx, func(l *ledger.Ledger) { closures = l.Closures(d.kind) })
+	err = d.peek(func(l *ledger.Ledger) { closures = l.Closures(d.kind) })
 	for _, c := range closures {
 		view := client.Closure{Nation: c.Nation, Start: moment(c.Start), Reason: c.Reason}
 		if c.End != pilot.Forever {
@@ -98,7 +101,8 @@ func (d closureDoor[T]) change(ctx context.Context, subject int32, command *ledg
 	if _, err := d.do(ctx, command); err != nil {
 		return client.Page[T]{}, err
 	}
-	return d.list(ctx, func(other int) bool { return other == int(subject) })
+	// The token is not checked again: a 401 would say that nothing had changed.
+	return d.list(func(other int) bool { return other == int(subject) })
 }
 
 // stated is 0 only for a time that was left out. An end in 1970 would otherwise close a satellite for ever.

@@ -15,6 +15,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/orbit"
 )
@@ -177,4 +178,14 @@ func TestALateCopyOfAnyWriteChangesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The command here stands for a closing that shares its commit with the revocation of its token.
+func TestAChangeOfClosuresThatTookEffectGetsNo401(t *testing.T) {
+	s, handler := startHandler(t)
+	var made client.Token
+	succeed(t, json.Unmarshal(ask(t.Context(), handler, http.MethodPost, "/v1/tokens", `{"name":"pilot","role":"administer"}`).Body.Bytes(), &made))
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{s.node.Token(made.Secret), made.Secret})
+	_, err := closureDoor[client.Blackout]{server: s}.change(ctx, 0, &ledger.Command{Does: &ledger.Command_RevokeToken{RevokeToken: "pilot"}})
+	succeed(t, err)
 }
