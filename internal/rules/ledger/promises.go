@@ -178,6 +178,7 @@ func (l *Ledger) redeemPromises() {
 		o.Awaits = nil
 		o.back(l.backing(ln, o.Start/escrow.HourS, charter.Budget{}))
 		l.store.Set(key(livePrefix, serial), msg.Encode(o))
+		l.outcome.Changed = append(l.outcome.Changed, o)
 		if l.index(o); l.timed {
 			l.seal(ln, l.pressing(ln), pressingOrders)
 		}
