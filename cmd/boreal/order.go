@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -136,13 +137,13 @@ func orderWatchCommand() *cobra.Command {
 
 // followOrder prints each change to an order, and returns it as it ended.
 func (d *desk) followOrder(ctx context.Context, last client.Order) (client.Order, error) {
-	d.patience.Stop()
-	for order, err := range d.Watch(ctx, client.WatchFilter{ID: last.ID}) {
+	d.patience.Reset(d.timeout)
+	for order, err := range d.Watch(ctx, client.WatchFilter{ID: last.ID, Opened: func() { d.patience.Stop() }}) {
 		if err == nil && describeState(order) != describeState(last) {
 			err = d.showChange(order)
 		}
 		if ctx.Err() != nil {
-			return last, fmt.Errorf("stopped following order %s, which goes on", last.ID)
+			return last, fmt.Errorf("stopped following order %s, which goes on: %v", last.ID, cmp.Or(err, context.Cause(ctx)))
 		}
 		if last = order; err != nil || order.State.Ended() {
 			return order, err

@@ -74,7 +74,7 @@ func newGates() (g gates) {
 	g.watchGate, g.backupGate, g.strangerGate = add("watch", 256), add("backup", 1), add("stranger", 64)
 	g.changeGate, g.orbitsGate = add("change", 16), add("orbits", 2)
 	g.watchGate.lasting, g.backupGate.lasting = true, true
-	g.orderGate.shared, g.batchGate.shared, g.plainGate.shared = true, true, true
+	g.orderGate.shared, g.batchGate.shared, g.plainGate.shared, g.listGate.shared, g.watchGate.shared = true, true, true, true, true
 	return g
 }
 

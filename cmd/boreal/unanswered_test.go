@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"accord.example/boreal/client"
 )
@@ -31,5 +33,25 @@ func TestAnUnansweredCommandSaysHowToRepeatItsWrite(t *testing.T) {
 	close(ids)
 	if first, repeat, other := <-ids, <-ids, <-ids; first == "" || repeat != first || other == first {
 		t.Errorf("the advice was %sand the ids %q, %q when it was followed, and %q when not", advice, first, repeat, other)
+	}
+}
+
+func TestAWatchThatNoReplicaOpensEndsWithTheTimeout(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/watch" {
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	}))
+	defer node.Close()
+	c, err := client.New(client.Config{Endpoints: []string{node.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ctx, giveUp := context.WithTimeout(t.Context(), time.Minute)
+	defer giveUp()
+	d := &desk{Client: c, patience: time.AfterFunc(time.Hour, giveUp), timeout: 100 * time.Millisecond}
+	if _, err := d.followOrder(ctx, client.Order{ID: "a"}); err == nil || ctx.Err() != context.Canceled {
+		t.Errorf("it ended with %v, and its context with %v", err, ctx.Err())
 	}
 }
