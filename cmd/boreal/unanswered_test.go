@@ -39,7 +39,9 @@ func TestAnUnansweredCommandSaysHowToRepeatItsWrite(t *testing.T) {
 func TestAWatchThatNoReplicaOpensEndsWithTheTimeout(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/watch" {
+			w.Header().Set("Content-Type", "application/problem+json")
 			w.WriteHeader(http.StatusTooManyRequests)
+			fmt.Fprintf(w, `{"status":429,"code":%q}`, client.CodeOverloaded)
 		}
 	}))
 	defer node.Close()

@@ -9,7 +9,7 @@ An order was granted on a promised loan. Reads soon showed it without `awaits_lo
 `redeemPromises` saved the order without listing it among the batch's changes.
 
 ## The fix
-It lists it. The cost is that such an order goes to the nation's copy once more.
+It lists it. The cost is that such an order goes to the nation's copy once more, and counts once more towards the throttle on grants.
 
 ## Test
 `TestWatchersAreToldWhenALoanIsConfirmed`.
