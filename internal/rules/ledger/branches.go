@@ -6,6 +6,7 @@ package ledger
 //   - An order whose serial or window another has is displaced. It keeps its serial, is stored under a spare number if need be,
 //     and holds no quota, since a new life grants nothing where a former one's order may run. An enquiry brings its ending.
 //   - Two grants under one id are both kept, and the id shows the one that has run, or may have.
+//   - An id may also have been used again, after its retention. Both orders are kept, and the id shows the later.
 //   - Of two versions of one order, the one that has got further counts.
 
 import (
@@ -58,7 +59,10 @@ func (k index) remove(s store.Store, number uint64) {
 
 // takeOrder saves an order from the copy, unless the ledger knows as much of it.
 func (l *Ledger) takeOrder(o *Order) {
-	namesakes := byID(o.Request.Id).orders(l.store)
+	namesakes := slices.DeleteFunc(byID(o.Request.Id).orders(l.store), func(n *Order) bool {
+		sentAgain := !l.halted() && n.Serial > l.life.formerSerials() // to a life that lacked o, and had not forgotten it
+		return o.reusesIDOf(n) || n.reusesIDOf(o) && !sentAgain
+	})
 	var mine *Order
 	if i := slices.IndexFunc(namesakes, o.isVersionOf); i >= 0 {
 		mine = namesakes[i]
@@ -116,6 +120,11 @@ func (o *Order) isVersionOf(other *Order) bool {
 		(o.Start == 0 || other.Start == 0 || o.Start == other.Start && o.Satellite == other.Satellite && o.aheadS() == other.aheadS())
 }
 
+// reusesIDOf reports whether an order came so long after a namesake's last step that this can have been forgotten. No retention is under a day.
+func (o *Order) reusesIDOf(earlier *Order) bool {
+	return o.Serial > earlier.Serial && o.History[0].At >= earlier.History[len(earlier.History)-1].At+dayS
+}
+
 // yieldsID reports whether an order gives up its id to another that has no window.
 func (o *Order) yieldsID(to *Order) bool {
 	return o.State == msg.State_REFUSED && o.Serial < to.Serial
@@ -149,10 +158,16 @@ func (o *Order) stage() int {
 	return stage
 }
 
-// compareNamesakes ranks the orders under one id: the latest life's first, and then by how surely each has run.
+// compareNamesakes ranks the orders under one id: the latest life's first, then the latest use of the id, and then by how surely each has run.
 func compareNamesakes(a, b *Order) int {
 	ran := func(o *Order) int {
 		return slices.Index([]string{"no", "unknown", "", "partly", "yes"}, msg.Ran(o.State, o.Reason.Doubt()))
+	}
+	switch {
+	case a.reusesIDOf(b):
+		return 1
+	case b.reusesIDOf(a):
+		return -1
 	}
 	return cmp.Or(cmp.Compare(lifeOf(a.Serial), lifeOf(b.Serial)), cmp.Compare(ran(a), ran(b)))
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -175,5 +176,36 @@ func TestANewLifeListsADeedThatItLost(t *testing.T) {
 	w.newLife(0)
 	if w.handDeeds(0, lost); w.timesListed(1, lost) != w.timesListed(0, lost) {
 		t.Error("only its receiver lists the deed")
+	}
+}
+
+func TestAnIDThatWasUsedAgainAfterItsRetentionShowsItsLaterOrderInANewLife(t *testing.T) {
+	w := newWorld(t)
+	w.choosePolicy(&ledger.Policy{RetentionS: 24 * hourS})
+	first, second := w.order(0, w.inHour(1, 1)), w.order(0, w.inHour(2, 1))
+	w.pass(0)
+	w.wait(w.start + 3*hourS)
+	w.passes(0)
+	w.expectEndings(0, map[*ledger.Order]string{first: "executed ", second: "executed "})
+	elsewhere, backup := w.copyOf(0), w.nations[0].store.Clone()
+	for w.archive(0).Find(second.Request.Id) != nil {
+		w.wait(w.now + 6*hourS)
+	}
+	hour, share := (w.now-w.start)/hourS+9, w.charter.Share(0, 0).EnergyJ
+	grant, wait := w.inHour(hour, share), w.inHour(hour, share)
+	grant.Id, wait.Id, wait.Queue = first.Request.Id, second.Request.Id, true
+	granted, queued := w.submit(0, grant), w.submit(0, wait)
+	if elsewhere.catchUp(0, w.nations[0].store); granted.Start == 0 || queued.State != msg.State_QUEUED {
+		t.Fatalf("the two are %v, and %v", granted, queued)
+	}
+	for _, disk := range []*store.Memory{store.NewMemory(), store.NewMemory(), backup} {
+		slices.Reverse(elsewhere.pieces)
+		w.restore(0, disk)
+		w.readBack(0, elsewhere)
+		for _, want := range []*ledger.Order{granted, queued} {
+			if got := w.archive(0).Find(want.Request.Id); got.Serial != want.Serial {
+				t.Errorf("the id of order %d shows order %d, which is %v", want.Serial, got.Serial, got.State)
+			}
+		}
 	}
 }
