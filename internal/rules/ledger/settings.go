@@ -38,7 +38,8 @@ func (l *Ledger) doubtsPolicy() bool {
 	return l.halted() || l.copier.progress.Unread && l.MayLackOrders()
 }
 
-// copySettings is the migration that marks each setting with the present life, and gives it to the copy.
+// copySettings is the migration that dates the policy and the last restore, and gives the copy those and the revocations.
+// Closures and elements get no life, or a backup's would outrank the later ones that ledger 42 sent to the copy.
 func copySettings(l *Ledger) {
 	t, life := l.totals, loadLife(l.store).Mandate
 	if t.Policy.Revision > 1 {
@@ -48,18 +49,6 @@ func copySettings(l *Ledger) {
 		if t.BootstrapLife = life; t.Restored {
 			t.BootstrapLife = nextLife
 		}
-	}
-	for k, value := range scan(l.store, closuresPrefix) {
-		if list := decode(value, new(msg.Closures)); life != 0 && int(keyNumber(k, 2)) == l.self {
-			list.Life = life
-			l.store.Set(l.ownKey(list).bytes(), msg.Encode(list))
-			l.store.Set(formerKey(list), msg.Encode(list)) // what this life began from is not known, so nothing can be merged
-			l.copyClosures(list)
-		}
-	}
-	for o := range records[OrbitInUse](scan(l.store, orbitPrefix)) {
-		o.Life = life
-		l.store.Set(key(orbitPrefix, uint64(o.Satellite)), msg.Encode(o))
 	}
 	l.recopyAccess()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/pilot"
@@ -170,10 +171,7 @@ func TestAnUpgradeGivesTheCopyThePolicyAndTheRevocations(t *testing.T) {
 	w.choosePolicy(&ledger.Policy{ReservePercent: 60})
 	w.revokeSecret("old")
 	disk, elsewhere := w.nations[0].store.Clone(), &kept{head: w.copyOf(0).head}
-	totals := ledger.ReadTotals(disk)
-	totals.Version, totals.Policy.Version = 42, 0
-	disk.Set([]byte("T"), msg.Encode(totals))
-	ledger.Migrate(w.charter, 0, disk)
+	w.migrateFrom42(disk)
 	w.restore(0, store.NewMemory())
 	w.readBack(0, elsewhere.catchUp(0, disk))
 	if l := w.nations[0].Ledger; l.Policy().ReservePercent != 60 || !isRevoked(l, "old") {
@@ -196,5 +194,67 @@ func TestANewLifesVersionsAreAboveThoseOfAFormerLifeWhoseTimeWasSet(t *testing.T
 	w.restoreMarked(0, w.nations[0].store)
 	if w.takePieces(0, elsewhere); len(w.nations[0].Closed(0)) > 0 {
 		t.Error("the next recovery brings back the blackout that was lifted")
+	}
+}
+
+func (w *world) migrateFrom42(disk *store.Memory) {
+	totals := ledger.ReadTotals(disk)
+	totals.Version, totals.Policy.Version = 42, 0
+	disk.Set([]byte("T"), msg.Encode(totals))
+	ledger.Migrate(w.charter, 0, disk)
+}
+
+// asOfLedger42 strips a copy's closures and elements of their lives.
+func (k *kept) asOfLedger42() *kept {
+	for _, piece := range k.pieces {
+		for _, list := range piece.GetRecover().GetRecords().Closures {
+			list.Life = 0
+		}
+		for _, o := range piece.GetRecover().GetRecords().Orbits {
+			o.Life = 0
+		}
+	}
+	return k
+}
+
+func TestASecondLifesBackupOfLedger42YieldsToItsCopy(t *testing.T) {
+	w := acquainted(t)
+	w.must(w.close(0, new(ledger.Close)))
+	w.loadOrbit(0, 30, false)
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	backup := w.nations[0].store.Clone()
+	w.must(w.reopen(0, new(ledger.Reopen)))
+	w.loadOrbit(0, 60, false)
+	elsewhere := w.copyOf(0).asOfLedger42()
+	w.migrateFrom42(backup)
+	w.restoreMarked(0, backup)
+	if w.takePieces(0, elsewhere); len(w.nations[0].Closed(0)) > 0 {
+		t.Error("the lifted blackout is back")
+	}
+	w.wantOrbit("after the restore", 0, 60)
+}
+
+func TestTheLaterOfTwoLivesOfLedger42CountsThoughItHadLostTheEra(t *testing.T) {
+	if knownbug.Open(t, 655, `the lifted blackout is back`) {
+		return
+	}
+	const secondEra = 1 << 51
+	w := acquainted(t)
+	w.must(w.close(0, new(ledger.Close)))
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	w.must(w.reopen(0, new(ledger.Reopen)))
+	elsewhere := w.copyOf(0).asOfLedger42()
+	for _, piece := range elsewhere.pieces {
+		for _, list := range piece.GetRecover().GetRecords().Closures {
+			if len(list.Closures) > 0 {
+				list.Version += secondEra
+			}
+		}
+	}
+	w.restore(0, store.NewMemory())
+	if w.readBack(0, elsewhere); len(w.nations[0].Closed(0)) > 0 {
+		t.Error("the lifted blackout is back")
 	}
 }
