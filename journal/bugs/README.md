@@ -26,12 +26,16 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
 | [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
+| [565](bug-565-a-floor-withholds-an-idle-loan.md) | A floor withholds an idle loan |
+| [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [584](bug-584-a-grant-on-a-promise.md) | An order is granted on a loan that is only promised |
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
+| [631](bug-631-own-orders-count-as-room.md) | A busy lender keeps no floor |
 | [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
 | [653](bug-653-relist-in-an-old-file.md) | `relist` in an old file, and a new charter key, undo confirmed changes |
+| [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
 
 ## Open, with no test
@@ -43,25 +47,19 @@ These have neither a whole fix nor a test that is expected to fail.
 | 511 | Some final refusals may have been false |
 | 512 | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
 | 515 | A granted order's proof can outgrow its last contact |
-| 526 | A partner may never take forced elements, and a replan may spoil an order too soon |
 | 537 | The documents contradict each other or the program |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
-| [565](bug-565-a-floor-withholds-an-idle-loan.md) | A floor withholds an idle loan |
-| [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
-| 577 | A watch sends no event when an order's loan is confirmed |
-| 631 | A lender's floor counts its own orders as room |
-| 633 | A missed reinstatement causes a false final `no_time` |
-| 636 | After a lapsed vote is renewed, a majority revokes nobody |
-| 642 | A satellite's watch lacks some of its refusals |
-| 646 | One token can take every watch |
-| 657 | A new life drops an order whose id had been used before |
 | [664](bug-551-what-the-held-back-work-showed.md#bug-664) | Earmarks stood for up to 2.8 s on a starved machine |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | 680 | A restore from a deposed leader's folder applies entries that were never committed |
-| 681 | The migration for bug 651 keeps the records of a doubled satellite |
-| 682 | An old backup outranks the copy's later closures |
+| 683 | After an unnoticed rollback, one branch's blackouts and policy replace the other's |
+| 684 | A policy that is read late undoes a setting of the new life |
+| 685 | A queued order for a doubled satellite makes a later recovery panic |
+| 690 | A new life forgets the ids of writes, so a late copy takes effect |
+| 691 | A repeated `change-replica` at a nation's only replica gets 503 |
+| 700 | A loan that is given to a third nation goes to and fro without end |
 
 ## Fixed
 
@@ -90,6 +88,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [523](bug-523-a-bar-kept-loans.md) | A borrower whose policy barred a partner kept its loans |
 | [524](bug-524-a-batch-out-of-turn.md) | A copy of a waiting order let the rest of its batch overtake |
 | [525](bug-525-data-that-nobody-received.md) | Data counted as down too soon |
+| [526](bug-526-missed-forced-elements.md) | A partner that missed forced older elements never took them |
 | [530](bug-530-a-retry-after-the-fleet-grew.md) | After a costlier imager was added, a retry got `id_reused` |
 | [531](bug-531-a-link-drops-the-filter.md) | A STAPI link drops the filter's limits |
 | [532](bug-532-a-watch-of-data-never-ended.md) | `order watch --data` never ended once the data was `unknown` |
@@ -118,33 +117,41 @@ These have neither a whole fix nor a test that is expected to fail.
 | [574](bug-574-a-stale-fleet-denies-an-order.md) | A replica that had missed an added satellite denied an accepted order |
 | [575](bug-575-a-watch-that-lags-says-alive.md) | A follower that lagged kept its watches open, and said that it was ready |
 | [576](bug-576-paging-and-a-retried-order.md) | A paged list missed an order that was tried again, or had it twice |
+| [577](bug-577-no-event-when-a-loan-is-confirmed.md) | A watch sent no event when an order's loan was confirmed |
 | [578](bug-578-stapi-required-parameters.md) | STAPI refuses two parameters that its schema requires |
 | [579](bug-579-a-failed-recover-halted.md) | A `boreal recover` that failed had halted the nation |
 | [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
 | [582](bug-582-a-fleet-change-before-the-partners-are-heard.md) | A change of the fleet was refused just after the founding |
 | [600](bug-600-a-lost-best-angle.md) | A moment's silence cost a desk its best angle |
 | [605](bug-605-a-watch-test-raced-the-leader.md) | A test of watches failed on a busy machine |
+| [606](bug-606-a-401-for-a-closing-that-took-effect.md) | A closing that took effect could be answered 401 |
 | [615](bug-615-a-late-revocation-hit-a-namesake.md) | A revocation that was read late overwrote a new token of the same name |
 | [625](bug-625-a-lag-that-vanishes.md) | A restart ends the alert for a stale partner |
 | [632](bug-632-a-short-cut-closes-a-lane.md) | A cut of three seconds closes a lane for up to an hour |
+| [633](bug-633-a-missed-reinstatement.md) | A missed reinstatement caused false final refusals |
 | [635](bug-635-a-second-vote-is-dropped.md) | A vote that is cast again gets 200, and does nothing |
+| [636](bug-636-a-lapse-split-a-majority.md) | A vote that was cast again split a later majority |
 | [637](bug-637-a-short-cut-spoils-grants.md) | An outage that is announced in a short cut expires grants hours early |
 | [640](bug-640-stapi-rejects-what-may-have-run.md) | STAPI calls an order `rejected` that may have run |
 | [641](bug-641-open-lifts-other-blackouts.md) | The console's Open lifts other blackouts than its row's |
+| [642](bug-642-a-satellites-watch-lacked-refusals.md) | A satellite's watch had no event for some of its refused orders |
 | [643](bug-643-a-pages-link-orders-none-of-it.md) | A STAPI page's link can order none of its opportunities |
 | [644](bug-644-a-retired-satellite-alarms.md) | A retired satellite raises its alarm for good |
 | [645](bug-645-passes-without-timetables.md) | The list of passes is incomplete, and doesn't say so |
+| [646](bug-646-one-token-took-every-watch.md) | One token took every watch, and other desks hung |
 | [647](bug-647-the-console-misses-a-satellite.md) | An open console doesn't learn of an added satellite |
 | [650](bug-650-set-time-after-a-roster.md) | Setting the time back, after any change of a roster, kills the nation |
 | [651](bug-651-set-time-doubles-a-satellite.md) | Setting the time back doubles each added satellite |
 | [652](bug-652-an-upgrade-without-the-stations.md) | `upgrade apply` stopped a nation whose stations were down |
 | [654](bug-654-the-steps-for-a-stolen-roster.md) | The steps for a stolen roster lead to a `boreal recover` that can't work |
-| [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [656](bug-656-rosters-that-were-not-saved.md) | A station that failed to save its rosters takes a replaced key again |
+| [657](bug-657-an-id-that-was-used-again.md) | A recovery dropped or hid an order whose id had been used before |
 | [658](bug-658-a-moved-station-gets-no-copy.md) | A moved station gets no copy while its old process runs |
 | [659](bug-659-a-closure-while-ahead.md) | A `close` while the time is ahead erases earlier blackouts |
 | [661](bug-661-a-call-outlived-its-node.md) | A call to a partner outlived its node |
 | [662](bug-662-a-large-share-ran-out-of-room.md) | A nation with a large share ran out of room for deeds |
+| [681](bug-681-the-migration-kept-records-of-doubles.md) | The first migration for bug 651 left deeds, blackouts and ended orders |
+| [682](bug-682-an-old-backup-outranked-the-copy.md) | A second life's backup of ledger 42 outranked the copy |
 
 ## Not a bug
 
