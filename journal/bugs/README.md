@@ -47,6 +47,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | 511 | Some final refusals may have been false |
 | 512 | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
 | 515 | A granted order's proof can outgrow its last contact |
+| [526](bug-526-missed-forced-elements.md) | A replan may spoil an order too soon, which is not reproduced. The missed forced elements are fixed |
 | 537 | The documents contradict each other or the program |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
@@ -88,7 +89,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [523](bug-523-a-bar-kept-loans.md) | A borrower whose policy barred a partner kept its loans |
 | [524](bug-524-a-batch-out-of-turn.md) | A copy of a waiting order let the rest of its batch overtake |
 | [525](bug-525-data-that-nobody-received.md) | Data counted as down too soon |
-| [526](bug-526-missed-forced-elements.md) | A partner that missed forced older elements never took them |
 | [530](bug-530-a-retry-after-the-fleet-grew.md) | After a costlier imager was added, a retry got `id_reused` |
 | [531](bug-531-a-link-drops-the-filter.md) | A STAPI link drops the filter's limits |
 | [532](bug-532-a-watch-of-data-never-ended.md) | `order watch --data` never ended once the data was `unknown` |
