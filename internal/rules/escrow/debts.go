@@ -28,6 +28,8 @@ func (b *Book) Owned(slot Slot, nation int) Bundle {
 			owned = Bundle{owned.Time.Minus(d.Bundle().Time), Minus(owned.Budget, d.Budget)}
 		case d.Receiver == nation:
 			owned = Bundle{owned.Time.Plus(d.Bundle().Time), Plus(owned.Budget, d.Budget)}
+		default: // a borrower may give seconds away, and each has only one owner
+			owned.Time = owned.Time.Minus(d.Bundle().Time)
 		}
 	}
 	return owned
