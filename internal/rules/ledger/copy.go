@@ -125,6 +125,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		piece.Closures, piece.Orbits = append(piece.Closures, changes.Closures...), append(piece.Orbits, changes.Orbits...)
 		piece.Fleet, piece.Revision = append(piece.Fleet, changes.Fleet...), changes.Revision
 		piece.Policy, piece.Bootstraps = cmp.Or(changes.Policy, piece.Policy), cmp.Or(changes.Bootstraps, piece.Bootstraps)
+		piece.Writes = append(piece.Writes, changes.Writes...)
 		enoughBytes -= len(entry)
 		for _, serial := range changes.Orders {
 			if has[serial] {
@@ -179,6 +180,9 @@ func (l *Ledger) takeRecords(piece *Records) {
 	}
 	for _, t := range piece.Revoked {
 		l.restoreRevocation(t)
+	}
+	for _, write := range piece.Writes {
+		l.saveWrite(write)
 	}
 	l.restoreBootstraps(piece.Bootstraps)
 	l.restorePolicy(piece.Policy)

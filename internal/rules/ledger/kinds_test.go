@@ -19,7 +19,7 @@ import (
 // keys, by its constant's name without "Prefix", or a field of Totals after a dot.
 var fates = map[string]string{
 	"in the copy, and in settings below": `closures orbit token terms .policy .bootstrap_mark .bootstrap_kept .bootstrap_life`,
-	"in the copy, or made again from the orders there": `live ended id displaced day straggler enquiry recorder usage timetable vote
+	"in the copy, or made again from the orders there": `live ended id displaced day straggler enquiry recorder usage timetable vote written
 		.lost_eras .orders .granted .scheduled_to`,
 	"heard again from partners, witnesses or stations": `ruling sequence.ruling sequence.assent fleet.vote nearMiss roster deed kept heard unseenDeed
 		sequence past late testimony doubted rival newVoice .records .last_deed .said_deed .all_read_flight`,
@@ -29,7 +29,7 @@ var fates = map[string]string{
 	"worked out again by the leader": `floor replan spoilage unseen shelved .notice_s .unreachable .doubted .stations_heard_at .last_starts
 		.backlogged .keys .missing_keys .old_stations .own_replans`,
 	"confirmed to nobody yet": `waiting lastTurn`,
-	"only about the ledger that is lost": `copy life former upgrade written retried .version .charter .nation .now .revision .halted .restored .next_lane .next_queued
+	"only about the ledger that is lost": `copy life former upgrade retried .version .charter .nation .now .revision .halted .restored .next_lane .next_queued
 		.swept_through .sweep_after .kept_from_hour .era .leapt_s .leapt_at .counted_from .gap .founded_alone .alone_since_gap .voice_shown`,
 	"history, which only a backup has": `act submitted sealing .acts`,
 }

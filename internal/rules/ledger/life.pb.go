@@ -27,6 +27,7 @@ const (
 // Changes is an entry in the nation's log of changes. It names the large records, and holds the small ones.
 type Changes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writes        []*EndedWrite          `protobuf:"bytes,1200,rep,name=writes,proto3" json:"writes,omitempty"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // so that two histories differ, though they change the same serials
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Orders        []uint64               `protobuf:"varint,3,rep,packed,name=orders,proto3" json:"orders,omitempty"`
@@ -70,6 +71,13 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
 	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Changes) GetWrites() []*EndedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
 }
 
 func (x *Changes) GetRevision() uint64 {
@@ -152,6 +160,7 @@ func (x *Changes) GetBootstraps() *BootstrapRule {
 // Records are what a piece of the copy holds: all that some Changes name, as it stood when the piece was made.
 type Records struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writes        []*EndedWrite          `protobuf:"bytes,1200,rep,name=writes,proto3" json:"writes,omitempty"`
 	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
 	Timetables    []*msg.Timetable       `protobuf:"bytes,2,rep,name=timetables,proto3" json:"timetables,omitempty"`
 	Votes         []*msg.Signed          `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
@@ -194,6 +203,13 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
 	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Records) GetWrites() []*EndedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
 }
 
 func (x *Records) GetOrders() []*Order {
@@ -605,12 +621,74 @@ func (x *LifeState) GetDisplaced() uint64 {
 	return 0
 }
 
+// An EndedWrite keeps a late copy of a write from taking effect in a new life.
+type EndedWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Refusal       []byte                 `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedWrite) Reset() {
+	*x = EndedWrite{}
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedWrite) ProtoMessage() {}
+
+func (x *EndedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedWrite.ProtoReflect.Descriptor instead.
+func (*EndedWrite) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EndedWrite) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *EndedWrite) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *EndedWrite) GetRefusal() []byte {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xbd\x03\n" +
-	"\aChanges\x12\x1a\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xf1\x03\n" +
+	"\aChanges\x122\n" +
+	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06orders\x18\x03 \x03(\x04R\x06orders\x12\x1e\n" +
@@ -625,8 +703,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x06policy\x18\x88\t \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12=\n" +
 	"\n" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
-	"bootstraps\"\xd7\x03\n" +
-	"\aRecords\x12,\n" +
+	"bootstraps\"\x8b\x04\n" +
+	"\aRecords\x122\n" +
+	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12,\n" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
 	"\n" +
 	"timetables\x18\x02 \x03(\v2\x11.boreal.TimetableR\n" +
@@ -663,7 +742,12 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\tread_from\x18\x05 \x01(\x05R\breadFrom\x12(\n" +
 	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHour\x12\x18\n" +
 	"\adrained\x18\a \x03(\x11R\adrained\x12\x1d\n" +
-	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplacedB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"N\n" +
+	"\n" +
+	"EndedWrite\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\fR\arefusalB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_life_proto_rawDescOnce sync.Once
@@ -677,7 +761,7 @@ func file_internal_rules_ledger_life_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_life_proto_rawDescData
 }
 
-var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*Changes)(nil),       // 0: boreal.ledger.Changes
 	(*Records)(nil),       // 1: boreal.ledger.Records
@@ -685,38 +769,41 @@ var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*CopyProgress)(nil),  // 3: boreal.ledger.CopyProgress
 	(*Recover)(nil),       // 4: boreal.ledger.Recover
 	(*LifeState)(nil),     // 5: boreal.ledger.LifeState
-	(*msg.Signed)(nil),    // 6: boreal.Signed
-	(*Token)(nil),         // 7: boreal.ledger.Token
-	(*msg.Closures)(nil),  // 8: boreal.Closures
-	(*OrbitInUse)(nil),    // 9: boreal.ledger.OrbitInUse
-	(*msg.Assents)(nil),   // 10: boreal.Assents
-	(*Policy)(nil),        // 11: boreal.ledger.Policy
-	(*Order)(nil),         // 12: boreal.ledger.Order
-	(*msg.Timetable)(nil), // 13: boreal.Timetable
+	(*EndedWrite)(nil),    // 6: boreal.ledger.EndedWrite
+	(*msg.Signed)(nil),    // 7: boreal.Signed
+	(*Token)(nil),         // 8: boreal.ledger.Token
+	(*msg.Closures)(nil),  // 9: boreal.Closures
+	(*OrbitInUse)(nil),    // 10: boreal.ledger.OrbitInUse
+	(*msg.Assents)(nil),   // 11: boreal.Assents
+	(*Policy)(nil),        // 12: boreal.ledger.Policy
+	(*Order)(nil),         // 13: boreal.ledger.Order
+	(*msg.Timetable)(nil), // 14: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
-	6,  // 0: boreal.ledger.Changes.votes:type_name -> boreal.Signed
-	7,  // 1: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
-	8,  // 2: boreal.ledger.Changes.closures:type_name -> boreal.Closures
-	9,  // 3: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
-	10, // 4: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
-	11, // 5: boreal.ledger.Changes.policy:type_name -> boreal.ledger.Policy
-	2,  // 6: boreal.ledger.Changes.bootstraps:type_name -> boreal.ledger.BootstrapRule
-	12, // 7: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
-	13, // 8: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
-	6,  // 9: boreal.ledger.Records.votes:type_name -> boreal.Signed
-	7,  // 10: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
-	8,  // 11: boreal.ledger.Records.closures:type_name -> boreal.Closures
-	9,  // 12: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
-	10, // 13: boreal.ledger.Records.fleet:type_name -> boreal.Assents
-	11, // 14: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
-	2,  // 15: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
-	1,  // 16: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
+	7,  // 1: boreal.ledger.Changes.votes:type_name -> boreal.Signed
+	8,  // 2: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
+	9,  // 3: boreal.ledger.Changes.closures:type_name -> boreal.Closures
+	10, // 4: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
+	11, // 5: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
+	12, // 6: boreal.ledger.Changes.policy:type_name -> boreal.ledger.Policy
+	2,  // 7: boreal.ledger.Changes.bootstraps:type_name -> boreal.ledger.BootstrapRule
+	6,  // 8: boreal.ledger.Records.writes:type_name -> boreal.ledger.EndedWrite
+	13, // 9: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
+	14, // 10: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
+	7,  // 11: boreal.ledger.Records.votes:type_name -> boreal.Signed
+	8,  // 12: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
+	9,  // 13: boreal.ledger.Records.closures:type_name -> boreal.Closures
+	10, // 14: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
+	11, // 15: boreal.ledger.Records.fleet:type_name -> boreal.Assents
+	12, // 16: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
+	2,  // 17: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
+	1,  // 18: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }
@@ -739,7 +826,7 @@ func file_internal_rules_ledger_life_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_life_proto_rawDesc), len(file_internal_rules_ledger_life_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,12 +51,20 @@ func (l *Ledger) doOnce(c *Command) Result {
 	}
 	result := l.do(c)
 	if result.Err == nil && !c.Write.Continues {
-		id, record := c.Write.Id, msg.Encode(&Written{Digest: c.Write.Digest, Refusal: c.GetEndWrite().GetRefusal()})
-		l.store.Set(writtenKey(0, id), record)
-		l.store.Set(writtenKey(max(l.Settled(), 1), id), []byte{})
-		l.charge(writtenBy+account(Shown(c.By)), len(record)+2*(len(id)+keyBytes), likeRecords)
+		ended := &EndedWrite{Id: c.Write.Id, Digest: c.Write.Digest, Refusal: c.GetEndWrite().GetRefusal()}
+		l.saveWrite(ended)
+		l.charge(writtenBy+account(Shown(c.By)), ended.SizeVT()+len(ended.Id)+2*keyBytes, likeRecords)
 	}
 	return result
+}
+
+// saveWrite records how a write ended, in the nation's copy too, unless that is known.
+func (l *Ledger) saveWrite(w *EndedWrite) {
+	if l.archive().Written(w.Id) == nil {
+		l.store.Set(writtenKey(0, w.Id), msg.Encode(&Written{Digest: w.Digest, Refusal: w.Refusal}))
+		l.store.Set(writtenKey(max(l.Settled(), 1), w.Id), []byte{})
+		l.copier.changes().Writes = append(l.copier.changes().Writes, w)
+	}
 }
 
 // sweepWrites forgets the writes that have been kept for as long as an order's id is, oldest first.

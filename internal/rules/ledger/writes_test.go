@@ -54,3 +54,17 @@ func TestACopyOfAGiftGetsItsDeedOrItsRefusal(t *testing.T) {
 		t.Errorf("after its refusal a copy got %+v", late)
 	}
 }
+
+func TestALateCopyOfAWriteChangesNothingInANewLife(t *testing.T) {
+	w := newWorld(t)
+	old, first := w.nations[0].store.Clone(), &ledger.Write{Id: []byte("first")}
+	w.must(w.setReserve(10, first).Err)
+	w.must(w.setReserve(20, nil).Err)
+	kept := w.copyOf(0)
+	w.restoreMarked(0, old)
+	w.readBack(0, kept)
+	w.newLife(0)
+	if w.must(w.setReserve(10, first).Err); w.nations[0].Policy().ReservePercent != 20 {
+		t.Errorf("the policy is %v", w.nations[0].Policy())
+	}
+}
