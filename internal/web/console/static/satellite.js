@@ -20,21 +20,23 @@ export function open(root, parameters, signal) {
     fixedS = part ? startS() + part * span.value : null;
     change();
   };
-  const chosen = parameters.satellite ?? live.lab?.crisis?.satellites[0];
-  const tools = form('tools', () => {}, field('Satellite', satelliteChoice(chosen, ...chosen && !live.satellites[chosen] ? [[chosen, `no. ${chosen}`]] : [])),
+  const choice = chosen => satelliteChoice(chosen, ...chosen && !live.satellites[chosen] ? [[chosen, `no. ${chosen}`]] : []);
+  const tools = form('tools', () => {}, field('Satellite', choice(parameters.satellite ?? live.lab?.crisis?.satellites[0])),
     field('Span', select({ name: 'span' }, spans, parameters.span ?? 14400)),
     [['Earlier', -0.5], ['Now', 0], ['Later', 0.5]].map(([label, part]) => h('button', { type: 'button', 'data-repeats': true, onclick: move(part) }, label)));
   const chart = h('div.scroll'), budgets = h('div.scroll'), about = h('span.readout');
   root.append(panel('timeline', 'Timeline', chart, tools, legend()), panel('budgets', 'Energy and storage, claimed of held', budgets, about));
 
   const { satellite, span } = tools.elements;
-  let fixedS = +parameters.from || null, view, changes = 0;
+  let fixedS = +parameters.from || null, view, changes = 0, listed = live.satellites.length;
   // Following the clock, it moves in steps, since a chart that slides can't be read.
   const startS = () => fixedS ?? Math.floor(now() / (span.value / 4)) * (span.value / 4);
 
   const ownOrders = orderReader();
   const hurry = poll(signal, 2000, async () => {
     const number = +satellite.value, fromS = startS(), toS = fromS + +span.value, asked = changes;
+    if (listed < live.satellites.length) satellite.replaceChildren(...choice(satellite.value).options);
+    listed = live.satellites.length;
     if (!live.satellites[number]) return show(chart, h('p.empty', `The fleet has no satellite ${satellite.value}.`));
     const within = { satellite: number, from: stamp(fromS), to: stamp(toS), limit: 5000 };
     const hours = Math.max(budgetHours, Math.ceil(toS / 3600) - Math.floor(fromS / 3600));
