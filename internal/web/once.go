@@ -61,7 +61,9 @@ func (s *server) once(ctx context.Context, to route, input any, handle func(cont
 		end.Refusal, _ = json.Marshal(wrong, leniently)
 	}
 	ended := s.node.Written(write.Id)
-	if ended == nil {
+	if ended == nil && end.Refusal == nil && s.node.ReplacedAlone() {
+		return nil // a repeat of the change that replaced this replica, which can record nothing any more
+	} else if ended == nil {
 		_, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_EndWrite{EndWrite: end}})
 		if ended = s.node.Written(write.Id); ended == nil { // another copy may have ended it meanwhile
 			return cmp.Or(err, node.ErrUnavailable)
