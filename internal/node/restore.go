@@ -83,8 +83,11 @@ func (m *machine) replay(proposal []byte) error {
 		return err
 	}
 	return changeStore(m.db, func(s store.Store) error {
-		_, err := m.applyEntry(s, entry)
-		return err
+		if _, err := m.applyEntry(s, entry); err != nil {
+			return err
+		}
+		ledger.NoteReplayed(s, disk.Reader(m.db), m.nation)
+		return nil
 	})
 }
 
