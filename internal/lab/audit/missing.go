@@ -135,6 +135,9 @@ func (e *evidence) awaitsReplans(nation int, x *record.Exchange) bool {
 			return false
 		}
 		hourAgo := e.Run.Wall(e.Run.Mission(x.Sent) - 3600)
+		if e.heardOf(nation, n) < hourAgo {
+			return false
+		}
 		recent := func(from int, at time.Duration) bool {
 			return at <= x.Answered && hourAgo <= union(e.apart[from][nation], e.nationUpset[from], e.nationUpset[nation]).deadline(at, promised)
 		}

@@ -60,6 +60,8 @@ func TestFreshElementsExcuseAPendingTimetableOnlyForAnHour(t *testing.T) {
 	}{
 		"within the hour":           {65 * sec, func(*scene) {}, false},
 		"after it":                  {75 * sec, func(*scene) {}, true},
+		"the pilot's own, within":   {55 * sec, func(sc *scene) { sc.Notices[0].Nation = 0 }, false},
+		"the pilot needs no news":   {65 * sec, func(sc *scene) { sc.Notices[0].Nation = 0 }, true},
 		"for another satellite":     {65 * sec, func(sc *scene) { sc.Notices[0].Subject = 1 }, true},
 		"they were never confirmed": {75 * sec, func(sc *scene) { sc.Notices[0].Answered = 0 }, true},
 		"long after a ruling":       {85 * sec, func(sc *scene) { sc.revoke(sender, 10*sec) }, true},
