@@ -165,7 +165,7 @@ func TestLosingMostDisksNeedsAnOperator(t *testing.T) {
 		g.expectSilence(0, 1, 2)
 		g.expectWaiting(0, "most replicas have lost their disks")
 		g.stop(2)
-		g.salvageFrom(2)
+		g.salvageFrom(2, 0)
 		g.expect("orders", 1, 0, 1, 2)
 	})
 }

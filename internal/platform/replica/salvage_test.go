@@ -15,8 +15,8 @@ func replayCounters(db *pebble.DB, _ func(string) bool) (func([]byte) error, err
 	}, nil
 }
 
-// salvageFrom makes the group anew from one replica's disk.
-func (g *group) salvageFrom(survivor int) {
+// salvageFrom makes the group anew from one replica's disk, which then goes to the heir.
+func (g *group) salvageFrom(survivor, heir int) {
 	for _, member := range g.all() {
 		if g.crash(member); member != survivor {
 			g.wipe(member)
@@ -29,6 +29,7 @@ func (g *group) salvageFrom(survivor int) {
 	if err := salvage(g.Context(), files, "/data", "/old", replayCounters); err != nil {
 		g.Fatal(err)
 	}
+	g.disks[survivor], g.disks[heir] = g.disks[heir], files
 	for _, member := range g.all() {
 		g.start(member)
 	}
@@ -37,7 +38,7 @@ func (g *group) salvageFrom(survivor int) {
 func TestASalvageKeepsWhatIsOnlyInTheLog(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		g.add(2, "orders", 5)
-		g.salvageFrom(2) // after a power cut
+		g.salvageFrom(2, 2) // after a power cut
 		g.expect("orders", 5, 0, 1, 2)
 	})
 }
