@@ -1,5 +1,71 @@
-# Tests that were replaced since `164d889`
+# Tests that were replaced
 
+## Since `a16cec8c`
+A second model, which wrote none of these changes, checked each of them. It went by the diff of every test, story and model, the auditor, the simulator,
+the check of promises and `.ci/run`, and only then read the authors' lists. No Spin model changed. Of the wholly new tests it judged only [these](#new-tests-without-their-fixes).
+Its own mends have had no further check.
+
+### Weaker without need, and strict again
+| test or check | what it had lost | now |
+|---|---|---|
+| `true_endings` and `orders_run`, outside | A blackout now stops a running order, so the old check was wrong. But any blackout that met the window excused `cut_short`, even one that was announced later | The satellite must have logged the stop, and the blackout must have been announced and begun by then. `TestOnlyABlackoutThatStoppedAnOrderExplainsThatItWasCutShort` shows that. No scenario was played with it |
+| the auditor's `refusals_name_the_missing` | Its excuse for fresh elements was narrowed, but also gave the pilot ten seconds to hear of its own | The old bound holds too. `TestFreshElementsExcuseAPendingTimetableOnlyForAnHour` fails without it |
+| `TestLosingMostDisksNeedsAnOperator` | The survivor's folder was no longer restored at another replica | It is |
+
+### Weaker, and left so
+| test or check | what it has lost, and why |
+|---|---|
+| `TestAFloodOfGrantsLosesNoneOfThem` | **Its workload was changed after it failed.** It no longer demands 50,000 grants in 15 wall seconds, and may flood for 270. Nothing promises that rate, and it failed on a slow disk with nothing lost. On losses it is as strict: none of at least 50,000, over 25 minutes and not 20. But it would pass if grants became many times slower |
+| `TestBooksAgreeAfterARestoredNationHasHalted`, `TestNoOrderIsMissedWhoseContactNothingDisturbed` | They were expected failures on four seeds, and are deleted, since the new calls give every seed another run. `books_agree` and the verdicts of `grants_run` are unchanged. Bug 380 has two direct tests. Bug 381 was the simulator's own, and has none |
+| the tests on real processes | A ballast in `launchtest` makes the test's own collector stall every link less often. No limit or load changed, and the nodes don't have it. Those stalls were a fault that nobody had ordered or recorded |
+
+### The old one was wrong, and the new one is as strict
+| test or check | why |
+|---|---|
+| `TestDamageCostsOnlyTheRestOfItsFile` | It demanded the loss of sound records (bug 506). `TestDamageToAnyByteCostsOnlyItsRecordAndShows` and `TestAWriterGoesOnFromBeforeDamageAndNothingAfterItIsErased` have both its cases, and are stricter |
+| `TestOnlyAStoresCrashIsBlamedOnIt` | It demanded that a crash be forgotten before any scrub (508). It still demands that afterwards |
+| `TestUpRunsAnOrderAndResumesHoweverItEnds` | Its check that a stop drains the ledger went with that drain. `TestTheNextRelease` and the fixtures show that an undrained folder opens |
+| `TestASecondRestoreNamesTheReplicasThatWaitForTheFirst` | It relied on a replica that answers roll calls and can't call out (560). Now only its own roll calls are lost. The checks are the same |
+| the story `an_outage` | It spoiled an order for stations that were only silent. It now forbids that, closes them, and demands all that it did |
+| `TestAWatchShowsNothingOlderThanItsFirstState` | It raced the leader's look at the queue, and now runs in virtual time. It fails if a watch begins before its barrier |
+| `TestSegmentsAreReceivedWhileTheDiskIsBusy` | It held a lock that a commit no longer holds, and now blocks the commit. It fails if a segment waits for the disk |
+| the auditor's `endings_are_true` | A blackout explains `cut_short`, if it was announced and had begun when the satellite logged the stop. A lifted one counts too, since the satellite may not have heard |
+| the auditor's room on the uplink | It counted a ruling in the sequence as no bytes (421), and now counts it like any certificate |
+| missed cutoffs, and `TestMissedCutoffs` | For a window after the record's last contact, that contact was taken for its last chance. Only such windows are left out |
+| the simulator's timetables | It delivered an older one after a newer, which a stream can't (381) |
+| the simulator's imagers | They now look from their true orbits, as real ones do |
+| `thinLink`, in the client's tests | Like a replica, it no longer limits a file of orbits to 10 s. No earlier test sent one through it |
+
+### Stricter, or the same
+- **The auditor** has narrower excuses for `loan_unconfirmed`, a lost ledger's earmarks, a deed that is credited and pending, and a rolled-back lender. It knows of revocations on added satellites,
+  and reports the lost grants that `grants_run` allows. `TestOnlyAnOrderThatAwaitsItsLoanToTheEndMayRestOnAPendingDeed` and `TestWhatAKnownIssueExcusesIsStillReported` follow that.
+  One scene of `TestTheInnocentGoFree` is now a violation, in `TestALostWitnessExcusesNoDeedThatIsCreditedAndPending`.
+- **`.ci/run`** plays all five full-size drills on the disk again, and has dropped no step.
+- **Upgrades.** `TestTheFrozenRulesWriteWhatTheLastReleaseWrote` runs on five fixtures and not one, and `TestAnAccordOfTheLastReleaseGoesOn` on six and not three. The earlier three are kept byte for byte.
+  `TestTheNextRelease` also demands that no disk is set aside.
+- **More checks:** `TestAnOrderThatWasSavedLateCanBeRetriedAndIsNeverToldToChooseANewID`, `TestAnOldLedgerDoesNotSayThatARetryableRefusalNeverRan`, `TestTheFleetChangesOnlyOnceEveryNationHasUpgraded`,
+  `TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite` and `TestDoor`.
+- **Only calls or helpers changed:** `TestAMotionMeansTheSameAfterASatelliteIsAdded`, `TestAPageOfSTAPIsOrdersIsEmptyOnlyAtTheEnd`, `grantOn` and the list `fates`.
+  So too these, which no author had listed: `TestTheNewestUsableEntryOfAFileCounts`, `TestTheDeskSaysOnlyWhatIsTrue`, `fetchUnseen`, the rig of package `peers`, and the simulator's fetch of stuck deeds, which follows the node's.
+
+### New tests without their fixes
+Nobody had seen these fail. Each did, once its fix was undone.
+
+| bug | what was undone | tests that failed |
+|---|---|---|
+| 562 | revocations adding up, and reaching added satellites | `TestARevokedNationStaysRevokedOnAddedSatellites`, `TestAnAddedSatelliteKeepsRevocationsThatTogetherCoverEveryFounder`, `TestAnAddedSatelliteIsToldOfAnOpenVoteToRevokeOnSomeFounders` |
+| 563 | the added satellites in `Mandates.covered` | the first of those, and `TestAGrantThatAnEarlierReleaseWouldRefuseWaitsForEveryNation` |
+| 375 | the whole fix | `TestAGroupWhoseNewLeadersAreStarvedSettlesOnOne` |
+| 380 | `Ledger.Stuck` | `TestAGiverGetsItsDeedFromAThirdNationOnceTheReceiverHasLostIt`, `TestALenderFetchesItsPendingDeedFromAThirdNation` |
+| 517 | `Peers.Redialing` | `TestAPartnerIsBeingRedialedFromWhenItIsOverdueUntilItsFirstEcho`. **It never reads the status,** so the half of the fix in `viewPartner` has no test |
+| 600 | the whole fix | `TestAnOrderForTheBestAngleWaitsUntilASilentLenderIsUpOrDown` |
+| 421 | the whole fix | `TestARulingInTheSequenceTakesRoomOnTheUplink` |
+| 509 | reading the secret at each use | `TestTheLauncherUsesTheSecretThatARestorePrinted` |
+| 519 | the ledger's list of old stations | `TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite`. It doesn't read the advice that a desk gets |
+| 534 | each of its three parts | `TestFilesThatWereJoinedWithTheirByteOrderMarksLoseNoEntry`, `TestAnEmptyOMMSpoilsOnlyItsOwnEntry`, `TestJSONHasNoRawControlCharacter` |
+| 534 | the API's refusal of an empty entry of the fleet's | It had no test. `TestAnEmptyOMMFailsAFileOnlyIfItIsOfTheFleet` is new |
+
+## Since `164d889`
 When a fault test fails, the system is to be fixed. If the test was wrong, its replacement must be as strict, and a model that didn't write it checks that.
 This is that check. [The earlier ones](replaced-tests-earlier.md) end at `164d889`. It went by the diff of every test, story and model, the auditor, the simulator, the check of promises and `.ci/run`,
 and then compared that with the authors' lists: [controller](replaced-tests-controller.md), [refusals](replaced-tests-refusals.md), [rulings](replaced-tests-rulings.md), [recovery](replaced-tests-recovery.md),
