@@ -117,7 +117,7 @@ The nation can't know what it did after the backup. So it starts halted, reads
 its copy back, and grants and sends nothing until "boreal recover".
 Its tokens are revoked, and so is the
 secret in --admin-token-file: put the one that is printed in its place.
-"A halt" in docs/runbook.md has the ways on.`,
+"A new life" in docs/runbook.md has the steps.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var kept []byte
@@ -131,7 +131,7 @@ secret in --admin-token-file: put the one that is printed in its place.
 				return err
 			}
 			cmd.Printf("Restored into %s. Put this secret in --admin-token-file, and start every replica of the nation:\n\n    %s\n\n", dir, secret)
-			cmd.Println("It will be halted, and its earlier tokens are revoked: see \"A halt\" in docs/runbook.md.")
+			cmd.Println("It will be halted, and its earlier tokens are revoked: see \"A new life\" in docs/runbook.md.")
 			return nil
 		},
 	}

@@ -15,17 +15,20 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/orbit"
 )
 
-// sendWrite sends "METHOD PATH BODY" with a write id, until the answer is final.
+// sendWrite sends "METHOD PATH BODY" with a write id, unless that is empty, until the answer is final.
 func (d *loneNation) sendWrite(t *testing.T, id, request string) (w *httptest.ResponseRecorder) {
 	t.Helper()
 	parts := append(strings.SplitN(request, " ", 3), "")
 	marked := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Header.Set(client.WriteHeader, id)
+		if id != "" {
+			r.Header.Set(client.WriteHeader, id)
+		}
 		d.handler.ServeHTTP(w, r)
 	})
 	launchtest.Await(t, time.Minute, func(context.Context) error {
@@ -188,4 +191,26 @@ func TestAChangeOfClosuresThatTookEffectGetsNo401(t *testing.T) {
 	ctx := context.WithValue(t.Context(), callerKey{}, caller{s.node.Token(made.Secret), made.Secret})
 	_, err := closureDoor[client.Blackout]{server: s}.change(ctx, 0, &ledger.Command{Does: &ledger.Command_RevokeToken{RevokeToken: "pilot"}})
 	succeed(t, err)
+}
+
+func TestALateCopyOfAWriteWithNoIDLiftsNoLaterBlackout(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 500, `the copy took effect`) {
+		return
+	}
+	const announce, lift = `POST /v1/satellites/0/close {"reason":"burn"}`, `POST /v1/satellites/0/open {}`
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 4, Satellites: 2}, 0)
+	closeAs := func(id string) {
+		if w := d.sendWrite(t, id, announce); w.Code != http.StatusOK {
+			t.Fatalf("the %s blackout got %d %s", id, w.Code, w.Body)
+		}
+	}
+	closeAs("first")
+	d.sendWrite(t, "", lift)
+	closeAs("second")
+	decided := d.decisions(t)
+	d.sendWrite(t, "", lift)
+	if now := d.decisions(t); !slices.Equal(now, decided) {
+		t.Errorf("the copy took effect: %+v", now[0])
+	}
 }

@@ -18,16 +18,23 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [284](bug-284-two-branches.md) | A rollback that a start did not notice |
 | [303](bug-303-a-rollback-past-a-delivered-loan.md) | A lender that is rolled back past a delivered loan grants its seconds again |
 | [370](bug-370-asks-behind-a-backlog.md) | A returning nation's asks go unanswered |
+| [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
 | [502](bug-502-the-last-second.md) | A nation answers before its stations have the answer |
 | [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
 | [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
+| [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
 | [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
+| [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
+| [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
 | [518](bug-518-slow-commits-are-blamed.md) | `cutoff_too_close` with no fault, and a slow refusal |
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
+| [526](bug-526-missed-forced-elements.md) | A partner missed forced elements, and a replan spoils an order too soon |
 | [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
 | [565](bug-565-a-floor-withholds-an-idle-loan.md) | A floor withholds an idle loan |
+| [569](bug-569-a-steady-desk-kept-loans.md) | Orders with no deadline kept every loan on their satellite |
 | [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
+| [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [584](bug-584-a-grant-on-a-promise.md) | An order is granted on a loan that is only promised |
@@ -37,6 +44,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [653](bug-653-relist-in-an-old-file.md) | `relist` in an old file, and a new charter key, undo confirmed changes |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
+| [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
 
 ## Open, with no test
 
@@ -44,11 +52,7 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
-| 511 | Some final refusals may have been false |
-| 512 | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
-| 515 | A granted order's proof can outgrow its last contact |
-| [526](bug-526-missed-forced-elements.md) | A replan may spoil an order too soon, which is not reproduced. The missed forced elements are fixed |
-| 537 | The documents contradict each other or the program |
+| [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
@@ -73,7 +77,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [400](bug-400-a-late-mirror-counted-as-current.md) | A late mirror counted as current |
 | [420](bug-420-one-token-filled-the-waitlist.md) | One token's flood could fill the waitlist for all |
 | [421](bug-421-a-ruling-took-no-room.md) | The auditor gave a ruling no room on the uplink |
-| [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
 | [501](bug-501-a-killed-ledger-opens-in-no-release.md) | A ledger that was killed opened in no later release |
 | [503](bug-503-a-restore-skips-the-log.md) | A restore from a folder dropped writes that were in its log |
 | [504](bug-504-a-new-life-lost-the-policy.md) | A new life lost the policy, and then deleted orders |
@@ -82,7 +85,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [508](bug-508-the-mark-of-a-crash-is-erased-too-soon.md) | The mark of a store's crash was erased before the scrub |
 | [509](bug-509-up-drains-with-an-old-secret.md) | After a restore, `up` stopped without draining |
 | [514](bug-514-a-flush-on-board-cost-windows.md) | A slow disk on board cost windows and receipts |
-| [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
 | [517](bug-517-direct-too-soon.md) | The status said `direct` just before an order was refused for that partner |
 | [519](bug-519-old-stations-are-not-named.md) | A refusal didn't say that the stations were too old |
 | [522](bug-522-a-promised-loan-blocked-own-quota.md) | An order that awaited a loan blocked the nation's own quota |
@@ -96,6 +98,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [534](bug-534-joined-orbit-files.md) | Joined files of orbits, an empty OMM, and a raw control character |
 | [535](bug-535-a-dropped-deadline-passed-for-a-retry.md) | A command that dropped `--not-after` passed for a retry |
 | [536](bug-536-a-slow-upload-of-orbits.md) | A file of orbits that took over 5 s to send was never loaded |
+| [537](bug-537-documents-that-disagreed.md) | The documents contradict each other or the program |
 | [538](bug-538-the-console-orders-twice.md) | The console orders an image twice |
 | [539](bug-539-untrue-screens.md) | The console states what it can't know |
 | [541](bug-541-carried-to-any-address.md) | A partner is carried to an address of its choice |
@@ -110,7 +113,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [566](bug-566-an-old-count-of-the-floor.md) | A lender judged loans by a floor that was two minutes old |
 | [567](bug-567-a-refusal-on-old-terms.md) | A final refusal rested on a policy that the lender had dropped |
 | [568](bug-568-a-gift-was-sent-back.md) | A gift was sent back to repay a loan |
-| [569](bug-569-a-steady-desk-kept-loans.md) | Orders with no deadline kept every loan on their satellite |
 | [570](bug-570-a-reserve-kept-seconds-away.md) | A lender with a reserve never got its seconds back |
 | [571](bug-571-a-reserve-counted-loans.md) | A reserve held back a loan, and let the nation's own share go |
 | [572](bug-572-a-floor-in-a-blackout.md) | A lender kept its floor on a closed satellite |
@@ -120,7 +122,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [577](bug-577-no-event-when-a-loan-is-confirmed.md) | A watch sent no event when an order's loan was confirmed |
 | [578](bug-578-stapi-required-parameters.md) | STAPI refuses two parameters that its schema requires |
 | [579](bug-579-a-failed-recover-halted.md) | A `boreal recover` that failed had halted the nation |
-| [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
 | [582](bug-582-a-fleet-change-before-the-partners-are-heard.md) | A change of the fleet was refused just after the founding |
 | [600](bug-600-a-lost-best-angle.md) | A moment's silence cost a desk its best angle |
 | [605](bug-605-a-watch-test-raced-the-leader.md) | A test of watches failed on a busy machine |

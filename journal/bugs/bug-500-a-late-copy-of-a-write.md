@@ -1,6 +1,6 @@
 # Bug 500: a late copy of a write undid a later decision
 
-Fixed. Found by models that tested the API's doors and a desk's commands.
+Fixed for writes that have an id. Found by models that tested the API's doors and a desk's commands.
 
 ## How it showed
 `boreal open` was run once, and its replica was paused as the request arrived. The client sent a copy to another replica, and succeeded. A blackout was then announced.
@@ -26,6 +26,9 @@ At first each call drew a new id. But a call that timed out and was made again w
 - *An expected version.* It costs a read before each write and a version for each kind of state, and refuses writes that merely overlap.
 - *The header `Idempotency-Key`.* Go's HTTP transport takes it as leave to resend a request silently, which would hide an attempt in doubt from the client, and repeat a write at a replica of an earlier release.
 - *Require the id.* Programs written for earlier releases would stop working. A copy of a request without one can't be told from a new request, so it is taken for one.
+
+## Left
+A late copy of a request without the header still undoes a later decision. `TestALateCopyOfAWriteWithNoIDLiftsNoLaterBlackout` is expected to fail. Only requiring the id could end that.
 
 ## Cost
 About 200 bytes for each write, for as long as an order's id is kept, counted in the token's room. A write that is refused or changes nothing takes one more commit. Orders pay nothing.

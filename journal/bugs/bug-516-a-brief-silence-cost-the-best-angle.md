@@ -6,4 +6,5 @@ Such an order now waits until that lender is Up or Down, as an order that lacks 
 `TestAnOrderForTheBestAngleWaitsUntilASilentLenderIsUpOrDown` fails without this.
 
 An order still passes over a lender that is Down, since `best_angle` is the best within reach, and its answer doesn't say so.
+That is open, and no fix has been tried. `TestAnOrderForTheBestAngleNamesALenderThatItPassedOver` is expected to fail. It looks for the lender in `missing`, which only refused and queued orders have today.
 A model that checked the promises from outside once saw 33° granted for an opportunity at 14°. We did not trace that to this cause.

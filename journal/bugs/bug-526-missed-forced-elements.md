@@ -6,4 +6,5 @@ The pilot now stores that mark and repeats it, with later elements too, since th
 One of an earlier release rechecks that satellite at each repeat. Elements that an earlier release forced have no mark until they are forced again.
 Test: `TestANationThatMissedForcedOlderElementsTakesThemOnItsReturn`.
 
-The same reading suspected that one nation's replan can spoil an order before a partner's replan brings it a contact. That has been neither reproduced nor fixed.
+The same reading suspected that one nation's replan can spoil an order before a partner's replan brings it a contact. **That half is open.** `TestNoOrderIsSpoiledWhileAPartnersReplanIsAwaited` is expected to fail, and passes if no tick falls between the two replans.
+Refusals wait for replans (`replanning`), but `spoilSome` goes by the contacts that it has, and is final. It could wait likewise. No fix has been tried.

@@ -7,3 +7,6 @@ The forecast already expects no repeat of an order that fits and may run over 12
 
 An order with a nearer deadline, or one that was short, still counts for its whole range, since the forecast borrows ahead for those. Their loans would otherwise go to and fro.
 The cost is that a loan which has gone back takes a round trip to have again. Test: `TestOrdersWithNoDeadlineKeepNoLoanOfAnotherHour`.
+
+So the bug is open for deadlines within 12 hours: three orders of one second and no energy keep 63,000 J from going back.
+`TestOrdersThatFitTheOwnShareKeepNoLoanBeforeTheirDeadline` is expected to fail. Returns could keep only what the forecast would borrow again; that has not been tried.

@@ -13,7 +13,11 @@ A replica answers no poll while it is saving rosters. After 15 s the others take
 We did not let handshakes go on before the save. `spec/replace.pml` needs a sibling's new key to be saved first.
 
 ## Cost
-A restart within those 15 s still waits, as it does beside a paused replica. A leader that commits nothing meanwhile still answers `/readyz` with 200.
+A restart within those 15 s still waits, as it does beside a paused replica.
+
+## Left
+A leader that commits nothing still answers `/readyz` with 200. The fix of [bug 575](bug-575-a-watch-that-lags-says-alive.md) didn't end that. It asks for a barrier, which needs only heartbeats, and a follower whose disk hangs still answers those.
+`TestALeaderThatCommitsNothingIsNotReady` is expected to fail. It checks the two things that `/readyz` goes by, without HTTP, and passes if the disk is sound. No fix has been tried.
 
 ## Test
 `TestAReplicaThatTakesNoNewConnectionsCountsAsGone`.

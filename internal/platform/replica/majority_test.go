@@ -35,3 +35,24 @@ func TestFourOfFiveGoOnAfterTwoOfThemRestart(t *testing.T) {
 		g.awaitReady(0, 1, 2, 3)
 	})
 }
+
+// A replica's /readyz says 200 if it is ready and a barrier passes. The hung follower is the leader's only one.
+func TestALeaderThatCommitsNothingIsNotReady(t *testing.T) {
+	if knownbug.Open(t, 580, `yet it is ready and passes a barrier`) {
+		return
+	}
+	withWholeLogs(t, func(g *group) {
+		leader, others := g.cast()
+		const hangsFor = 30 * time.Second
+		hung := g.at(others[0])
+		hung.syncTakes.Store(int64(hangsFor))
+		defer pass(hangsFor)
+		defer hung.syncTakes.Store(0)
+		g.stop(others[1])
+		g.keepProposing(10*time.Second, time.Second, leader)
+		_, writeErr := g.at(leader).add("orders")
+		if _, err := g.at(leader).read("orders"); writeErr != nil && err == nil && g.at(leader).Status().Ready {
+			g.Errorf("after 10 s a write gets %q, yet it is ready and passes a barrier", writeErr)
+		}
+	})
+}

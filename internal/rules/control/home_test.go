@@ -166,18 +166,22 @@ func TestAGiftDoesNotRepayALoanThatOrdersHaveUsed(t *testing.T) {
 }
 
 func TestOrdersWithNoDeadlineKeepNoLoanOfAnotherHour(t *testing.T) {
-	a := newAccordOf(t, 2)
+	expectLoanBackBesideSmallOrders(newAccordOf(t, 2), 0)
+}
+
+// expectLoanBackBesideSmallOrders leaves a loan unused, while its borrower orders one second every quarter of an hour.
+func expectLoanBackBesideSmallOrders(a *accord, notAfter int64) {
 	share, r := a.holding(1).Budget, a.Request(5, a.Charter.Share(0, 0).EnergyJ*3/2)
 	a.order(0, r)
 	a.cancelOrder(0, r)
 	for range 3 {
 		small := a.Request(1, 0)
-		small.NotBefore, small.NotAfter = 0, 0
+		small.NotBefore, small.NotAfter = 0, notAfter
 		a.Wait(900)
 		a.order(0, small)
 	}
 	if a.run(10 * time.Second); a.holding(1).Budget != share {
-		t.Errorf("the lender has %v of %v", a.holding(1).Budget, share)
+		a.T.Errorf("the unused loan has not gone back: the lender has %v of %v", a.holding(1).Budget, share)
 	}
 }
 

@@ -103,3 +103,12 @@ func TestANationWhoseKeyIsChangedDuringACutGoesOnTasking(t *testing.T) {
 	w.ruleBehindACut(msg.Motion_GRANT)
 	w.expectToRun(0, 0)
 }
+
+func TestANationThatIsHaltedAfterARestoreKeepsNoSatelliteInSafeMode(t *testing.T) {
+	if knownbug.Open(t, 710, `still in safe mode`) {
+		return
+	}
+	w := newWorld(t)
+	w.restoreMarked(1, w.nations[1].store)
+	w.expectSafeModeToEndWithoutNation2()
+}

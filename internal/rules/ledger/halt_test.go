@@ -214,6 +214,10 @@ func TestASatelliteLeavesSafeModeThoughItNeedsARestoredNation(t *testing.T) {
 	w.restoreMarked(1, backup)
 	w.showHead(1, 0)
 	w.newLife(1)
+	w.expectSafeModeToEndWithoutNation2()
+}
+
+func (w *world) expectSafeModeToEndWithoutNation2() {
 	w.reboot(w.disk)
 	logged := w.logged(0)
 	w.passes(0)
@@ -227,7 +231,7 @@ func TestASatelliteLeavesSafeModeThoughItNeedsARestoredNation(t *testing.T) {
 		}
 	}
 	if logged[onboard.OwnerResumed] == 0 {
-		t.Error("the satellite is still in safe mode")
+		w.t.Fatalf("the satellite is still in safe mode")
 	}
 }
 
