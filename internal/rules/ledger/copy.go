@@ -155,6 +155,12 @@ func (l *Ledger) takeRecords(piece *Records) {
 	orders := slices.DeleteFunc(slices.Clone(piece.Orders), func(o *Order) bool {
 		return !l.wellFormed(o) || !l.halted() && o.Serial > l.life.formerSerials()
 	})
+	for _, o := range orders {
+		// Ledger 42 could queue an order for a satellite that is not in the fleet (phantoms.go), and so has no queue.
+		if o.Sightings = nil; o.State == msg.State_QUEUED && uint(o.Satellite) >= uint(len(l.lanes)) {
+			o.endUnsaved(msg.Reason_NO_RECORD, l.Now())
+		}
+	}
 	for _, live := range []bool{false, true} { // an ending may have freed the seconds of a grant
 		for _, o := range orders {
 			if l.live(o) == live {

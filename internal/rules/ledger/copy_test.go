@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"accord.example/boreal/internal/platform/knownbug"
@@ -37,4 +38,19 @@ func TestTheCopyHasTheOrdersThatEndedUnderLedger40(t *testing.T) {
 	if w.findOrder(0, "ended") == nil {
 		t.Error("the copy lacks the order that had ended")
 	}
+}
+
+func TestAQueuedOrderInTheCopyEndsIfItsSatelliteIsNotInTheFleet(t *testing.T) {
+	w := newWorld(t)
+	w.restoreMarked(0, w.nations[0].store)
+	for i, satellite := range []int32{int32(len(w.charter.Satellites)), -1} {
+		o := &ledger.Order{
+			Serial: uint64(i + 1), Request: &ledger.Request{Id: fmt.Sprint(i), Satellite: satellite, DurationS: 1},
+			Satellite: satellite, State: msg.State_QUEUED, History: []*ledger.Event{{State: msg.State_QUEUED, At: w.now}},
+		}
+		w.must(w.do(0, recovery(&ledger.Recover{Step: &ledger.Recover_Records{Records: &ledger.Records{Orders: []*ledger.Order{o}}}})).Err)
+		w.expectEndings(0, map[*ledger.Order]string{o: "expired no_record"})
+	}
+	w.newLife(0)
+	w.compareTwins()
 }

@@ -74,4 +74,5 @@ func (l *Ledger) endOnPhantom(o *Order) {
 	o.History = append(o.History, &Event{State: o.State, At: l.Now()})
 	l.store.Set(key(endedPrefix, o.Filed()), msg.Encode(o))
 	l.file(o)
+	l.copier.flush(l.store, l.totals, []*Order{o})
 }
