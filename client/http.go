@@ -26,6 +26,9 @@ func (c *Client) roundTrip(ctx context.Context, to *replica, call call, payload 
 	if call.writeID != "" {
 		request.Header.Set(WriteHeader, call.writeID)
 	}
+	if call.sets != "" {
+		request.Header.Set(SetsHeader, call.sets)
+	}
 	if payload != nil {
 		request.Header["Content-Type"] = jsonContent
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -91,5 +92,14 @@ func (c *Client) Policy(ctx context.Context) (Policy, error) {
 // SetPolicy replaces the nation's lending policy. It is sent once only, lest a
 // late copy undo a newer policy.
 func (c *Client) SetPolicy(ctx context.Context, policy Policy) (Policy, error) {
-	return fetch[Policy](ctx, c, call{method: http.MethodPut, path: "/v1/policy", body: policy, once: true})
+	return c.SetPolicyFields(ctx, policy)
+}
+
+// SetsHeader names the fields that a policy with a revision is meant to set.
+const SetsHeader = "Boreal-Sets"
+
+// SetPolicyFields is SetPolicy for a policy that was read, and is sent back with its revision. The fields with
+// the given JSON names count as set even if they don't change, so that nothing which a recovery reads later undoes them.
+func (c *Client) SetPolicyFields(ctx context.Context, policy Policy, fields ...string) (Policy, error) {
+	return fetch[Policy](ctx, c, call{method: http.MethodPut, path: "/v1/policy", body: policy, once: true, sets: strings.Join(fields, ",")})
 }

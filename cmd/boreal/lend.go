@@ -114,8 +114,15 @@ func policyCommand() *cobra.Command {
 	retention := flags.Duration("retention", 0, "keep ended orders and deeds for this long")
 	// change sends the policy back with its revision, so that it undoes nobody else's change.
 	change := func(ctx context.Context, d *desk) (client.Policy, error) {
+		var fields []string
+		for flag, field := range map[string]string{"reserve": "reserve_percent", "bar-partners": "barred_partners", "bar-satellites": "barred_satellites", "retention": "retention_s"} {
+			if flags.Changed(flag) {
+				fields = append(fields, field)
+			}
+		}
+		slices.Sort(fields) // a repeat under one write id must be the same request
 		policy, err := d.Policy(ctx)
-		if err != nil || !slices.ContainsFunc([]string{"reserve", "bar-partners", "bar-satellites", "retention"}, flags.Changed) {
+		if err != nil || len(fields) == 0 {
 			return policy, err
 		}
 		if flags.Changed("reserve") {
@@ -135,7 +142,7 @@ func policyCommand() *cobra.Command {
 			}
 		}
 		policy.RetentionS = int64(*retention / time.Second)
-		return d.SetPolicy(ctx, policy)
+		return d.SetPolicyFields(ctx, policy, fields...)
 	}
 	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
 		policy, err := change(ctx, d)

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Policy_Part int32
+
+const (
+	Policy_RESERVE_PERCENT   Policy_Part = 0
+	Policy_BARRED_PARTNERS   Policy_Part = 1
+	Policy_BARRED_SATELLITES Policy_Part = 2
+	Policy_RETENTION_S       Policy_Part = 3
+)
+
+// Enum value maps for Policy_Part.
+var (
+	Policy_Part_name = map[int32]string{
+		0: "RESERVE_PERCENT",
+		1: "BARRED_PARTNERS",
+		2: "BARRED_SATELLITES",
+		3: "RETENTION_S",
+	}
+	Policy_Part_value = map[string]int32{
+		"RESERVE_PERCENT":   0,
+		"BARRED_PARTNERS":   1,
+		"BARRED_SATELLITES": 2,
+		"RETENTION_S":       3,
+	}
+)
+
+func (x Policy_Part) Enum() *Policy_Part {
+	p := new(Policy_Part)
+	*p = x
+	return p
+}
+
+func (x Policy_Part) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Policy_Part) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_rules_ledger_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (Policy_Part) Type() protoreflect.EnumType {
+	return &file_internal_rules_ledger_admin_proto_enumTypes[0]
+}
+
+func (x Policy_Part) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Policy_Part.Descriptor instead.
+func (Policy_Part) EnumDescriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{0, 0}
+}
+
 type Token_Role int32
 
 const (
@@ -56,11 +108,11 @@ func (x Token_Role) String() string {
 }
 
 func (Token_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_rules_ledger_admin_proto_enumTypes[0].Descriptor()
+	return file_internal_rules_ledger_admin_proto_enumTypes[1].Descriptor()
 }
 
 func (Token_Role) Type() protoreflect.EnumType {
-	return &file_internal_rules_ledger_admin_proto_enumTypes[0]
+	return &file_internal_rules_ledger_admin_proto_enumTypes[1]
 }
 
 func (x Token_Role) Number() protoreflect.EnumNumber {
@@ -85,8 +137,10 @@ type Policy struct {
 	// Rises with each change. A command that gives one replaces only that revision.
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The mandate of the life in which it was set, and the ledger's version then. A command leaves these out.
-	Life          uint32 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`
-	Version       uint64 `protobuf:"fixed64,1161,opt,name=version,proto3" json:"version,omitempty"`
+	Life          uint32         `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`
+	Version       uint64         `protobuf:"fixed64,1161,opt,name=version,proto3" json:"version,omitempty"`
+	Dates         []*Policy_Date `protobuf:"bytes,1240,rep,name=dates,proto3" json:"dates,omitempty"`                                      // by Part: when it was last set. Without them, all were set with the whole
+	Sets          []Policy_Part  `protobuf:"varint,1241,rep,packed,name=sets,proto3,enum=boreal.ledger.Policy_Part" json:"sets,omitempty"` // only in a command: the parts that count as set even if they don't change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +222,20 @@ func (x *Policy) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Policy) GetDates() []*Policy_Date {
+	if x != nil {
+		return x.Dates
+	}
+	return nil
+}
+
+func (x *Policy) GetSets() []Policy_Part {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
 }
 
 type Token struct {
@@ -469,11 +537,63 @@ func (x *Written) GetRefusal() []byte {
 	return nil
 }
 
+type Policy_Date struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Life          uint32                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
+	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policy_Date) Reset() {
+	*x = Policy_Date{}
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policy_Date) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policy_Date) ProtoMessage() {}
+
+func (x *Policy_Date) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policy_Date.ProtoReflect.Descriptor instead.
+func (*Policy_Date) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *Policy_Date) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Policy_Date) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_internal_rules_ledger_admin_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xf8\x01\n" +
+	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xec\x03\n" +
 	"\x06Policy\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
@@ -482,7 +602,17 @@ const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"retentionS\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x13\n" +
 	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x19\n" +
-	"\aversion\x18\x89\t \x01(\x06R\aversion\"\x93\x02\n" +
+	"\aversion\x18\x89\t \x01(\x06R\aversion\x121\n" +
+	"\x05dates\x18\xd8\t \x03(\v2\x1a.boreal.ledger.Policy.DateR\x05dates\x12/\n" +
+	"\x04sets\x18\xd9\t \x03(\x0e2\x1a.boreal.ledger.Policy.PartR\x04sets\x1a4\n" +
+	"\x04Date\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\rR\x04life\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"X\n" +
+	"\x04Part\x12\x13\n" +
+	"\x0fRESERVE_PERCENT\x10\x00\x12\x13\n" +
+	"\x0fBARRED_PARTNERS\x10\x01\x12\x15\n" +
+	"\x11BARRED_SATELLITES\x10\x02\x12\x0f\n" +
+	"\vRETENTION_S\x10\x03\"\x93\x02\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +
@@ -526,23 +656,27 @@ func file_internal_rules_ledger_admin_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_admin_proto_rawDescData
 }
 
-var file_internal_rules_ledger_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rules_ledger_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_rules_ledger_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_rules_ledger_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_rules_ledger_admin_proto_goTypes = []any{
-	(Token_Role)(0), // 0: boreal.ledger.Token.Role
-	(*Policy)(nil),  // 1: boreal.ledger.Policy
-	(*Token)(nil),   // 2: boreal.ledger.Token
-	(*Act)(nil),     // 3: boreal.ledger.Act
-	(*Write)(nil),   // 4: boreal.ledger.Write
-	(*Written)(nil), // 5: boreal.ledger.Written
+	(Policy_Part)(0),    // 0: boreal.ledger.Policy.Part
+	(Token_Role)(0),     // 1: boreal.ledger.Token.Role
+	(*Policy)(nil),      // 2: boreal.ledger.Policy
+	(*Token)(nil),       // 3: boreal.ledger.Token
+	(*Act)(nil),         // 4: boreal.ledger.Act
+	(*Write)(nil),       // 5: boreal.ledger.Write
+	(*Written)(nil),     // 6: boreal.ledger.Written
+	(*Policy_Date)(nil), // 7: boreal.ledger.Policy.Date
 }
 var file_internal_rules_ledger_admin_proto_depIdxs = []int32{
-	0, // 0: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	7, // 0: boreal.ledger.Policy.dates:type_name -> boreal.ledger.Policy.Date
+	0, // 1: boreal.ledger.Policy.sets:type_name -> boreal.ledger.Policy.Part
+	1, // 2: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_admin_proto_init() }
@@ -555,8 +689,8 @@ func file_internal_rules_ledger_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_admin_proto_rawDesc), len(file_internal_rules_ledger_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   5,
+			NumEnums:      2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,7 +57,7 @@ const (
 	replayedPrefix       = ',' // position in the log of changes: Replayed
 	lifePrefix           = 'X' // nothing: LifeState
 	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
-	formerPrefix         = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them. Alone: their last Policy
+	formerPrefix         = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them
 	orbitPrefix          = 'J' // satellite: OrbitInUse
 	replanPrefix         = 'M' // hour, nation, satellite: Replan
 	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -100,17 +99,42 @@ func (l *Ledger) setPolicy(given *Policy, by string) error {
 	}
 	p := &Policy{
 		ReservePercent: given.ReservePercent, RefusedPartners: given.RefusedPartners, RefusedSatellites: given.RefusedSatellites,
-		RetentionS: cmp.Or(given.RetentionS, old.RetentionS), Revision: old.Revision, Life: old.Life, Version: old.Version,
+		RetentionS: cmp.Or(given.RetentionS, old.RetentionS), Revision: old.Revision,
+		Life: max(old.Life, l.life.Mandate), Version: max(old.Version+1, l.Version()), Dates: old.dates(),
 	}
-	if err := l.checkPolicy(p); err != nil || bytes.Equal(msg.Encode(p), msg.Encode(old)) {
+	if err := l.checkPolicy(p); err != nil {
 		return err
 	}
-	if old.Life < l.life.Mandate { // for restorePolicy
-		l.store.Set(key(formerPrefix), msg.Encode(old))
+	changed := p.differsFrom(old)
+	for part := range p.Dates {
+		if changed[part] || slices.Contains(given.Sets, Policy_Part(part)) {
+			p.Dates[part] = &Policy_Date{Life: p.Life, Version: p.Version}
+		}
 	}
-	p.Revision, p.Life, p.Version = old.Revision+1, max(old.Life, l.life.Mandate), max(old.Version+1, l.Version())
-	l.usePolicy(p, by)
+	if slices.Contains(changed, true) {
+		p.Revision++
+		l.usePolicy(p, by)
+	} else if len(given.Sets) > 0 {
+		l.totals.Policy, l.copier.changes().Policy = p, p
+	}
 	return nil
+}
+
+// differsFrom compares two policies, by Policy_Part.
+func (p *Policy) differsFrom(other *Policy) []bool {
+	return []bool{
+		Policy_RESERVE_PERCENT:   p.ReservePercent != other.ReservePercent,
+		Policy_BARRED_PARTNERS:   !slices.Equal(p.RefusedPartners, other.RefusedPartners),
+		Policy_BARRED_SATELLITES: !slices.Equal(p.RefusedSatellites, other.RefusedSatellites),
+		Policy_RETENTION_S:       p.RetentionS != other.RetentionS,
+	}
+}
+
+// dates returns a copy of when each Policy_Part was set.
+func (p *Policy) dates() []*Policy_Date {
+	dates := slices.Repeat([]*Policy_Date{{Life: p.Life, Version: p.Version}}, len(Policy_Part_name))
+	copy(dates, p.Dates)
+	return dates
 }
 
 func (l *Ledger) checkPolicy(p *Policy) error {

@@ -92,41 +92,39 @@ func (l *Ledger) recopySettings() {
 	l.recopyAccess()
 }
 
-// restorePolicy takes a policy from the copy, if it is later than the ledger's.
+// restorePolicy takes each part of a policy from the copy that was set later than the ledger's.
 func (l *Ledger) restorePolicy(read *Policy) {
 	if read == nil || l.checkPolicy(read) != nil || !l.ofFormerLife(read.Life) {
 		return
 	}
-	had, next := l.Policy(), decode(msg.Encode(read), new(Policy))
-	if l.crosses(had, read) {
-		value, _ := l.store.Get(key(formerPrefix))
-		base := decode(value, new(Policy))
-		if !setLater(read, base) {
-			return
+	next, taken := decode(msg.Encode(l.Policy()), new(Policy)), false
+	next.Dates = next.dates()
+	for part, date := range read.dates() {
+		if setLater(date, next.Dates[part]) && !setLater(date, read) {
+			next.takePart(Policy_Part(part), read)
+			next.Dates[part], taken = date, true
 		}
-		l.store.Set(key(formerPrefix), msg.Encode(read))
-		next.keepChanges(base, had)
-		next.Life, next.Version = had.Life, max(l.Version(), had.Version+1)
 	}
-	if setLater(next, had) {
-		next.Revision = max(next.Revision, had.Revision+1)
-		l.usePolicy(next, "")
+	if !taken {
+		return
 	}
+	if setLater(read, next) {
+		next.Life, next.Version = read.Life, read.Version
+	}
+	next.Revision = max(read.Revision, next.Revision+1)
+	l.usePolicy(next, "")
 }
 
-// keepChanges takes each part in which own differs from base.
-func (p *Policy) keepChanges(base, own *Policy) {
-	if own.ReservePercent != base.ReservePercent {
-		p.ReservePercent = own.ReservePercent
-	}
-	if own.RetentionS != base.RetentionS {
-		p.RetentionS = own.RetentionS
-	}
-	if !slices.Equal(own.RefusedPartners, base.RefusedPartners) {
-		p.RefusedPartners = own.RefusedPartners
-	}
-	if !slices.Equal(own.RefusedSatellites, base.RefusedSatellites) {
-		p.RefusedSatellites = own.RefusedSatellites
+func (p *Policy) takePart(part Policy_Part, from *Policy) {
+	switch part {
+	case Policy_RESERVE_PERCENT:
+		p.ReservePercent = from.ReservePercent
+	case Policy_BARRED_PARTNERS:
+		p.RefusedPartners = from.RefusedPartners
+	case Policy_BARRED_SATELLITES:
+		p.RefusedSatellites = from.RefusedSatellites
+	case Policy_RETENTION_S:
+		p.RetentionS = from.RetentionS
 	}
 }
 

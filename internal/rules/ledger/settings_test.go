@@ -258,3 +258,25 @@ func TestTheLaterOfTwoLivesOfLedger42CountsThoughItHadLostTheEra(t *testing.T) {
 		t.Error("the lifted blackout is back")
 	}
 }
+
+func TestAPartThatTheNewLifeHasSetStandsThoughItDidNotChange(t *testing.T) {
+	for name, commands := range map[string][]*ledger.Policy{
+		"set again":    {{RefusedPartners: []int32{2}, Sets: []ledger.Policy_Part{ledger.Policy_BARRED_PARTNERS}}},
+		"changed back": {{RefusedPartners: []int32{1}}, {RefusedPartners: []int32{2}}},
+	} {
+		w := acquainted(t)
+		w.choosePolicy(&ledger.Policy{RefusedPartners: []int32{2}})
+		backup := w.nations[0].store.Clone()
+		w.choosePolicy(&ledger.Policy{ReservePercent: 30})
+		elsewhere := w.copyOf(0)
+		w.restoreMarked(0, backup)
+		w.newLife(0)
+		for _, p := range commands {
+			w.choosePolicy(p)
+		}
+		w.takePieces(0, elsewhere)
+		if p := w.nations[0].Policy(); p.ReservePercent != 30 || !slices.Equal(p.RefusedPartners, []int32{2}) {
+			t.Errorf("%s: the policy is %v", name, p)
+		}
+	}
+}
