@@ -193,13 +193,13 @@ func (l *Ledger) changeClosures(k closureKey, to []*msg.Closure) {
 	if had := l.closures.lists[k]; had != nil && had.Life < l.life.Mandate {
 		l.store.Set(formerKey(had), msg.Encode(had))
 	}
-	l.announceClosures(&msg.Closures{Kind: k.kind, Subject: int32(k.subject), Life: l.life.Mandate, Version: l.Version(), Closures: to})
+	l.announceClosures(l.changedList(k, to))
 }
 
 // announceClosures puts one of the nation's own lists in force, tells the partners, and adds it to the copy.
 func (l *Ledger) announceClosures(list *msg.Closures) {
 	l.setClosures(l.self, list)
-	l.publish(&msg.Notice{About: &msg.Notice_Closures{Closures: list}})
+	l.publish(&msg.Notice{About: &msg.Notice_Closures{Closures: bareClosures(list)}})
 	l.copyClosures(list)
 }
 
@@ -226,12 +226,17 @@ func (l *Ledger) takeClosures(nation int, list *msg.Closures) error {
 	if err := l.checkClosures(nation, list); err != nil {
 		return err
 	}
+	l.setClosures(nation, bareClosures(list))
+	return nil
+}
+
+// bareClosures returns as much of a list as partners use.
+func bareClosures(list *msg.Closures) *msg.Closures {
 	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject}
 	for _, c := range list.Closures {
 		bare.Closures = append(bare.Closures, &msg.Closure{Start: c.Start, End: c.End, Reason: c.Reason, SparesBefore: c.SparesBefore})
 	}
-	l.setClosures(nation, bare)
-	return nil
+	return bare
 }
 
 func (l *Ledger) setClosures(nation int, list *msg.Closures) {

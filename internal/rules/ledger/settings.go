@@ -134,12 +134,19 @@ func (l *Ledger) restoreClosures(read *msg.Closures) {
 		return
 	}
 	had := l.closures.lists[l.ownKey(read)]
+	if forked(had, read) {
+		read = l.joinBranches(had, read)
+	}
 	if setLater(read, had) {
 		l.announceClosures(read)
 		return
 	}
 	value, _ := l.store.Get(formerKey(read))
-	if base := decode(value, new(msg.Closures)); l.crosses(had, read) && setLater(read, base) {
+	base := decode(value, new(msg.Closures))
+	if forked(base, read) {
+		read = l.joinBranches(base, read)
+	}
+	if l.crosses(had, read) && setLater(read, base) {
 		l.store.Set(formerKey(read), msg.Encode(read))
 		l.changeClosures(l.ownKey(read), mergeClosures(base.Closures, had.Closures, read.Closures))
 	}

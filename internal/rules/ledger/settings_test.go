@@ -204,11 +204,11 @@ func (w *world) migrateFrom42(disk *store.Memory) {
 	ledger.Migrate(w.charter, 0, disk)
 }
 
-// asOfLedger42 strips a copy's closures and elements of their lives.
+// asOfLedger42 strips a copy's closures and elements of their lives and lineages.
 func (k *kept) asOfLedger42() *kept {
 	for _, piece := range k.pieces {
 		for _, list := range piece.GetRecover().GetRecords().Closures {
-			list.Life = 0
+			list.Life, list.Earlier = 0, nil
 		}
 		for _, o := range piece.GetRecover().GetRecords().Orbits {
 			o.Life = 0

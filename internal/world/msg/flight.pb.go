@@ -74,9 +74,10 @@ type Closures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Closures_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=boreal.Closures_Kind" json:"kind,omitempty"`
 	Subject       int32                  `protobuf:"varint,2,opt,name=subject,proto3" json:"subject,omitempty"`
-	Version       uint64                 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"` // of the nation's ledger, when they last changed
-	Closures      []*Closure             `protobuf:"bytes,4,rep,name=closures,proto3" json:"closures,omitempty"` // by start
-	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`     // the mandate of the nation's life, when they last changed
+	Version       uint64                 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"`           // of the nation's ledger, when they last changed
+	Closures      []*Closure             `protobuf:"bytes,4,rep,name=closures,proto3" json:"closures,omitempty"`           // by start
+	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`               // the mandate of the nation's life, when they last changed
+	Earlier       []uint64               `protobuf:"fixed64,1240,rep,packed,name=earlier,proto3" json:"earlier,omitempty"` // the last versions of that life's that they came from, rising. It is not published
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +147,13 @@ func (x *Closures) GetLife() uint32 {
 	return 0
 }
 
+func (x *Closures) GetEarlier() []uint64 {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 // A Closure lasts from start up to, but without, end.
 type Closure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -153,6 +161,7 @@ type Closure struct {
 	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	SparesBefore  int64                  `protobuf:"varint,4,opt,name=spares_before,json=sparesBefore,proto3" json:"spares_before,omitempty"` // an outage leaves the contacts that start before this, since their plans were as good as sealed
+	AddedIn       uint64                 `protobuf:"fixed64,1240,opt,name=added_in,json=addedIn,proto3" json:"added_in,omitempty"`            // the version of its list that first had it, or 0 for one of a former life. It is not published
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +220,13 @@ func (x *Closure) GetReason() string {
 func (x *Closure) GetSparesBefore() int64 {
 	if x != nil {
 		return x.SparesBefore
+	}
+	return 0
+}
+
+func (x *Closure) GetAddedIn() uint64 {
+	if x != nil {
+		return x.AddedIn
 	}
 	return 0
 }
@@ -425,21 +441,23 @@ var File_internal_world_msg_flight_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_flight_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\xcf\x01\n" +
+	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\xea\x01\n" +
 	"\bClosures\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.boreal.Closures.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x05R\asubject\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x06R\aversion\x12+\n" +
 	"\bclosures\x18\x04 \x03(\v2\x0f.boreal.ClosureR\bclosures\x12\x13\n" +
-	"\x04life\x18\x88\t \x01(\rR\x04life\"\"\n" +
+	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x19\n" +
+	"\aearlier\x18\xd8\t \x03(\x06R\aearlier\"\"\n" +
 	"\x04Kind\x12\r\n" +
 	"\tBLACKOUTS\x10\x00\x12\v\n" +
-	"\aOUTAGES\x10\x01\"n\n" +
+	"\aOUTAGES\x10\x01\"\x8a\x01\n" +
 	"\aClosure\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12#\n" +
-	"\rspares_before\x18\x04 \x01(\x03R\fsparesBefore\"/\n" +
+	"\rspares_before\x18\x04 \x01(\x03R\fsparesBefore\x12\x1a\n" +
+	"\badded_in\x18\xd8\t \x01(\x06R\aaddedIn\"/\n" +
 	"\x06Orbits\x12%\n" +
 	"\x06orbits\x18\x01 \x03(\v2\r.boreal.OrbitR\x06orbits\"o\n" +
 	"\x05Orbit\x12\x1c\n" +

@@ -50,6 +50,17 @@ func (m *Closures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Earlier) > 0 {
+		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Earlier[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Earlier)*8))
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Life != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Life))
 		i--
@@ -117,6 +128,14 @@ func (m *Closure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AddedIn != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AddedIn))
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.SparesBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparesBefore))
@@ -350,6 +369,9 @@ func (m *Closures) SizeVT() (n int) {
 	if m.Life != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Life))
 	}
+	if len(m.Earlier) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Earlier)*8)) + len(m.Earlier)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -372,6 +394,9 @@ func (m *Closure) SizeVT() (n int) {
 	}
 	if m.SparesBefore != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SparesBefore))
+	}
+	if m.AddedIn != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -577,6 +602,58 @@ func (m *Closures) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1240:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Earlier = append(m.Earlier, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Earlier) == 0 {
+					m.Earlier = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Earlier = append(m.Earlier, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -717,6 +794,16 @@ func (m *Closure) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1240:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedIn", wireType)
+			}
+			m.AddedIn = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddedIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
