@@ -44,6 +44,8 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [653](bug-653-relist-in-an-old-file.md) | `relist` in an old file, and a new charter key, undo confirmed changes |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
+| [680](bug-680-a-restore-keeps-what-never-committed.md) | A restore from a deposed leader's folder kept writes that were never committed |
+| [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
 
 ## Open, with no test
@@ -58,10 +60,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [664](bug-551-what-the-held-back-work-showed.md#bug-664) | Earmarks stood for up to 2.8 s on a starved machine |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| 680 | A restore from a deposed leader's folder applies entries that were never committed |
-| 683 | After an unnoticed rollback, one branch's blackouts and policy replace the other's |
-| 684 | A policy that is read late undoes a setting of the new life |
-| 685 | A queued order for a doubled satellite makes a later recovery panic |
 | 690 | A new life forgets the ids of writes, so a late copy takes effect |
 | 691 | A repeated `change-replica` at a nation's only replica gets 503 |
 | 700 | A loan that is given to a third nation goes to and fro without end |
@@ -153,6 +151,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [662](bug-662-a-large-share-ran-out-of-room.md) | A nation with a large share ran out of room for deeds |
 | [681](bug-681-the-migration-kept-records-of-doubles.md) | The first migration for bug 651 left deeds, blackouts and ended orders |
 | [682](bug-682-an-old-backup-outranked-the-copy.md) | A second life's backup of ledger 42 outranked the copy |
+| [684](bug-684-a-late-policy-undoes-the-new-lifes.md) | A policy that was read late undid what the new life had set |
+| [685](bug-685-a-doubles-queued-order-stops-a-recovery.md) | A queued order for a doubled satellite stopped a later recovery |
 
 ## Not a bug
 
