@@ -4,7 +4,7 @@
 
 **Cause.** A held order is acknowledged once nothing could be placed before it. That was judged by the stations that answered just then, so one tick in a cut acknowledged it early, for good.
 
-**Fix.** It is judged as if silent stations and slow commits will mend. Hoping for unpublished timetables too was tried. With a partner that never publishes, that numbers no held order before its window.
+**Fix.** It is judged as if silent stations and slow commits will mend. We left awaited timetables out at first, which became [bug 701](bug-701-a-fresh-orbit-closes-a-lane.md).
 
 **Cost.** In a long cut a held order gets its lane number later: by the last contact that could have come before it.
 

@@ -32,3 +32,14 @@ func TestAnOutageSpoilsOnlyOrdersThatNoStationIsLeftToCarry(t *testing.T) {
 		}
 	}
 }
+
+// The partners' contacts end at :30 and :50.
+func TestContactsThatAreStillToBePublishedCloseNoLane(t *testing.T) {
+	w := newWorld(t)
+	held := w.order(0, &ledger.Request{NotBefore: w.start + 55*60, DurationS: 1, Acknowledge: ledger.Request_IN_TURN})
+	w.wait(w.start + 12*60)
+	w.spreadNews()
+	if o := w.submit(0, &ledger.Request{Id: "sooner", NotAfter: held.Start, DurationS: 1}); o.Start == 0 {
+		t.Errorf("an order before the held one is %v: %v", o.State, o.Reason)
+	}
+}
