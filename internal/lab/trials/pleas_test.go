@@ -2,6 +2,7 @@ package trials
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"accord.example/boreal/client"
@@ -24,12 +25,18 @@ func TestAnOrderIsNotRefusedForGoodWhileItsLendersWitnessesComeBack(t *testing.T
 
 	healFirst()
 	tr.awaitStatus(receiver, "the lender", func(s client.Status) bool { return s.Partners[0].Link == "direct" })
-	tr.denied(receiver, request, client.Refused, "witnesses_unreachable")
+	// Once the bystander's policy is old news, the bystander is missing too, and that gives the reason.
+	no := tr.submit(receiver, request)
+	alsoSilent := no.Reason == "partner_unreachable" && slices.Equal(no.Missing.Partners, []int{bystander})
+	if !no.Retryable || !slices.Equal(no.Missing.Unwitnessed, []int{giver}) || no.Reason != "witnesses_unreachable" && !alsoSilent {
+		t.Fatalf("the order is %s %s, and misses %+v", no.State, no.Reason, no.Missing)
+	}
 	if deeds := tr.deeds(giver, request.NotBefore); len(deeds) > 0 {
 		t.Errorf("the lender has debited %+v", deeds)
 	}
 	healLast()
 	tr.awaitStatus(giver, "enough witnesses", func(s client.Status) bool { return !s.TooFewWitnesses })
+	tr.awaitPartners() // until the borrower hears that witness too, it goes by the lender's last heartbeat
 	request.Attempt++
 	tr.granted(receiver, request)
 }
