@@ -19,8 +19,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 func TestEndpoints(t *testing.T) {
@@ -155,7 +156,7 @@ func TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNot(t *testing.T) {
 		}
 	}
 	open := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "event: order\ndata: {\"id\":\"a\"}\n\n") }
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		first := func(replicas ...http.HandlerFunc) (seen string) {
 			c, _ := form(t, Config{}, replicas...)
 			for order, err := range c.Watch(soon(t), WatchFilter{Opened: func() { seen = "opened, " }}) {
@@ -187,7 +188,7 @@ func TestAWatchOpensOnASlowLink(t *testing.T) {
 			}
 		}
 		for _, id := range []string{"a", ""} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				c, _ := form(t, Config{}, far, far, far)
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()

@@ -7,8 +7,9 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 func after(wait time.Duration, answer http.HandlerFunc) http.HandlerFunc {
@@ -40,7 +41,7 @@ func TestANoIsFinalOnlyIfNoOtherAttemptCanTakeEffect(t *testing.T) {
 		"a yes after a 503 is a yes": {[]http.HandlerFunc{unavailable, grant}, false, done},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				c, _ := form(t, Config{NoRetry: test.noRetry}, test.replicas...)
 				_, err := c.Give(soon(t), Gift{ID: "a"})
 				got := CodeOf(err)
@@ -58,7 +59,7 @@ func TestANoIsFinalOnlyIfNoOtherAttemptCanTakeEffect(t *testing.T) {
 }
 
 func TestANoInABatchIsNotFinalWhileAnotherAttemptCanTakeEffect(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		tooFarAhead := func(w http.ResponseWriter, _ *http.Request) {
 			io.WriteString(w, `{"results": [{"status": 201, "order": {}}, {"status": 422, "problem": {"status": 422, "code": "invalid"}}]}`)
 		}
@@ -73,7 +74,7 @@ func TestANoInABatchIsNotFinalWhileAnotherAttemptCanTakeEffect(t *testing.T) {
 }
 
 func TestAReadNeedsNoSecondOpinion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, _ := form(t, Config{}, paused, fail(http.StatusNotFound, CodeNotFound))
 		if _, err := c.Order(soon(t), "a"); CodeOf(err) != CodeNotFound {
 			t.Errorf("got %v", err)
@@ -109,7 +110,7 @@ func TestOnlyARequestThatWasNeverSentLeavesNoDoubt(t *testing.T) {
 }
 
 func TestASlowNoIsNotPutInDoubtAtAReplicaThatHasJustFailed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, _ := form(t, Config{}, fail(http.StatusServiceUnavailable, CodeUnavailable), func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodGet {
 				grant(w, r)

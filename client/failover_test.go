@@ -13,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 // A group is replicas without sockets, so that these tests can run on a fake
@@ -71,7 +73,7 @@ func TestWhatAFaultCosts(t *testing.T) {
 		"a follower names a paused one": {[]http.HandlerFunc{paused, led("localhost:0"), grant}, 150 * time.Millisecond, []int{0, 1, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				c, g := form(t, Config{}, test.replicas...)
 				start := time.Now()
 				for range 2 {
@@ -88,7 +90,7 @@ func TestWhatAFaultCosts(t *testing.T) {
 }
 
 func TestABusyReplicaIsNotHedged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		busy := func(w http.ResponseWriter, r *http.Request) {
 			if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "slow") {
 				<-time.After(time.Second)
@@ -110,7 +112,7 @@ func TestABusyReplicaIsNotHedged(t *testing.T) {
 }
 
 func TestRetryAfterIsHonouredAndEveryAttemptIsObserved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var attempts []Attempt
 		c, _ := form(t, Config{Observe: func(_ context.Context, a Attempt) { attempts = append(attempts, a) }},
 			func(w http.ResponseWriter, r *http.Request) {
@@ -135,7 +137,7 @@ func TestRetryAfterIsHonouredAndEveryAttemptIsObserved(t *testing.T) {
 }
 
 func TestGivingUpIsNotAFinalProblem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, _ := form(t, Config{}, paused, fail(http.StatusTooManyRequests, CodeOverloaded))
 		if _, err := c.Submit(soon(t), Request{}); !errors.Is(err, context.DeadlineExceeded) || CodeOf(err) != "" {
 			t.Errorf("the paused replica may have saved it, yet the error is %v", err)
@@ -144,7 +146,7 @@ func TestGivingUpIsNotAFinalProblem(t *testing.T) {
 }
 
 func TestGivingUpTellsWhatAReplicaSaidRatherThanThatAnotherIsDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		refilling := func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Type", "application/problem+json")
 			w.Header().Set("Retry-After", "3600")
@@ -159,7 +161,7 @@ func TestGivingUpTellsWhatAReplicaSaidRatherThanThatAnotherIsDown(t *testing.T) 
 }
 
 func TestWhatMustNotHappenTwiceIsSentOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		posts := 0
 		doubtful := func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPost {
@@ -175,7 +177,7 @@ func TestWhatMustNotHappenTwiceIsSentOnce(t *testing.T) {
 }
 
 func TestNoRetry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, g := form(t, Config{NoRetry: true}, nil, fail(http.StatusServiceUnavailable, CodeUnavailable))
 		if _, err := c.Status(soon(t)); CodeOf(err) != CodeUnavailable || len(g.asked) != 2 {
 			t.Errorf("%v after asking %v", err, g.asked)
@@ -184,7 +186,7 @@ func TestNoRetry(t *testing.T) {
 }
 
 func TestASlowReplicaThatLostTheRaceIsNotHungUpOn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		hungUp := make(chan error)
 		c, _ := form(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
 			<-time.After(time.Second)
@@ -200,7 +202,7 @@ func TestASlowReplicaThatLostTheRaceIsNotHungUpOn(t *testing.T) {
 }
 
 func TestABusyLeadersLoadIsShared(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow := func(w http.ResponseWriter, r *http.Request) {
 			<-time.After(100 * time.Millisecond)
 			led("localhost:0")(w, r)

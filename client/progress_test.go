@@ -9,8 +9,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 // A thinLink is shared by all attempts. Like a replica, it waits 10 s for a body other than orbits, and 30 s for an answer.
@@ -87,7 +88,7 @@ func TestWhatFitsAThinLinkAloneGetsThrough(t *testing.T) {
 		"only one replica's is thin": {&thinLink{down: 100 * s, onlyFirst: true}, 11 * s, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				c := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2")
 				c.transport.RegisterProtocol("http", test.link)
 				t.Cleanup(func() { <-time.After(2 * lingerFor) })
@@ -127,7 +128,7 @@ func (ownLinks) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestACopyOnAFasterLinkMayOvertake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2")
 		c.transport.RegisterProtocol("http", ownLinks{})
 		t.Cleanup(func() { <-time.After(2 * lingerFor) })
@@ -159,7 +160,7 @@ func (l inRecords) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestTheWaitForARecordIsNotTakenForSilence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, link := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2"), &thinLink{down: 6 * time.Second, far: 2 * time.Second}
 		c.transport.RegisterProtocol("http", inRecords{link})
 		t.Cleanup(func() { <-time.After(2 * lingerFor) })
@@ -170,7 +171,7 @@ func TestTheWaitForARecordIsNotTakenForSilence(t *testing.T) {
 }
 
 func TestACallerInAHurryLeavesAReplicaThatCrawls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2")
 		c.transport.RegisterProtocol("http", &thinLink{down: 100 * time.Second, onlyFirst: true})
 		t.Cleanup(func() { <-time.After(2 * lingerFor) })
@@ -187,7 +188,7 @@ func TestACallerInAHurryLeavesAReplicaThatCrawls(t *testing.T) {
 }
 
 func TestALongUploadIsSentOnceAndNotCutShort(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, link := connect(t, Config{}, "localhost:0", "localhost:1", "localhost:2"), &thinLink{up: 3 * time.Minute}
 		c.transport.RegisterProtocol("http", link)
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)

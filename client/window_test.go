@@ -11,12 +11,14 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 // A nation that takes 20,000 orders a second stands still for one. What it finds
 // when it wakes must not depend on how much has piled up.
 func TestAStallDoesNotMultiplyTheLoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const orders, perMs, answerTakes = 20_000, 20, 25 * time.Millisecond
 		woke := make(chan struct{})
 		stalled := func(w http.ResponseWriter, r *http.Request) {
@@ -61,7 +63,7 @@ func slowWhenAsked(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestOrdersThatAreSlowByThemselvesDoNotFillTheWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, _ := form(t, Config{Window: 4}, slowWhenAsked)
 		var slow sync.WaitGroup
 		defer slow.Wait()
@@ -77,7 +79,7 @@ func TestOrdersThatAreSlowByThemselvesDoNotFillTheWindow(t *testing.T) {
 }
 
 func TestACallThatGivesUpWaitingItsTurnIsNeverSent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, g := form(t, Config{Window: 1}, slowWhenAsked)
 		var slow sync.WaitGroup
 		slow.Go(func() { c.Submit(soon(t), Request{ID: "slow"}) })
@@ -94,7 +96,7 @@ func TestACallThatGivesUpWaitingItsTurnIsNeverSent(t *testing.T) {
 // While a paused leader is being replaced, all three are silent. Afterwards the
 // backlog must not go on trying the one that still is.
 func TestABacklogLeavesAPausedLeaderOnceTheOthersAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const election = 600 * time.Millisecond
 		began := time.Now()
 		follower := func(w http.ResponseWriter, r *http.Request) {

@@ -3,11 +3,12 @@ package client
 import (
 	"net/http"
 	"testing"
-	"testing/synctest"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 func TestEveryCopyOfAWriteHasTheSameIDAndNoOtherWriteHasIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ids := make(chan string, 8)
 		noting := func(answer http.HandlerFunc) http.HandlerFunc {
 			return func(w http.ResponseWriter, r *http.Request) {

@@ -42,7 +42,7 @@ var layers = [][]string{
 	{"rules/escrow", "rules/chain", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"},
 	{"rules/sequence", "world/truth"},
 	{"world/charter"},
-	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug", "world/release"},
+	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug", "platform/bubble", "world/release"},
 	{"client"},
 }
 

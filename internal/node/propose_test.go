@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
@@ -22,7 +23,7 @@ func stuck(ctx context.Context, _ ...*ledger.Command) ([]ledger.Result, error) {
 }
 
 func TestNoOrderOutwaitsThePatienceOfAStuckProposer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newProposer(stuck)
 		p.patience = submitWithin
 		go p.run(t.Context())
@@ -41,7 +42,7 @@ func TestNoOrderOutwaitsThePatienceOfAStuckProposer(t *testing.T) {
 }
 
 func TestAProposerThatStopsAnswersEveryone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newProposer(stuck)
 		ctx, stop := context.WithCancel(t.Context())
 		go p.run(ctx)

@@ -6,11 +6,12 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/rules/ledger"
 )
 
 func TestCommandsShareATicksBatchUntilAnOrderNeedsThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var all riders
 		var orderWaits atomic.Bool
 		var rode, left atomic.Int32

@@ -2,8 +2,8 @@ package node
 
 import (
 	"testing"
-	"testing/synctest"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
@@ -31,7 +31,7 @@ func TestAnOrderIsNotRefusedForAStationThatIsSilentForAMoment(t *testing.T) {
 	log.Append(theirs, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: timetable}}))
 	apply(&ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: 1, Chunk: log.Publish(theirs, n.charter, keys.Nations[1], 0, 0)}}})
 
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := termRig{stations: newStations(n)}
 		var request *ledger.Request
 		order := func(id string, heard ...int) ledger.Result {

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
@@ -128,7 +128,7 @@ func watching(t *testing.T, last *ledger.Tick, gap time.Duration, test func(*tes
 	n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start.Add(gap)})
 	last.NoticeS, last.Surveyed = leastNoticeS, true
 	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: last}})
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStations(n)
 		n.look(s.inherit)
 		test(t, termRig{stations: s})

@@ -4,12 +4,13 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/rules/ledger"
 )
 
 func TestAWatcherThatFallsBehindIsEndedAndKeepsNoBacklog(t *testing.T) {
 	for _, c := range []struct{ batches, orders int }{{100, 1000}, {2000, 1}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var w watchers
 			slow, fast := w.add(t.Context()), w.add(t.Context())
 			for range c.batches {

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/charter"
@@ -46,7 +46,7 @@ func lastReceipt(report *msg.Report) *msg.Receipt {
 
 // The satellite starts with its clock a year ahead, and the stations set it right within seconds.
 func TestASatelliteWhoseClockIsSetRightWorksAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 6})
 		if err != nil {
 			t.Fatal(err)

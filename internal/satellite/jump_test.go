@@ -6,9 +6,9 @@ import (
 	"encoding/json"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
@@ -16,7 +16,7 @@ import (
 
 // The jump comes while the satellite sleeps until the window. The wall clock is fake, so a busy host can't wake it late.
 func TestASatelliteRunsOnTimeThroughAJumpInItsClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, keys := launch(t)
 		defer s.disk.Close()
 		start := s.clock.Now() + 1200
@@ -46,7 +46,7 @@ func TestASatelliteRunsOnTimeThroughAJumpInItsClock(t *testing.T) {
 
 // The clock takes two steps of 0.6 s during the first order. Those are too small to be ignored.
 func TestAnOrderRunsThoughTheClockGainsDuringTheOneBefore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, keys := launch(t)
 		defer s.disk.Close()
 		start := s.clock.Now() + 600

@@ -3,9 +3,9 @@ package satellite
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
@@ -58,7 +58,7 @@ func TestSegmentsAreReceivedWhileTheDiskIsBusy(t *testing.T) {
 
 // A station can save up its bits, and then send a heap of segments that are all signatures to check.
 func TestAWindowIsNotMissedBehindSegmentsThatShareACommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, keys := launch(t)
 		defer s.disk.Close()
 		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start.Add(time.Minute), Wall: time.Now(), Speed: 1})

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/logbook"
 	"accord.example/boreal/internal/rules/onboard"
 )
@@ -31,7 +32,7 @@ func ownersLines(config Config, nation int) []byte {
 }
 
 func TestAPartnerPushesOnlyItsOwnLinesOutOfTheLogs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const fileBytes = 16 << 10
 		s, _ := standingStill(t)
 		ours := writeFullLog(t, s.config, onboard.Entry{Event: onboard.Booted}, onboard.Entry{Event: onboard.Executed, Nation: 2})

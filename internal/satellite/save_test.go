@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
@@ -29,7 +29,7 @@ func (d slowDisk) Commit(changes map[string][]byte, lines []byte) error {
 
 // flyOn flies a satellite at real speed. The segment has three orders of a second each, which begin in 2, 3 and 4 s.
 func flyOn(t *testing.T, commitTakes time.Duration, commitErr error, test func(t *testing.T, s *Satellite, segment *msg.Signed)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, keys := launch(t)
 		s.disk = slowDisk{s.disk, func() error { <-time.After(commitTakes); return commitErr }}
 		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1})

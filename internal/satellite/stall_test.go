@@ -2,9 +2,9 @@ package satellite
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
 )
 
@@ -18,7 +18,7 @@ func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {
 		{60, 1900 * time.Millisecond, false}, {60, 2 * time.Second, true},
 		{0, time.Hour, false},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s, _ := launch(t)
 			defer s.disk.Close()
 			s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: c.speed})
@@ -37,7 +37,7 @@ func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {
 }
 
 func TestAWindowThatOpenedInAStallHasNoGrace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, _ := launch(t)
 		defer s.disk.Close()
 		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 60})
@@ -50,7 +50,7 @@ func TestAWindowThatOpenedInAStallHasNoGrace(t *testing.T) {
 }
 
 func TestWaitingForTheDiskIsNoStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, _ := launch(t)
 		defer s.disk.Close()
 		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1})

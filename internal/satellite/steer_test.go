@@ -3,11 +3,11 @@ package satellite
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/metadata"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/wire"
@@ -19,7 +19,7 @@ func (antenna) SendHeader(metadata.MD) error { return nil }
 
 // The owners have held back a clock that started ahead. A station then sets it right, and no contact follows.
 func TestAClockThatWasHeldBackAndIsThenSetMissesNoWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, keys := launch(t)
 		s.disk.Close()
 		right := clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1}

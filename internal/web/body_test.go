@@ -10,10 +10,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 // Many clients would take a 102 for the answer, so only one that asks gets any.
@@ -66,7 +66,7 @@ func (c *beatCounter) WriteHeader(int) { c.beats.Add(1) }
 
 // A link that is cut one way would otherwise hold the client until the body's time is up.
 func TestAReplicaShowsNoProgressWhileABodyIsStuck(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		body, sender := io.Pipe()
 		defer sender.Close()
 		w, r := new(beatCounter), httptest.NewRequest(http.MethodPost, "/v1/batches", body)

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,6 +19,7 @@ import (
 
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/socket"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -256,7 +256,7 @@ func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 
 // A server says nothing, not even a ping, to a client that keeps it busy.
 func TestQuietPeerIsProbed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		defer near.Close()
 		conn := &watched{Conn: near, probe: func() { far.Write([]byte{1}) }}
@@ -279,7 +279,7 @@ func FuzzTunnelAnswer(f *testing.F) {
 
 // The server's ping may be far behind in a backlog, and the server gives up on a caller that says nothing.
 func TestALineThatOnlyHearsAlsoSpeaks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		defer near.Close()
 		defer time.Sleep(time.Second) // for the writer to end

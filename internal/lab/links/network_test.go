@@ -15,9 +15,9 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -35,7 +35,7 @@ func over(ctx context.Context, l *link) (*io.PipeWriter, *io.PipeReader) {
 }
 
 func TestEachWriteIsDelayedOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		in, out := over(t.Context(), newLink(Conditions{RTT: 80 * time.Millisecond}))
 		began := time.Now()
 		for i := range 100 {
@@ -52,7 +52,7 @@ func TestEachWriteIsDelayedOnce(t *testing.T) {
 }
 
 func TestConnectionsShareTheCap(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := newLink(Conditions{RTT: 80 * time.Millisecond, MbitS: 8})
 		sent := make([]byte, 1_000_000)
 		rand.Read(sent)
@@ -81,7 +81,7 @@ func TestConnectionsShareTheCap(t *testing.T) {
 }
 
 func TestNothingCrossesUntilTheLastCutIsUndone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := newLink(Conditions{RTT: 80 * time.Millisecond})
 		in, out := over(t.Context(), l)
 		began := time.Now()

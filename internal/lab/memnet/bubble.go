@@ -1,22 +1,15 @@
 package memnet
 
 import (
-	"runtime"
-	"runtime/debug"
-	"slices"
 	"testing"
-	"testing/synctest"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
-// Test runs a test in virtual time, beside other tests.
-//
-// With the race detector it runs alone, on one processor. Go 1.26 gives all timers of a
-// bubble one race context, and crashes if two goroutines find their tickers due at once.
+// Test runs a test in virtual time, beside other tests. With the race detector it runs alone, since it leaves only one processor.
 func Test(t *testing.T, test func(*testing.T)) {
-	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	} else {
+	if !bubble.Racing() {
 		t.Parallel()
 	}
-	synctest.Test(t, test)
+	bubble.Test(t, test)
 }

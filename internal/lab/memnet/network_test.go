@@ -7,10 +7,11 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/nettest"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 func connect() (near, far net.Conn, stop func(), err error) {
@@ -28,7 +29,7 @@ func connect() (near, far net.Conn, stop func(), err error) {
 func TestAConnectionBehavesAsAnyOther(t *testing.T) { nettest.TestConn(t, connect) }
 
 func TestAWriterWaitsForItsReader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		near, _, _, err := connect()
 		if err != nil {
 			t.Fatal(err)

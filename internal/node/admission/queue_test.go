@@ -5,8 +5,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 // A machine does one order at a time, in the order that they come, and then takes a while to commit it.
@@ -76,7 +77,7 @@ func newMachine() *machine {
 }
 
 func TestThreeTimesTheLoadIsTurnedAwayEarlyAndOnlyAtItsSource(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine()
 		var greedy, modest outcome
 		var desks sync.WaitGroup
@@ -107,7 +108,7 @@ func TestThreeTimesTheLoadIsTurnedAwayEarlyAndOnlyAtItsSource(t *testing.T) {
 }
 
 func TestTwoGreedyDesksGetEqualSharesThoughOneSendsBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine()
 		m.send("singles", 2000, 4*time.Second)
 		ctx, stop := context.WithCancel(t.Context())
@@ -152,7 +153,7 @@ func TestNothingIsTurnedAwayThatCouldBeServed(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				if o := try(newMachine()); o.turnedAway > 0 {
 					t.Errorf("%d were turned away", o.turnedAway)
 				}
@@ -162,7 +163,7 @@ func TestNothingIsTurnedAwayThatCouldBeServed(t *testing.T) {
 }
 
 func TestOnlyATokenWhoseLoansFallBehindIsTurnedAway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var b Backlog
 		var ends []func(bool)
 		for range 1000 {

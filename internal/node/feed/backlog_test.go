@@ -3,13 +3,13 @@ package feed
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/wire"
@@ -226,7 +226,7 @@ func TestOnlyEditionsThatBearNoTimeAreKeptForLaterReaders(t *testing.T) {
 }
 
 func TestCompactionYieldsToClaimsAndAFlushDoesNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		way := newRightOfWay()
 		files := yieldingFS{vfs.NewMem(), way}
 		waits := func(category vfs.DiskWriteCategory) time.Duration {

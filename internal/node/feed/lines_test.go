@@ -2,19 +2,19 @@ package feed
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
 func TestALieInACarriedCallIsBlamedOnItsOwner(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, charter.Size{Nations: 2, Replicas: 1}, links.Conditions{})
 		r.carried = func(from *wire.Endpoint, nation int) (grpc.ClientConnInterface, *wire.Inflow) {
 			to, inflow := wire.Identity{Role: wire.Replica, Nation: nation}, new(wire.Inflow)

@@ -12,6 +12,7 @@ import (
 
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
@@ -172,7 +173,7 @@ func (o slowOwner) Pulse(ctx context.Context, c *wire.Challenge, _ ...grpc.CallO
 }
 
 func TestOneNationsChallengesDoNotCrowdOutAnothers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const flood = 6 * challengesAtOnce
 		owner := slowOwner{asked: make(chan *wire.Challenge, flood+1), answer: make(chan struct{})}
 		from := &supplier{line: &line{PartnerClient: owner, challenges: newChallenges(4)}}

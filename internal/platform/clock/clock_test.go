@@ -7,8 +7,9 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 var launchDay = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -33,7 +34,7 @@ func TestReadings(t *testing.T) {
 }
 
 func TestSleepFollowsTheSetting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		c := Fixed(Setting{Mission: launchDay})
 		running := Setting{Mission: launchDay, Wall: began.Add(time.Hour), Speed: 60}

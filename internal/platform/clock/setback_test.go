@@ -2,8 +2,9 @@ package clock
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 // A process in service starts while its machine's clock is two hours ahead, and NTP then sets that right.
@@ -27,7 +28,7 @@ func TestASteeredClockKeepsRunningAfterTheSystemTimeIsSetBack(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := Steer(own)
 		before := s.NowMilli()
 		time.Sleep(10 * time.Minute)

@@ -2,9 +2,9 @@ package clock_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
 )
 
@@ -36,7 +36,7 @@ func (c trio) expect(t *testing.T, errorS int64) {
 }
 
 func TestSteeredSleepsThroughAJump(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newTrio(0)
 		due := c.truth.Now() + 600
 		time.AfterFunc(time.Second, func() { c.skew(3600) })
@@ -49,7 +49,7 @@ func TestSteeredSleepsThroughAJump(t *testing.T) {
 }
 
 func TestSteeredFollowsOnlyAQuorum(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newTrio(-900)
 		c.Hear(0, c.truth.NowMilli()+1e9, 2)
 		c.expect(t, -900)
@@ -63,7 +63,7 @@ func TestSteeredFollowsOnlyAQuorum(t *testing.T) {
 }
 
 func TestSteeredGoesBackOnlyForReadingsThatStayBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newTrio(0)
 		for heldUpMs := int64(600_000); heldUpMs >= 0; heldUpMs -= 30_000 { // as after a pause
 			c.Hear(0, c.truth.NowMilli()-heldUpMs, 1)
@@ -82,7 +82,7 @@ func TestSteeredGoesBackOnlyForReadingsThatStayBehind(t *testing.T) {
 }
 
 func TestSteeredTakesACorrectionThatAWitnessConfirms(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newTrio(900)
 		c.skew(0)
 		c.expect(t, 900)
@@ -92,7 +92,7 @@ func TestSteeredTakesACorrectionThatAWitnessConfirms(t *testing.T) {
 }
 
 func TestSteeredFollowsAChangeOfSpeed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newTrio(0)
 		stopped := clock.Setting{Mission: time.Unix(1_900_000_000, 0)}
 		c.own.Set(stopped)
@@ -102,7 +102,7 @@ func TestSteeredFollowsAChangeOfSpeed(t *testing.T) {
 }
 
 func TestSteeredOwnsUpToEverySetting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newTrio(0)
 		for step := range 100 { // each too small to be cancelled
 			c.skew(float64(step + 1))

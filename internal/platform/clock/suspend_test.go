@@ -2,14 +2,15 @@ package clock
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 // On waking, the system's time has leapt and the monotonic clock has not. Only the kernel's count
 // of suspensions tells that from a clock that was set.
 func TestASuspensionIsTimeThatPassed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		setting := Setting{Mission: time.Unix(1_800_000_000, 0), Wall: time.Now(), Speed: 1}
 		own := Fixed(setting)
 		s := Steer(own)
@@ -33,7 +34,7 @@ func TestASuspensionIsTimeThatPassed(t *testing.T) {
 
 // Timers go by the monotonic clock, so one that was set for the whole sleep would be late by the suspension.
 func TestASleepEndsOnTimeAfterASuspension(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		setting := Setting{Mission: time.Unix(1_800_000_000, 0), Wall: time.Now(), Speed: 1}
 		own := Fixed(setting)
 		s := Steer(own)

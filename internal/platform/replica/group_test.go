@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +20,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 // keepLogBytes is small, so that tests soon need snapshots.
@@ -129,7 +130,7 @@ type group struct {
 // withGroup runs a test on a founded group, in virtual time.
 func withGroup(t *testing.T, members int, test func(*group)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := &group{T: t, network: newNetwork(), disks: make([]*vfs.MemFS, members), lives: make([]atomic.Pointer[life], members)}
 		defer func() {
 			for member := range members {

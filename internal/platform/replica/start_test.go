@@ -3,17 +3,17 @@ package replica
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"accord.example/boreal/internal/platform/bubble"
 	storedisk "accord.example/boreal/internal/platform/store/disk"
 )
 
 // A replica that was wiped has ten seconds in which to show its partners' orders, on however slow a disk.
 func TestANewDiskWaitsForFewSyncsAndSurvivesAPowerCut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		memory, quiet := vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
 		slow := storedisk.AroundSyncs(memory, func(sync func() error) error { <-time.After(time.Second); return sync() })
 		began := time.Now()

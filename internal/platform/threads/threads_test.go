@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
 )
 
@@ -42,7 +43,7 @@ func TestGaugeIsQuickToRiseAndSlowToFall(t *testing.T) {
 func TestACalmProcessHasFewThreadsUnlessItIsHurried(t *testing.T) {
 	const all = 6
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(all))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		hurried = clock.NewBell() // one that the bubble can wait for
 		ctx, stop := context.WithCancel(t.Context())
 		go FitToLoad(ctx)
