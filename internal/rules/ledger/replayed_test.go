@@ -121,6 +121,7 @@ func TestARepeatOfAnUndoneWriteTakesEffect(t *testing.T) {
 	shared := w.nations[0].store.Clone()
 	folder := w.replayed(1, func() { w.must(w.do(0, write).Err) })
 	w.restore(0, shared)
+	w.now++
 	w.choosePolicy(&ledger.Policy{ReservePercent: 60})
 	elsewhere := w.spannedCopy(1)
 	w.restoreMarked(0, folder)
