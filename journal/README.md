@@ -118,6 +118,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [breaking-earmarks](breaking-earmarks.md): faults inside loans, and beside the last release, on real processes.
 
 ## Bugs
+
+[The list of known bugs](bugs/README.md) has all since `a16cec8c`, and [what their fixes cost](what-the-fixes-cost.md) is measured. These are the earlier ones.
 One file for each that was fixed or tried. [The list of known bugs](bugs/README.md) has those of ledger 42 and later. [The README](../README.md#known-issues) lists those that are open.
 - [work-that-did-not-land](work-that-did-not-land.md): where the mending began, and leads that have not been tried.
 - [countersigning](countersigning.md): a deed counts once its witnesses have signed it, and then for good.

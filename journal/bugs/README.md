@@ -3,6 +3,8 @@
 Every bug that was known in commit a16cec8c, or has been found since. Models found them all. Each number links to the bug's story and its tests.
 [The journal's index](../README.md#bugs) has the bugs that were fixed earlier. [Bug 551](bug-551-what-the-held-back-work-showed.md) stood for several, which are listed by their own numbers.
 
+What each fix costs is in its file, and [what they cost together](../what-the-fixes-cost.md) has its own. [Leads](leads.md) has what testers saw once, or had no time for.
+
 ## Open
 
 Each has a test that is expected to fail. Some are fixed in part, and the [known issues](../../README.md#known-issues) say what is left.
@@ -30,6 +32,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
 | [526](bug-526-missed-forced-elements.md) | A partner missed forced elements, and a replan spoils an order too soon |
+| [537](bug-537-documents-that-disagreed.md) | The documents contradicted each other, or the program |
 | [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
 | [565](bug-565-a-floor-withholds-an-idle-loan.md) | A floor withholds an idle loan |
 | [569](bug-569-a-steady-desk-kept-loans.md) | Orders with no deadline kept every loan on their satellite |
@@ -60,9 +63,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [664](bug-551-what-the-held-back-work-showed.md#bug-664) | Earmarks stood for up to 2.8 s on a starved machine |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| 690 | A new life forgets the ids of writes, so a late copy takes effect |
-| 691 | A repeated `change-replica` at a nation's only replica gets 503 |
-| 700 | A loan that is given to a third nation goes to and fro without end |
 
 ## Fixed
 
@@ -96,7 +96,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [534](bug-534-joined-orbit-files.md) | Joined files of orbits, an empty OMM, and a raw control character |
 | [535](bug-535-a-dropped-deadline-passed-for-a-retry.md) | A command that dropped `--not-after` passed for a retry |
 | [536](bug-536-a-slow-upload-of-orbits.md) | A file of orbits that took over 5 s to send was never loaded |
-| [537](bug-537-documents-that-disagreed.md) | The documents contradict each other or the program |
 | [538](bug-538-the-console-orders-twice.md) | The console orders an image twice |
 | [539](bug-539-untrue-screens.md) | The console states what it can't know |
 | [541](bug-541-carried-to-any-address.md) | A partner is carried to an address of its choice |
@@ -126,6 +125,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [606](bug-606-a-401-for-a-closing-that-took-effect.md) | A closing that took effect could be answered 401 |
 | [615](bug-615-a-late-revocation-hit-a-namesake.md) | A revocation that was read late overwrote a new token of the same name |
 | [625](bug-625-a-lag-that-vanishes.md) | A restart ends the alert for a stale partner |
+| [626](bug-626-the-race-detector-crashed.md) | The race detector crashed in CI, and a trial raced |
 | [632](bug-632-a-short-cut-closes-a-lane.md) | A cut of three seconds closes a lane for up to an hour |
 | [633](bug-633-a-missed-reinstatement.md) | A missed reinstatement caused false final refusals |
 | [635](bug-635-a-second-vote-is-dropped.md) | A vote that is cast again gets 200, and does nothing |
@@ -153,6 +153,10 @@ These have neither a whole fix nor a test that is expected to fail.
 | [682](bug-682-an-old-backup-outranked-the-copy.md) | A second life's backup of ledger 42 outranked the copy |
 | [684](bug-684-a-late-policy-undoes-the-new-lifes.md) | A policy that was read late undid what the new life had set |
 | [685](bug-685-a-doubles-queued-order-stops-a-recovery.md) | A queued order for a doubled satellite stopped a later recovery |
+| [690](bug-690-a-new-life-forgot-write-ids.md) | A new life forgot the ids of writes |
+| [691](bug-691-a-repeat-at-a-replaced-replica.md) | A nation's only replica failed a repeat of the change that replaced it |
+| [700](bug-700-a-given-loan-went-to-and-fro.md) | Borrowed seconds that were given away went to and fro |
+| [701](bug-701-a-fresh-orbit-closes-a-lane.md) | Fresh elements closed a lane up to an hour early |
 
 ## Not a bug
 

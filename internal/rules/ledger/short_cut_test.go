@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -41,5 +42,17 @@ func TestContactsThatAreStillToBePublishedCloseNoLane(t *testing.T) {
 	w.spreadNews()
 	if o := w.submit(0, &ledger.Request{Id: "sooner", NotAfter: held.Start, DurationS: 1}); o.Start == 0 {
 		t.Errorf("an order before the held one is %v: %v", o.State, o.Reason)
+	}
+}
+
+func TestNoGrantCountsOnASilentStation(t *testing.T) {
+	if knownbug.Open(t, 537, `was granted`) {
+		return
+	}
+	w := newWorld(t)
+	w.silence(0)
+	w.silence(0, 0, 1, 2)
+	if o := w.submit(0, &ledger.Request{Id: "a", DurationS: 1}); o.Start != 0 {
+		t.Error("an order was granted, though no station answers")
 	}
 }

@@ -1,0 +1,24 @@
+# Leads
+
+Models that tested ledger 43 and its fixes left these. None has been repeated, or has a test.
+
+## Seen once
+- Two nations can add stations of one name, and `station --station NAME` then fails for the second. A repeated `remove-station NAME` exits 1.
+- `fleet add` takes a seal key of zeros, and orders on that satellite are granted and never sent. `fleet retire` takes a date in the past.
+- A token's file with a byte-order mark gives only "not a token". A blackout that ends in the year 9999 gets a misleading 422.
+- The alarm "No station" says that nothing is granted while orders still are. A console that is reloaded without a majority shows no page.
+- A revocation that was lifted still counts towards revoking on added satellites. Voters are told.
+- One damaged file of the Raft log blocks a restore from a folder whose state is sound.
+- A lone replica was moved with no new key, both sites were started, and both halted.
+- With slow disks and 19 kills on board, 338 of 1,146 grants ended `no_record`. Nobody compared that with ledger 42.
+
+## Only read
+- A moved station's old process may never hear of its move, and could vouch for an old disk.
+- A contact that lies within another drops the outer one's earlier seconds of downlink.
+- A retirement doesn't stop a running order.
+- An outage that is announced and lifted may close lanes, as in bug 701. A nation that missed a lifting may refuse falsely, as in bug 633.
+- A restore doesn't scrub a folder that bears the mark of a crash.
+
+## Not tried
+Alerts in a real Prometheus, the systemd units, a loss of power in an upgrade, moves among replicas of mixed releases, and watches across a halt or `set-time`.
+The fixes of bugs 375, 380, 382, 400, 541 and 542, and most of those for floors and reserves, have had no tester's run on real processes.
