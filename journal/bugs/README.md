@@ -125,7 +125,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [606](bug-606-a-401-for-a-closing-that-took-effect.md) | A closing that took effect could be answered 401 |
 | [615](bug-615-a-late-revocation-hit-a-namesake.md) | A revocation that was read late overwrote a new token of the same name |
 | [625](bug-625-a-lag-that-vanishes.md) | A restart ends the alert for a stale partner |
-| [626](bug-626-the-race-detector-crashed.md) | The race detector crashed in CI, and a trial raced |
+| [626](bug-626-the-race-detector-crashed.md) | The race detector crashed in CI, and two tests were out of date |
 | [632](bug-632-a-short-cut-closes-a-lane.md) | A cut of three seconds closes a lane for up to an hour |
 | [633](bug-633-a-missed-reinstatement.md) | A missed reinstatement caused false final refusals |
 | [635](bug-635-a-second-vote-is-dropped.md) | A vote that is cast again gets 200, and does nothing |

@@ -50,14 +50,15 @@ func (a *accord) mostOf(hour int64, unit charter.Budget) int64 {
 	return total
 }
 
-// unreserved returns a nation's free seconds, less the last ones of the hour if it is a lender with a reserve.
+// unreserved returns a nation's free seconds, less the last ones of its own share if it is a lender with a reserve.
 func (a *accord) unreserved(i int, hour int64) escrow.Runs {
-	l, dealtS := a.Nations[i].Ledger, int64(0)
+	l, dealt := a.Nations[i].Ledger, escrow.Runs(nil)
 	for block := range a.Charter.Dealt(0, i, escrow.Hour(hour).Start, escrow.Hour(hour).End) {
-		dealtS += (block.End - block.Start) * int64(min(i, 1))
+		dealt.Add(escrow.Run{Start: block.Start, End: block.End})
 	}
 	free := l.Free(0, hour).Time
-	return free.First(free.Len() - dealtS*l.Policy().ReservePercent/100)
+	own, reservedS := free.Intersect(dealt), dealt.Len()*int64(min(i, 1))*l.Policy().ReservePercent/100
+	return free.Minus(own).Plus(own.First(own.Len() - reservedS))
 }
 
 // couldCover is the twin. It shares no code with the borrower: it tries every window on the lenders' own ledgers.
