@@ -3,7 +3,7 @@
 ## Since `a16cec8c`
 A second model, which wrote none of these changes, checked each of them. It went by the diff of every test, story and model, the auditor, the simulator,
 the check of promises and `.ci/run`, and only then read the authors' lists. No Spin model changed. Of the wholly new tests it judged only [these](#new-tests-without-their-fixes).
-Its own mends have had no further check.
+Its own mends, and later changes, were [checked by another](#from-acbb9bc0-to-c760e1db).
 
 ### Weaker without need, and strict again
 | test or check | what it had lost | now |
@@ -64,6 +64,20 @@ Nobody had seen these fail. Each did, once its fix was undone.
 | 519 | the ledger's list of old stations | `TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite`. It doesn't read the advice that a desk gets |
 | 534 | each of its three parts | `TestFilesThatWereJoinedWithTheirByteOrderMarksLoseNoEntry`, `TestAnEmptyOMMSpoilsOnlyItsOwnEntry`, `TestJSONHasNoRawControlCharacter` |
 | 534 | the API's refusal of an empty entry of the fleet's | It had no test. `TestAnEmptyOMMFailsAFileOnlyIfItIsOfTheFleet` is new |
+
+### From `acbb9bc0` to `c760e1db`
+Another model, which wrote none of these changes, checked each of them, and the three mends above. It went by the diff, and ran only what the table says.
+
+| test or check | verdict |
+|---|---|
+| `TestAnOrderIsNotRefusedForGoodWhileItsLendersWitnessesComeBack` | The old one was wrong to forbid naming a silent bystander (567, 626). The new one allows `partner_unreachable` only for that bystander, and also demands a retryable refusal that names the lender as unwitnessed. **Its last attempt is easier:** it waits for all links and feeds, where the borrower's link to the witness was all that had raced |
+| the story `holds` | The old one demanded the early acknowledgment of bug 701. The new one is as exact, and fails without the fix. The story `an_outage` fails if every held order waits for its last 90 s |
+| `TestWhateverPartnersCouldCoverIsFound` | Its twin had bug 571. Its seeds are the same, and grants and refusals must both still match |
+| `TestARepeatOfAnUndoneWriteTakesEffect` | Its second policy is dated a second later, and its check is the same. It fails without `undoSettings` |
+| `bubble.Test`, in place of `synctest.Test` | No assertion changed, and without the race detector it is the same call. **With the detector these tests now have one processor,** as do parallel tests beside them, so it sees fewer interleavings. That is the price of avoiding its crash (626) |
+| the race step of `.ci/run` | It has the same packages. With a stand-in for `go`, each of the four dealt packages' 308 tests was dealt once, and a failure of a hand, of the other packages or of a listing was recorded or ended the script. A hand may take 30 minutes, where a package had 10. The `-skip` no longer reached `node/feed`, so `TestEndlessClaimsFillOnlyTheirNationsRoom` ran too. It passed under the detector, in 4.5 s |
+| the three mends above | Each is stricter than what it replaced. `blackoutExplains` looks only at the first blackout that meets the window, which can raise a false alarm but hide nothing |
+| only helpers changed | `TestAnOrderForTheBestAngleWaitsUntilASilentLenderIsUpOrDown`, `TestOrdersWithNoDeadlineKeepNoLoanOfAnotherHour`, `TestASatelliteLeavesSafeModeThoughItNeedsARestoredNation`, `sendWrite`, `asOfLedger42` and the lint's list of layers check what they did |
 
 ## Since `164d889`
 When a fault test fails, the system is to be fixed. If the test was wrong, its replacement must be as strict, and a model that didn't write it checks that.
