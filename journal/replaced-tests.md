@@ -73,7 +73,6 @@ Another model, which wrote none of these changes, checked each of them, and the 
 | `TestAnOrderIsNotRefusedForGoodWhileItsLendersWitnessesComeBack` | The old one was wrong to forbid naming a silent bystander (567, 626). The new one allows `partner_unreachable` only for that bystander, and also demands a retryable refusal that names the lender as unwitnessed. **Its last attempt is easier:** it waits for all links and feeds, where the borrower's link to the witness was all that had raced |
 | the story `holds` | The old one demanded the early acknowledgment of bug 701. The new one is as exact, and fails without the fix. The story `an_outage` fails if every held order waits for its last 90 s |
 | `TestWhateverPartnersCouldCoverIsFound` | Its twin had bug 571. Its seeds are the same, and grants and refusals must both still match |
-| `TestARepeatOfAnUndoneWriteTakesEffect` | Its second policy is dated a second later, and its check is the same. It fails without `undoSettings` |
 | `bubble.Test`, in place of `synctest.Test` | No assertion changed, and without the race detector it is the same call. **With the detector these tests now have one processor,** as do parallel tests beside them, so it sees fewer interleavings. That is the price of avoiding its crash (626) |
 | the race step of `.ci/run` | It has the same packages. With a stand-in for `go`, each of the four dealt packages' 308 tests was dealt once, and a failure of a hand, of the other packages or of a listing was recorded or ended the script. A hand may take 30 minutes, where a package had 10. The `-skip` no longer reached `node/feed`, so `TestEndlessClaimsFillOnlyTheirNationsRoom` ran too. It passed under the detector, in 4.5 s |
 | the three mends above | Each is stricter than what it replaced. `blackoutExplains` looks only at the first blackout that meets the window, which can raise a false alarm but hide nothing |

@@ -83,11 +83,8 @@ func (m *machine) replay(proposal []byte) error {
 		return err
 	}
 	return changeStore(m.db, func(s store.Store) error {
-		if _, err := m.applyEntry(s, entry); err != nil {
-			return err
-		}
-		ledger.NoteReplayed(s, disk.Reader(m.db), m.nation)
-		return nil
+		_, err := m.applyEntry(s, entry)
+		return err
 	})
 }
 

@@ -157,6 +157,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [691](bug-691-a-repeat-at-a-replaced-replica.md) | A nation's only replica failed a repeat of the change that replaced it |
 | [700](bug-700-a-given-loan-went-to-and-fro.md) | Borrowed seconds that were given away went to and fro |
 | [701](bug-701-a-fresh-orbit-closes-a-lane.md) | Fresh elements closed a lane up to an hour early |
+| [720](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | A fix of bug 680 deleted one branch's confirmed orders, and was undone |
+| [721](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | That fix also deleted the last orders of a folder that was found late |
 
 ## Not a bug
 

@@ -10,8 +10,8 @@ The state is saved without a sync, and a start applies the rest of the log. `Sal
 `replica/salvage.go` copies the state, and applies the log to the copy, under the rules of whichever release wrote it. Only then is the ledger halted, and are its tokens revoked.
 The old folder is now opened only for reading.
 
-No disk records the commit index, so the whole log is applied. An entry at its end may never have been committed. Nobody was answered for such an entry, and
-[the copy undoes it](bug-680-a-restore-keeps-what-never-committed.md). To stop earlier would lose entries that were answered.
+No disk records the commit index, so the whole log is applied. An entry at its end may never have been committed. Nobody was answered for such an entry, and a new life
+already takes in two branches of a history (`ledger/branches.go`). To stop earlier would lose entries that were answered.
 
 Applying takes the charter, and `restore` had none. Each replica now keeps a copy in its folder. We thought of carrying the entries into the new disk, to be applied at its first start.
 But that disk would not be halted until then, and an earlier program would serve from it.

@@ -7,22 +7,19 @@ In 3 runs of 3 the order that was never cancelled showed `ran: no` and then ran,
 ## Cause
 The fix of [bug 503](bug-503-a-restore-skips-the-log.md) applies the whole log, since no disk records the commit index. The ledger then took the overwritten entries for a true branch, which outranked the copy.
 
-## Fix
-The restore saves the earlier version of each order, list of closures and policy that it changes (`ledger/replayed.go`). Each piece of the copy is then read with its head and the head before it.
-A head in the ledger's own log confirms the entries up to it. At the piece that leaves that log, the unconfirmed changes are undone, and the piece brings back those that were true.
+## A fix that was undone
+Commit `acbb9bc0` saved the earlier version of all that a restore replayed. At the first piece of the copy that left the ledger's own log, it put those versions back. The script then passed, 3 runs of 3.
+A model that tried to break it lost confirmed orders in two ways, since a piece that leaves the log doesn't prove that the log's end was never committed:
 
-- We first meant to undo only after a proven fork. But a piece has no entries, so one that ends beyond the folder's log doesn't show whether it forked. Undoing is right either way.
-- Letting the copy's record outrank the log's won't do. The copy's last record of an order is the same whether its cancellation was overwritten, or committed and not yet copied.
-- A mirror keeps the first window that it hears of under a serial, so the true order is claimed under a spare number.
-- The undone settings stay in the log of changes. They are left out of its pieces, or the next recovery would take them.
+| bug | the piece was |
+|---|---|
+| 720 | of the other branch of an unnoticed rollback, so both were true. Ledger 42 keeps that order |
+| 721 | of a later life, which knows nothing of what an earlier one committed |
 
-## Cost
-Until the copy settles them, the ledger has two more records of each replayed order. A piece that settles some costs a few signature checks.
+To delete a confirmed order is worse than to keep an unanswered write, so the fix was undone, which ended both. The fix of bug 503 stays, since that bug lost confirmed orders from any folder.
+
+Letting the copy's record outrank the log's won't do either. The copy's last record of an order is the same whether its cancellation was overwritten, or committed and not yet copied.
 
 ## Still open
-Nothing is undone if no keeper that is read before the new life has both the last shared piece and the next. One disk can't tell an answered cancellation from an overwritten one, and to doubt them all would bring back bug 503.
-
-By the code, the log's other unanswered writes, such as gifts, votes and elements, take effect. The audit trail keeps what was undone.
-
-## Tests
-`TestARestoreFromAFolderEndsWithWhatWasCommitted` and `TestTheReadingUndoesWhatARestoreReplayedAndNoMajorityCommitted`. `TestAnUncommittedCancellationIsNotShownThoughNoKeeperIsRead` is expected to fail.
+Once no write is answered before the stations have it ([bug 502](bug-502-the-last-second.md)), the copy alone can say what was confirmed.
+`TestARestoreShowsNoCancellationThatWasNeverCommitted` is expected to fail.

@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
-	"accord.example/boreal/internal/world/msg"
 )
 
 const (
@@ -77,8 +75,6 @@ func (c *Copy) recover(ctx context.Context, step *ledger.Recover) error {
 type bookmark struct {
 	cursor    uint64
 	leftBytes int
-	head      *msg.Signed // of the last piece
-	spanned   uint64      // the position that the last Span followed
 	// unopened has the keys of pieces that did not open. Each is true if the replica lacked the key, and false if the piece was damaged.
 	unopened map[string]bool
 }
@@ -127,13 +123,12 @@ func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClien
 			return err
 		}
 		for _, piece := range kept.Pieces {
-			span := r.span(mark, piece.Head)
 			if r.isOurs(piece) {
 				continue
 			}
 			records, err := r.open(piece)
 			if _, known := mark.unopened[string(piece.Key)]; err == nil {
-				r.take(ctx, records, span)
+				r.take(ctx, records)
 			} else if !known {
 				r.Log.Error("a part of the nation's copy can't be opened", "keeper", k.Identity, "error", err)
 				if mark.unopened[string(piece.Key)] = errors.Is(err, errNoKey); len(mark.unopened) == mostUnknownKeys {
@@ -155,27 +150,12 @@ func (r *reading) isOurs(piece *wire.Piece) bool {
 	return position > 0
 }
 
-// span moves a bookmark on to a piece's head. It places the piece if that may settle what a restore has replayed, and otherwise returns nil.
-func (r *reading) span(mark *bookmark, signed *msg.Signed) (span *ledger.Span) {
-	r.View(func(s store.Reader) {
-		first, head := ledger.Archive{Reader: s}.FirstReplayed(), new(msg.Head)
-		if first == 0 || msg.Decode(signed.GetBody(), head) != nil || head.Position < first {
-			return
-		}
-		if shared := r.changes.Reached(s, r.Charter, mark.head); shared > mark.spanned {
-			span, mark.spanned = &ledger.Span{Follows: mark.head.Bare(), Head: signed.Bare()}, shared
-		}
-	})
-	mark.head = signed
-	return span
-}
-
-func (r *reading) take(ctx context.Context, encoded []byte, span *ledger.Span) {
+func (r *reading) take(ctx context.Context, encoded []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if hash, records := sha256.Sum256(encoded), new(ledger.Records); (span != nil || !r.taken[hash]) && records.UnmarshalVT(encoded) == nil {
+	if hash, records := sha256.Sum256(encoded), new(ledger.Records); !r.taken[hash] && records.UnmarshalVT(encoded) == nil {
 		persist(ctx, func() bool {
-			err := r.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Records{Records: records}, Span: span})
+			err := r.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Records{Records: records}})
 			return err == nil || errors.Is(err, ledger.ErrNotHalted)
 		})
 		r.taken[hash] = true

@@ -177,27 +177,3 @@ func TestAKeeperIsSentADamagedPieceAgain(t *testing.T) {
 		r.expectReadBack(10)
 	})
 }
-
-func TestTheReadingUndoesWhatARestoreReplayedAndNoMajorityCommitted(t *testing.T) {
-	withRig(t, func(r *rig) {
-		before := r.loseDisks(2).Clone()
-		r.save(6)
-		folder := r.disk
-		ledger.NoteReplayed(folder, before, 0)
-		r.must(ledger.MarkRestored(folder))
-
-		_, stop := r.start(before)
-		r.must(r.commit(&ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 5}}}))
-		r.save(1)
-		r.pass(2 * time.Second)
-		stop()
-		_, stop = r.start(folder)
-		defer stop()
-		r.pass(time.Minute)
-		r.locked(func() {
-			if got := slices.Collect(ledger.Archive{Reader: r.disk}.Orders(ledger.Listing{})); len(got) != 3 {
-				r.Errorf("it has %d orders, and 3 were committed", len(got))
-			}
-		})
-	})
-}

@@ -92,9 +92,6 @@ func (l *Ledger) takeOrder(o *Order) {
 		}
 	}
 	l.findPlace(o, mine)
-	if o.ClaimedAs = mine.GetClaimedAs(); o.ClaimedAs == 0 && slices.Contains(l.life.Withdrawn, o.Filed()) {
-		o.ClaimedAs = l.spareNumber(o.Serial) // a mirror keeps the first window that it hears of under a number
-	}
 	byID(o.Request.Id).add(l.store, o.Filed())
 	l.totals.Orders = max(l.totals.Orders, o.Serial)
 	if o.Start != 0 {

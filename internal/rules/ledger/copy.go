@@ -114,16 +114,13 @@ func (a Archive) CopyLag(nation int) (reached int, unsent uint64, since int64) {
 // Piece returns the records of some entries after a position, or of as many as come to enoughBytes, and the head that they
 // reach. That is nil if nothing has changed.
 func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Records, *msg.Head) {
-	piece, has, undone := new(Records), map[uint64]bool{}, loadLife(a.Reader).Undone
+	piece, has := new(Records), map[uint64]bool{}
 	return piece, ChangeLog(nation).Excerpt(a.Reader, after, func(entry []byte) bool {
 		if enoughBytes <= 0 || entries == 0 {
 			return false
 		}
 		entries--
 		changes := decode(entry, new(Changes))
-		if slices.Contains(undone, changes.Revision) {
-			changes.Policy, changes.Closures, changes.Writes = nil, nil, nil
-		}
 		piece.Votes, piece.Revoked = append(piece.Votes, changes.Votes...), append(piece.Revoked, changes.Revoked...)
 		piece.Closures, piece.Orbits = append(piece.Closures, changes.Closures...), append(piece.Orbits, changes.Orbits...)
 		piece.Fleet, piece.Revision = append(piece.Fleet, changes.Fleet...), changes.Revision

@@ -54,7 +54,6 @@ const (
 	rosterPrefix         = 'Y' // nation: its whole RosterChain. Alone: the fleet's
 	recorderPrefix       = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix           = 'C' // nothing: CopyProgress
-	replayedPrefix       = ',' // position in the log of changes: Replayed
 	lifePrefix           = 'X' // nothing: LifeState
 	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
 	formerPrefix         = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them

@@ -164,7 +164,6 @@ func (l *Ledger) recover(r *Recover, by string) error {
 	}
 	switch step := r.GetStep().(type) {
 	case *Recover_Records:
-		l.settleReplayed(step.Records, r.Span)
 		l.takeRecords(step.Records)
 	case *Recover_ReadFrom:
 		l.life.CopyRead, l.life.ReadFrom = true, step.ReadFrom
@@ -270,10 +269,9 @@ func (l *Ledger) tendLife() {
 
 func (l *Ledger) beginLife(mandate uint32) {
 	life, t := l.life, l.totals
-	*life = LifeState{Displaced: life.Displaced, Withdrawn: life.Withdrawn, Undone: life.Undone}
+	*life = LifeState{Displaced: life.Displaced}
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
-	l.forgetReplayed()
 	for _, serial := range l.queue.Keys() {
 		l.inherit(l.order(serial))
 	}

@@ -414,7 +414,6 @@ type Recover struct {
 	//	*Recover_Ask
 	//	*Recover_Drained
 	Step          isRecover_Step `protobuf_oneof:"step"`
-	Span          *Span          `protobuf:"bytes,1240,opt,name=span,proto3" json:"span,omitempty"` // of the records, if they may settle a Replayed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,13 +491,6 @@ func (x *Recover) GetDrained() int32 {
 	return 0
 }
 
-func (x *Recover) GetSpan() *Span {
-	if x != nil {
-		return x.Span
-	}
-	return nil
-}
-
 type isRecover_Step interface {
 	isRecover_Step()
 }
@@ -527,112 +519,6 @@ func (*Recover_Ask) isRecover_Step() {}
 
 func (*Recover_Drained) isRecover_Step() {}
 
-// A Span places a piece in the log of changes.
-type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Follows       *msg.Signed            `protobuf:"bytes,1,opt,name=follows,proto3" json:"follows,omitempty"` // the head of its keeper's piece before it
-	Head          *msg.Signed            `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Span) Reset() {
-	*x = Span{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Span) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Span) ProtoMessage() {}
-
-func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Span.ProtoReflect.Descriptor instead.
-func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Span) GetFollows() *msg.Signed {
-	if x != nil {
-		return x.Follows
-	}
-	return nil
-}
-
-func (x *Span) GetHead() *msg.Signed {
-	if x != nil {
-		return x.Head
-	}
-	return nil
-}
-
-// A Replayed is what an entry of the log of changes did, if a restore made it from a batch that may not have been committed.
-type Replayed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Was           *Records               `protobuf:"bytes,1,opt,name=was,proto3" json:"was,omitempty"` // without the orders that were new
-	Made          *Records               `protobuf:"bytes,2,opt,name=made,proto3" json:"made,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Replayed) Reset() {
-	*x = Replayed{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Replayed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Replayed) ProtoMessage() {}
-
-func (x *Replayed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
-func (*Replayed) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Replayed) GetWas() *Records {
-	if x != nil {
-		return x.Was
-	}
-	return nil
-}
-
-func (x *Replayed) GetMade() *Records {
-	if x != nil {
-		return x.Made
-	}
-	return nil
-}
-
 // LifeState says which of the nation's lives a ledger is, and how far it is towards the next.
 type LifeState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -642,18 +528,16 @@ type LifeState struct {
 	CopyRead bool                   `protobuf:"varint,4,opt,name=copy_read,json=copyRead,proto3" json:"copy_read,omitempty"` // since it halted
 	ReadFrom int32                  `protobuf:"varint,5,opt,name=read_from,json=readFrom,proto3" json:"read_from,omitempty"`
 	// By satellite: the first hour that nothing of a former life can reach. It is beyond all hours until the satellite has heard of this one.
-	FencedFromHour []int64  `protobuf:"varint,6,rep,packed,name=fenced_from_hour,json=fencedFromHour,proto3" json:"fenced_from_hour,omitempty"`
-	Drained        []int32  `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"`      // as in Recover: a station's index, or -1 less a partner's
-	Displaced      uint64   `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`         // how many spare numbers all its lives have given to orders whose serials were taken
-	Withdrawn      []uint64 `protobuf:"varint,1240,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"` // the numbers of grants that a restore made, and that were never committed
-	Undone         []uint64 `protobuf:"fixed64,1241,rep,packed,name=undone,proto3" json:"undone,omitempty"`      // likewise the revisions of Changes whose policy, closures and writes must stay out of the copy
+	FencedFromHour []int64 `protobuf:"varint,6,rep,packed,name=fenced_from_hour,json=fencedFromHour,proto3" json:"fenced_from_hour,omitempty"`
+	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"` // as in Recover: a station's index, or -1 less a partner's
+	Displaced      uint64  `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`    // how many spare numbers all its lives have given to orders whose serials were taken
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LifeState) Reset() {
 	*x = LifeState{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +549,7 @@ func (x *LifeState) String() string {
 func (*LifeState) ProtoMessage() {}
 
 func (x *LifeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +562,7 @@ func (x *LifeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifeState.ProtoReflect.Descriptor instead.
 func (*LifeState) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{7}
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LifeState) GetMandate() uint32 {
@@ -737,20 +621,6 @@ func (x *LifeState) GetDisplaced() uint64 {
 	return 0
 }
 
-func (x *LifeState) GetWithdrawn() []uint64 {
-	if x != nil {
-		return x.Withdrawn
-	}
-	return nil
-}
-
-func (x *LifeState) GetUndone() []uint64 {
-	if x != nil {
-		return x.Undone
-	}
-	return nil
-}
-
 // An EndedWrite keeps a late copy of a write from taking effect in a new life.
 type EndedWrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -763,7 +633,7 @@ type EndedWrite struct {
 
 func (x *EndedWrite) Reset() {
 	*x = EndedWrite{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +645,7 @@ func (x *EndedWrite) String() string {
 func (*EndedWrite) ProtoMessage() {}
 
 func (x *EndedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +658,7 @@ func (x *EndedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedWrite.ProtoReflect.Descriptor instead.
 func (*EndedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{8}
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EndedWrite) GetId() []byte {
@@ -857,20 +727,13 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\fCopyProgress\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
-	"\x06unread\x18\x88\t \x01(\bR\x06unread\"\xbe\x01\n" +
+	"\x06unread\x18\x88\t \x01(\bR\x06unread\"\x94\x01\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
 	"\x03ask\x18\x03 \x01(\x06H\x00R\x03ask\x12\x1a\n" +
-	"\adrained\x18\x04 \x01(\x11H\x00R\adrained\x12(\n" +
-	"\x04span\x18\xd8\t \x01(\v2\x13.boreal.ledger.SpanR\x04spanB\x06\n" +
-	"\x04step\"T\n" +
-	"\x04Span\x12(\n" +
-	"\afollows\x18\x01 \x01(\v2\x0e.boreal.SignedR\afollows\x12\"\n" +
-	"\x04head\x18\x02 \x01(\v2\x0e.boreal.SignedR\x04head\"`\n" +
-	"\bReplayed\x12(\n" +
-	"\x03was\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsR\x03was\x12*\n" +
-	"\x04made\x18\x02 \x01(\v2\x16.boreal.ledger.RecordsR\x04made\"\xa6\x02\n" +
+	"\adrained\x18\x04 \x01(\x11H\x00R\adrainedB\x06\n" +
+	"\x04step\"\xee\x01\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -879,9 +742,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\tread_from\x18\x05 \x01(\x05R\breadFrom\x12(\n" +
 	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHour\x12\x18\n" +
 	"\adrained\x18\a \x03(\x11R\adrained\x12\x1d\n" +
-	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\x12\x1d\n" +
-	"\twithdrawn\x18\xd8\t \x03(\x04R\twithdrawn\x12\x17\n" +
-	"\x06undone\x18\xd9\t \x03(\x06R\x06undone\"N\n" +
+	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"N\n" +
 	"\n" +
 	"EndedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
@@ -900,56 +761,49 @@ func file_internal_rules_ledger_life_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_life_proto_rawDescData
 }
 
-var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*Changes)(nil),       // 0: boreal.ledger.Changes
 	(*Records)(nil),       // 1: boreal.ledger.Records
 	(*BootstrapRule)(nil), // 2: boreal.ledger.BootstrapRule
 	(*CopyProgress)(nil),  // 3: boreal.ledger.CopyProgress
 	(*Recover)(nil),       // 4: boreal.ledger.Recover
-	(*Span)(nil),          // 5: boreal.ledger.Span
-	(*Replayed)(nil),      // 6: boreal.ledger.Replayed
-	(*LifeState)(nil),     // 7: boreal.ledger.LifeState
-	(*EndedWrite)(nil),    // 8: boreal.ledger.EndedWrite
-	(*msg.Signed)(nil),    // 9: boreal.Signed
-	(*Token)(nil),         // 10: boreal.ledger.Token
-	(*msg.Closures)(nil),  // 11: boreal.Closures
-	(*OrbitInUse)(nil),    // 12: boreal.ledger.OrbitInUse
-	(*msg.Assents)(nil),   // 13: boreal.Assents
-	(*Policy)(nil),        // 14: boreal.ledger.Policy
-	(*Order)(nil),         // 15: boreal.ledger.Order
-	(*msg.Timetable)(nil), // 16: boreal.Timetable
+	(*LifeState)(nil),     // 5: boreal.ledger.LifeState
+	(*EndedWrite)(nil),    // 6: boreal.ledger.EndedWrite
+	(*msg.Signed)(nil),    // 7: boreal.Signed
+	(*Token)(nil),         // 8: boreal.ledger.Token
+	(*msg.Closures)(nil),  // 9: boreal.Closures
+	(*OrbitInUse)(nil),    // 10: boreal.ledger.OrbitInUse
+	(*msg.Assents)(nil),   // 11: boreal.Assents
+	(*Policy)(nil),        // 12: boreal.ledger.Policy
+	(*Order)(nil),         // 13: boreal.ledger.Order
+	(*msg.Timetable)(nil), // 14: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
-	8,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
-	9,  // 1: boreal.ledger.Changes.votes:type_name -> boreal.Signed
-	10, // 2: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
-	11, // 3: boreal.ledger.Changes.closures:type_name -> boreal.Closures
-	12, // 4: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
-	13, // 5: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
-	14, // 6: boreal.ledger.Changes.policy:type_name -> boreal.ledger.Policy
+	6,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
+	7,  // 1: boreal.ledger.Changes.votes:type_name -> boreal.Signed
+	8,  // 2: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
+	9,  // 3: boreal.ledger.Changes.closures:type_name -> boreal.Closures
+	10, // 4: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
+	11, // 5: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
+	12, // 6: boreal.ledger.Changes.policy:type_name -> boreal.ledger.Policy
 	2,  // 7: boreal.ledger.Changes.bootstraps:type_name -> boreal.ledger.BootstrapRule
-	8,  // 8: boreal.ledger.Records.writes:type_name -> boreal.ledger.EndedWrite
-	15, // 9: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
-	16, // 10: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
-	9,  // 11: boreal.ledger.Records.votes:type_name -> boreal.Signed
-	10, // 12: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
-	11, // 13: boreal.ledger.Records.closures:type_name -> boreal.Closures
-	12, // 14: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
-	13, // 15: boreal.ledger.Records.fleet:type_name -> boreal.Assents
-	14, // 16: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
+	6,  // 8: boreal.ledger.Records.writes:type_name -> boreal.ledger.EndedWrite
+	13, // 9: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
+	14, // 10: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
+	7,  // 11: boreal.ledger.Records.votes:type_name -> boreal.Signed
+	8,  // 12: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
+	9,  // 13: boreal.ledger.Records.closures:type_name -> boreal.Closures
+	10, // 14: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
+	11, // 15: boreal.ledger.Records.fleet:type_name -> boreal.Assents
+	12, // 16: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
 	2,  // 17: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
 	1,  // 18: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	5,  // 19: boreal.ledger.Recover.span:type_name -> boreal.ledger.Span
-	9,  // 20: boreal.ledger.Span.follows:type_name -> boreal.Signed
-	9,  // 21: boreal.ledger.Span.head:type_name -> boreal.Signed
-	1,  // 22: boreal.ledger.Replayed.was:type_name -> boreal.ledger.Records
-	1,  // 23: boreal.ledger.Replayed.made:type_name -> boreal.ledger.Records
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }
@@ -972,7 +826,7 @@ func file_internal_rules_ledger_life_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_life_proto_rawDesc), len(file_internal_rules_ledger_life_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -618,7 +618,6 @@ type Order struct {
 	Lack         msg.Reason `protobuf:"varint,740,opt,name=lack,proto3,enum=boreal.Reason" json:"lack,omitempty"`                        // while it is queued: as in Decide
 	// If another branch of the nation's history had its serial or its window: the number under which it is stored. It holds no quota.
 	DisplacedTo   uint64 `protobuf:"varint,580,opt,name=displaced_to,json=displacedTo,proto3" json:"displaced_to,omitempty"`
-	ClaimedAs     uint64 `protobuf:"varint,1240,opt,name=claimed_as,json=claimedAs,proto3" json:"claimed_as,omitempty"` // the number that partners know it by, if they know a withdrawn grant by its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,13 +844,6 @@ func (x *Order) GetLack() msg.Reason {
 func (x *Order) GetDisplacedTo() uint64 {
 	if x != nil {
 		return x.DisplacedTo
-	}
-	return 0
-}
-
-func (x *Order) GetClaimedAs() uint64 {
-	if x != nil {
-		return x.ClaimedAs
 	}
 	return 0
 }
@@ -1301,7 +1293,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xdc\b\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xbc\b\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1335,9 +1327,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\x120\n" +
 	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12#\n" +
 	"\x04lack\x18\xe4\x05 \x01(\x0e2\x0e.boreal.ReasonR\x04lack\x12\"\n" +
-	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedTo\x12\x1e\n" +
-	"\n" +
-	"claimed_as\x18\xd8\t \x01(\x04R\tclaimedAsB\x10\n" +
+	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\x10\n" +
 	"\x0e_off_nadir_degB\f\n" +
 	"\n" +
 	"_queued_on\"\xd1\x02\n" +

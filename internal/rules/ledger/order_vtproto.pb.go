@@ -407,13 +407,6 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ClaimedAs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimedAs))
-		i--
-		dAtA[i] = 0x4d
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.Lack != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lack))
 		i--
@@ -1365,9 +1358,6 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if m.Lack != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lack))
-	}
-	if m.ClaimedAs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClaimedAs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3099,25 +3089,6 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Lack |= msg.Reason(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 1240:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClaimedAs", wireType)
-			}
-			m.ClaimedAs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClaimedAs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
