@@ -9,7 +9,7 @@ A model reproduced the first three with each fsync delayed by 150 ms. They share
 | `TestAFloodOfGrantsLosesNoneOfThem` | Nothing was lost, but 26,871 windows came due where it wants 50,000 | It floods until it has enough. It then judged 82,748, and 74,564 on a quick disk, and none was lost |
 | `TestTheNextRelease` | Its older Accords play the first test's drill. In `nations upgrade in turn`, every promise holds, but an order waits 15.7 s where 5 are allowed | **That wait is open.** It suggests about 100 fsyncs in a row between a nation's drain and its next answer |
 | `TestAtTheAccordsSize` | Not tried | The cause is not known |
-| The race detector's step, with no test named | Not tried | The cause is not known. One run of that step passed |
+| The race detector's step, with no test named | Not tried | Probably [bug 626](bug-626-the-race-detector-crashed.md), a crash of the detector |
 
 ## Failed once (554)
 `TestALenderThatIsHeardAgainAfterACutCanBeAsked` and `TestAnOrderIsNotRefusedWhileItsLoanIsOnItsWay` both order as soon as the status says `direct` after a cut. [Bug 517](bug-517-direct-too-soon.md) refuses such an order, and was seen to fail the second.
