@@ -55,4 +55,5 @@ The three that run beside them keep their folders in memory. A killed process lo
 `e56ae724` mended the product's part in `crisis` and `chaos`. `calm`'s late starts were [bug 514](bugs/bug-514-a-flush-on-board-cost-windows.md).
 
 ## All five on the disk, in turn
-So they now play one after another, on the disk and on half of the cores. The long tests that only compute have the other half meanwhile, which wins back 7 of the 16 minutes.
+So they now play one after another, on the disk, with nothing beside them. We tried to win back 7 of the 16 minutes by giving half of the cores to the long tests that only compute.
+`calm` [failed in that run](bugs/bug-626-the-race-detector-crashed.md).

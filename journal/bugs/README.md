@@ -41,6 +41,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [584](bug-584-a-grant-on-a-promise.md) | An order is granted on a loan that is only promised |
+| [627](bug-627-a-return-that-never-arrived.md) | A simulated return never reached its lender |
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
 | [631](bug-631-own-orders-count-as-room.md) | A busy lender keeps no floor |
 | [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
