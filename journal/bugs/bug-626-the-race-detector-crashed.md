@@ -10,3 +10,7 @@
 | `TestAtTheAccordsSize/calm` saw 31 orders end `time_unsure` with no fault | Probably starvation, which the record can't show ([bug 60](README.md)). The drill had 11 cores, tests that compute had 11, and we loaded the rest and the disk with builds and seeds, against our own rule. Grants waited up to 5.9 s. The other four drills passed | The drills have the machine to themselves. Their limits, load and seeds are unchanged |
 
 **A lead on the last.** Since the fix of [bug 514](bug-514-a-flush-on-board-cost-windows.md), a hail leaves out receipts that are not saved yet. Its answer may then count as the retry that such a receipt was owed. That was not shown.
+
+## The second run
+At `a0a4b715`, `TestPlantedBugsAreFound` could not plant "a partner's blackouts are ignored", since a later fix had reworded that line. The plant now names the new line, and removes the same call.
+We stopped the run there. No second reader has checked this one-line change.
