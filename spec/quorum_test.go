@@ -1,0 +1,23 @@
+package spec_test
+
+import "testing"
+
+func TestTheStationsQuorums(t *testing.T) {
+	const lost = "answered"
+	checkModel(t, "quorum.pml", []check{
+		{defines: "ROLLBACK"},
+		{defines: "THAW"},
+		{defines: "LIFE"},
+		{defines: "ROLLBACK OLD_DISK HEAR_ALL"},
+		{defines: "ROLLBACK OLD_DISK", violates: lost},
+		{defines: "ROLLBACK NO_WAIT", violates: lost},
+		{defines: "ROLLBACK COUNT_EMPTY", violates: lost},
+		{defines: "ROLLBACK COUNT_PARTIAL", violates: lost},
+		{defines: "ROLLBACK ANY_REFILLS", violates: lost},
+		{defines: "ROLLBACK READ_HALF", violates: lost},
+		{defines: "ROLLBACK HASTY_CHANGE", violates: lost},
+		{defines: "LIFE READ_FIRST", violates: lost},
+		{defines: "LIFE UNSEALS", violates: lost},
+		{defines: "THAW TRUSTS_MEMORY", violates: lost},
+	})
+}
