@@ -21,6 +21,8 @@ type Life struct {
 	ReadFrom    int    `json:"read_from,omitzero" doc:"From how many keepers it has read the copy"`
 	Asked       string `json:"asked,omitempty" doc:"The number of the new life that it has asked for"`
 
+	AwaitsStations bool `json:"awaits_stations,omitzero" doc:"That life has been voted, and begins once a majority of the nation's stations has been read to the end"`
+
 	Mandate           uint32    `json:"mandate,omitzero" doc:"Under which its present life began. Left out for its first"`
 	Began             time.Time `json:"began,omitzero"`
 	UnawareSatellites int       `json:"unaware_satellites,omitzero" doc:"How many have yet to report the new life. Orders there are refused as uncleared"`
@@ -34,4 +36,10 @@ type Life struct {
 // the answer's Life.Asked as NewLife. Asking again gives the same number.
 func (c *Client) Recover(ctx context.Context) (Status, error) {
 	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/recover"})
+}
+
+// RecoverAcceptingLoss is Recover for a nation that has lost most of its stations for good. The new life does not wait for
+// them, and lacks the orders that only they have.
+func (c *Client) RecoverAcceptingLoss(ctx context.Context) (Status, error) {
+	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/recover?accept_loss=true"})
 }

@@ -18,7 +18,8 @@ import (
 )
 
 func init() {
-	root.AddCommand(atDesk(&cobra.Command{
+	var acceptLoss bool
+	command := atDesk(&cobra.Command{
 		Use: "recover KEY_FILE", Short: "Ask for a new life for a halted or revoked nation", Args: cobra.ExactArgs(1),
 		Long: `A nation halts when its ledger may be an old copy: after a restore, or when it is
 shown its own signature on something that it lacks. It goes on only as a new
@@ -37,7 +38,11 @@ See "A new life" in docs/runbook.md.`,
 		if err != nil {
 			return err
 		}
-		status, err := d.Recover(ctx) // only now, since asking halts a revoked nation
+		ask := d.Recover
+		if acceptLoss {
+			ask = d.RecoverAcceptingLoss
+		}
+		status, err := ask(ctx) // only now, since asking halts a revoked nation
 		if err != nil {
 			return err
 		}
@@ -49,7 +54,9 @@ See "A new life" in docs/runbook.md.`,
 			"One of them runs it, and the others vote for its motion:\n\n    boreal motion grant %d --key %s --new-life %s\n",
 			args[0], status.Nation, base64.StdEncoding.EncodeToString(proposal.Key), proposal.NewLife)
 		return err
-	}))
+	})
+	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "begin the life though most stations can't be read, without the orders that only they have")
+	root.AddCommand(command)
 }
 
 // notingDoubt is client.All, and says at the end if the list may be incomplete.
@@ -87,6 +94,8 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 		add("former life", "%d keepers are unread, and may hold more of its orders; if they are up, see the leader's log for a missing key", kept.Unread)
 	}
 	switch {
+	case life.AwaitsStations:
+		add("new life", `%s is voted, and waits to read a majority of the stations: start them, and give the replicas every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss"`, life.Asked)
 	case life.Asked != "":
 		add("new life", "%s waits for the partners' vote", life.Asked)
 	case status.Halted != "":

@@ -40,10 +40,13 @@ func (n *Node) newCopy() *offsite.Copy {
 			n.look(func(l *ledger.Ledger) { wants = l.WantsCopyAt(keeper) })
 			return wants
 		},
-		Commit: func(ctx context.Context, command *ledger.Command) error {
-			commands := []*ledger.Command{command}
-			if command.GetRecover() != nil { // its orders may be on satellites of which only the keeper's handshake has told
-				commands = append(rosterKeeper{node: n}.heard(), command)
+		Life: func() (mandate uint32, asked uint64) {
+			n.look(func(l *ledger.Ledger) { mandate, asked = l.SealingLife() })
+			return mandate, asked
+		},
+		Commit: func(ctx context.Context, commands ...*ledger.Command) error {
+			if commands[0].GetRecover() != nil { // its orders may be on satellites of which only the keeper's handshake has told
+				commands = append(rosterKeeper{node: n}.heard(), commands...)
 			}
 			results, err := n.proposeUnchecked(ctx, commands...)
 			if err != nil {
@@ -104,7 +107,7 @@ func (n *Node) awaitChecked(ctx context.Context) error {
 	}
 }
 
-// CheckCorroborated fails until this replica, or a sibling that is current, has heard half of the nation's stations, and all else within reach, since it started.
+// CheckCorroborated fails until this replica, or a sibling that is current, has heard a majority of the nation's stations, and all else within reach, since it started.
 // Nothing else shows that the disks have not all gone back in time: a partner lacks what was granted during a cut.
 // So until then the replica must neither save an order nor deny one, and neither give quota nor countersign.
 func (n *Node) CheckCorroborated() error {
@@ -113,6 +116,9 @@ func (n *Node) CheckCorroborated() error {
 	}
 	return errUncorroborated
 }
+
+// Reread compares the ledger with a majority of the stations afresh, and reports whether those answered. The ledger has then halted if it is old.
+func (n *Node) Reread(ctx context.Context) bool { return n.halted() || n.copy.Reread(ctx) }
 
 // HeardEveryStation reports whether it has heard each station that keeps the copy. Until then an id that the ledger lacks may be at one of them.
 func (n *Node) HeardEveryStation() bool { return n.copy.HeardEvery() }
@@ -138,8 +144,9 @@ func (n *Node) CopyStatus() CopyStatus {
 func (n *Node) UnreadKeepers(l *ledger.Ledger) int { return n.copy.Unread(l) }
 
 // AskForLife has a halted or revoked ledger draw the number of its next life, unless it has one.
-func (n *Node) AskForLife(ctx context.Context, by string) error {
-	ask := &ledger.Recover{Step: &ledger.Recover_Ask{Ask: max(rand.Uint64(), 1)}}
+// With acceptLoss, that life does not wait for a majority of the stations.
+func (n *Node) AskForLife(ctx context.Context, by string, acceptLoss bool) error {
+	ask := &ledger.Recover{Step: &ledger.Recover_Ask{Ask: max(rand.Uint64(), 1)}, AcceptLoss: acceptLoss}
 	_, err := n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_Recover{Recover: ask}})
 	return err
 }

@@ -124,6 +124,9 @@ func (k rosterKeeper) change(ctx context.Context, change *msg.RosterChange, by s
 	case len(newKey) > 0 && len(n.charter.Nations[n.Nation()].Replicas) == 1 && n.keys.findAfresh(newKey) == nil:
 		return fmt.Errorf("%w: a wrong key would lock the nation's only replica out, so put a copy of the new one in its --mandate-keys folder first", ErrRosterUnsafe)
 	}
+	if removal, ok := change.Does.(*msg.RosterChange_RemoveStation); ok && !n.halted() && !n.copy.CanSpare(ctx, int(removal.RemoveStation)) {
+		return fmt.Errorf("%w: that station is up, and most are down or behind, so it may be the last with some order; start or remove those first", ErrRosterUnsafe)
+	}
 	signed, err := k.gatherSignatures(ctx, change, n.accord.Sign(key, change))
 	if err != nil && n.Barrier(ctx) == nil && n.Rosters().Head(n.Nation()).Version >= change.Version {
 		return roster.ErrOutranked

@@ -14,12 +14,16 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 )
 
+type recoverQuery struct {
+	AcceptLoss bool `query:"accept_loss" doc:"Let the life begin though a majority of the nation's stations can't be read. It then lacks what only those have"`
+}
+
 func (s *server) mountRecovery(r *router) {
 	serve(r, route{pattern: "POST /v1/recover", id: "recover", role: client.Administer, tag: "administration",
 		summary: "Ask for a new life for a halted or revoked nation",
 		details: "The answer's life.asked is the number that a partner then proposes as new_life, with a new key. Asking again gives the same number. A nation that is revoked on every satellite halts as it asks."},
-		func(ctx context.Context, _ *struct{}) (client.Status, error) {
-			if err := s.node.AskForLife(ctx, callerOf(ctx).Name); err != nil {
+		func(ctx context.Context, in *recoverQuery) (client.Status, error) {
+			if err := s.node.AskForLife(ctx, callerOf(ctx).Name, in.AcceptLoss); err != nil {
 				return client.Status{}, err
 			}
 			return s.viewStatus(), nil
@@ -53,8 +57,13 @@ func (s *server) markingDoubt(ctx context.Context, browse func(context.Context, 
 	if why = s.whyIncomplete(); err == nil {
 		err = browse(ctx, list)
 	}
+	if err == nil && why == "" && !s.node.Reread(ctx) {
+		why = tooFewAnswer
+	}
 	return cmp.Or(s.whyIncomplete(), why), err
 }
+
+const tooFewAnswer = "too few of the nation's stations answer to show that this ledger is current: start them, or remove those that are gone for good"
 
 var errReadingCopy = unavailable.say("this nation has halted, and is reading its orders and its revoked tokens back from its copy")
 
@@ -100,7 +109,7 @@ func (s *server) whyIncomplete() (why string) {
 		case unread > 0:
 			why = fmt.Sprintf("this nation has begun a new life, and has yet to read its copy at %d keepers", unread)
 		case l.MayLackOrders():
-			why = "this nation has begun a new life, which may lack the former life's deeds and its last orders"
+			why = "this nation has begun a new life, which may lack the former life's deeds, and orders that its stations no longer held"
 		}
 	})
 	return why
@@ -111,6 +120,7 @@ func viewLife(l *ledger.Ledger) client.Life {
 	view := client.Life{
 		Mandate: life.Mandate, Began: moment(life.Began), Asked: showLife(life.Asked),
 		ReadingCopy: l.AwaitsCopy(), ReadFrom: int(life.ReadFrom), UnawareSatellites: life.Unfenced(),
+		AwaitsStations: l.VotedLife() != 0 && life.Sealed != life.Asked,
 	}
 	if from := life.WitnessFromHour(l.Charter().HorizonS) * escrow.HourS; from > l.Now() {
 		view.WitnessFrom = moment(from)

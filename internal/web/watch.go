@@ -145,7 +145,7 @@ func (s *server) watchFrom(ctx context.Context, filter watchFilter) ([]*ledger.O
 	case err != nil || filter.id == "":
 		return nil, changes, err
 	case order == nil:
-		return nil, nil, s.noSuchOrder(filter.id)
+		return nil, nil, s.noSuchOrder(ctx, filter.id)
 	}
 	return []*ledger.Order{order}, changes, nil
 }

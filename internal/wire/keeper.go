@@ -23,7 +23,7 @@ import (
 
 const (
 	// CopyRoomBytes is how much of one nation's copy a keeper holds.
-	CopyRoomBytes = 256 << 20
+	CopyRoomBytes = 1 << 30
 	// copyBytesS is how much one nation may have a keeper write and read in a second.
 	copyBytesS = 8 << 20
 	// keptBytes is when an answer to Kept is full.
@@ -119,13 +119,25 @@ func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool)
 func (k *Keeper) Keep(ctx context.Context, request *KeepRequest) (*Newest, error) {
 	last, beyond := new(Piece), new(Piece)
 	err := k.with(ctx, request.SizeVT(), func(s *spool.Spool) error {
-		if err := last.UnmarshalVT(s.Last()); err != nil || request.Piece == nil || !bytes.Equal(request.Follows, last.Head.GetSignature()) {
-			return errors.Join(err, beyond.UnmarshalVT(s.Beyond()))
+		err := errors.Join(last.UnmarshalVT(s.Last()), beyond.UnmarshalVT(s.Beyond()))
+		if err != nil || !request.FollowsAny && !bytes.Equal(request.Follows, last.Head.GetSignature()) {
+			return err
 		}
-		last = request.Piece
+		refilling := request.Partial && (last.Head == nil || last.Refilling || beyond.Head != nil)
+		if request.Piece != nil {
+			last = request.Piece
+		} else if refilling || !last.Refilling {
+			return nil
+		}
+		last.Refilling = refilling // without a piece, the last is stored again only to clear this
 		return s.Append(msg.Encode(last))
 	})
-	return &Newest{Head: last.Head, BeyondDamage: beyond.Head}, err
+	return &Newest{Head: last.Head, BeyondDamage: beyond.Head, Refilling: last.Refilling}, err
+}
+
+// Whole reports whether the keeper still has all that it ever confirmed, as far as it can know.
+func (n *Newest) Whole() bool {
+	return (n.GetHead() != nil || n.GetBeyondDamage() != nil) && !n.Refilling
 }
 
 // Kept serves the method of that name.

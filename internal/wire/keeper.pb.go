@@ -27,9 +27,10 @@ const (
 // A Piece is a stretch of a nation's copy. Keepers store it as it is.
 type Piece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Head          *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`     // of the nation's log of changes, where the piece ends
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`       // the public half of the nation's key that opens it
-	Sealed        []byte                 `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"` // ledger.Records, compressed and encrypted
+	Head          *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`               // of the nation's log of changes, where the piece ends
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`                 // the public half of the nation's key that opens it
+	Sealed        []byte                 `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`           // ledger.Records, compressed and encrypted
+	Refilling     bool                   `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"` // set by the keeper, as in Newest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,11 +86,21 @@ func (x *Piece) GetSealed() []byte {
 	return nil
 }
 
+func (x *Piece) GetRefilling() bool {
+	if x != nil {
+		return x.Refilling
+	}
+	return false
+}
+
 type KeepRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Piece         *Piece                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`        // none only asks for the newest head
-	Follows       []byte                 `protobuf:"bytes,2,opt,name=follows,proto3" json:"follows,omitempty"`    // the signature of the keeper's newest head; if that is another, the piece is not kept
-	Starting      bool                   `protobuf:"varint,3,opt,name=starting,proto3" json:"starting,omitempty"` // the caller has just started, and wants Newest.published and Newest.deeds
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Piece    *Piece                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`        // none only asks for the newest head
+	Follows  []byte                 `protobuf:"bytes,2,opt,name=follows,proto3" json:"follows,omitempty"`    // the signature of the keeper's newest head; if that is another, the piece is not kept
+	Starting bool                   `protobuf:"varint,3,opt,name=starting,proto3" json:"starting,omitempty"` // the caller has just started, and wants Newest.published and Newest.deeds
+	// With a piece or follows: the keeper may still lack something that the nation has confirmed, since there is more to send or the caller's ledger may be old.
+	Partial       bool `protobuf:"varint,1320,opt,name=partial,proto3" json:"partial,omitempty"`
+	FollowsAny    bool `protobuf:"varint,1321,opt,name=follows_any,json=followsAny,proto3" json:"follows_any,omitempty"` // the piece's head claims no position, and a busy old site must not keep it out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,12 +156,28 @@ func (x *KeepRequest) GetStarting() bool {
 	return false
 }
 
+func (x *KeepRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *KeepRequest) GetFollowsAny() bool {
+	if x != nil {
+		return x.FollowsAny
+	}
+	return false
+}
+
 type Newest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Head          *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
-	Published     []*msg.Signed          `protobuf:"bytes,2,rep,name=published,proto3" json:"published,omitempty"`                              // from a partner: the heads that it has of the nation's two public logs
-	Deeds         []*msg.Signed          `protobuf:"bytes,700,rep,name=deeds,proto3" json:"deeds,omitempty"`                                    // from a partner: the newest that it has of the nation's, under each mandate
-	BeyondDamage  *msg.Signed            `protobuf:"bytes,1160,opt,name=beyond_damage,json=beyondDamage,proto3" json:"beyond_damage,omitempty"` // the newest head after a damaged piece; head is then the one before that, so that the piece is sent again
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Head         *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	Published    []*msg.Signed          `protobuf:"bytes,2,rep,name=published,proto3" json:"published,omitempty"`                              // from a partner: the heads that it has of the nation's two public logs
+	Deeds        []*msg.Signed          `protobuf:"bytes,700,rep,name=deeds,proto3" json:"deeds,omitempty"`                                    // from a partner: the newest that it has of the nation's, under each mandate
+	BeyondDamage *msg.Signed            `protobuf:"bytes,1160,opt,name=beyond_damage,json=beyondDamage,proto3" json:"beyond_damage,omitempty"` // the newest head after a damaged piece; head is then the one before that, so that the piece is sent again
+	// The keeper's disk was empty or damaged, and every request since was partial. So it may lack what it once confirmed.
+	Refilling     bool `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +238,13 @@ func (x *Newest) GetBeyondDamage() *msg.Signed {
 		return x.BeyondDamage
 	}
 	return nil
+}
+
+func (x *Newest) GetRefilling() bool {
+	if x != nil {
+		return x.Refilling
+	}
+	return false
 }
 
 type KeptRequest struct {
@@ -314,20 +348,29 @@ var File_internal_wire_keeper_proto protoreflect.FileDescriptor
 
 const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/keeper.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\"U\n" +
+	"\x1ainternal/wire/keeper.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\"t\n" +
 	"\x05Piece\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
-	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"m\n" +
+	"\x06sealed\x18\x03 \x01(\fR\x06sealed\x12\x1d\n" +
+	"\trefilling\x18\xa8\n" +
+	" \x01(\bR\trefilling\"\xaa\x01\n" +
 	"\vKeepRequest\x12(\n" +
 	"\x05piece\x18\x01 \x01(\v2\x12.boreal.wire.PieceR\x05piece\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\fR\afollows\x12\x1a\n" +
-	"\bstarting\x18\x03 \x01(\bR\bstarting\"\xb7\x01\n" +
+	"\bstarting\x18\x03 \x01(\bR\bstarting\x12\x19\n" +
+	"\apartial\x18\xa8\n" +
+	" \x01(\bR\apartial\x12 \n" +
+	"\vfollows_any\x18\xa9\n" +
+	" \x01(\bR\n" +
+	"followsAny\"\xd6\x01\n" +
 	"\x06Newest\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12,\n" +
 	"\tpublished\x18\x02 \x03(\v2\x0e.boreal.SignedR\tpublished\x12%\n" +
 	"\x05deeds\x18\xbc\x05 \x03(\v2\x0e.boreal.SignedR\x05deeds\x124\n" +
-	"\rbeyond_damage\x18\x88\t \x01(\v2\x0e.boreal.SignedR\fbeyondDamage\"%\n" +
+	"\rbeyond_damage\x18\x88\t \x01(\v2\x0e.boreal.SignedR\fbeyondDamage\x12\x1d\n" +
+	"\trefilling\x18\xa8\n" +
+	" \x01(\bR\trefilling\"%\n" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"P\n" +
 	"\n" +

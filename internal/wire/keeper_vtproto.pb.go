@@ -49,6 +49,18 @@ func (m *Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Refilling {
+		i--
+		if m.Refilling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Sealed) > 0 {
 		i -= len(m.Sealed)
 		copy(dAtA[i:], m.Sealed)
@@ -105,6 +117,30 @@ func (m *KeepRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsAny {
+		i--
+		if m.FollowsAny {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Starting {
 		i--
@@ -165,6 +201,18 @@ func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Refilling {
+		i--
+		if m.Refilling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.BeyondDamage != nil {
 		size, err := m.BeyondDamage.MarshalToSizedBufferVT(dAtA[:i])
@@ -323,6 +371,9 @@ func (m *Piece) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Refilling {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -343,6 +394,12 @@ func (m *KeepRequest) SizeVT() (n int) {
 	}
 	if m.Starting {
 		n += 2
+	}
+	if m.Partial {
+		n += 3
+	}
+	if m.FollowsAny {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -373,6 +430,9 @@ func (m *Newest) SizeVT() (n int) {
 	if m.BeyondDamage != nil {
 		l = m.BeyondDamage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Refilling {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -543,6 +603,26 @@ func (m *Piece) UnmarshalVT(dAtA []byte) error {
 				m.Sealed = []byte{}
 			}
 			iNdEx = postIndex
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refilling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refilling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -684,6 +764,46 @@ func (m *KeepRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Starting = bool(v != 0)
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
+		case 1321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsAny", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsAny = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -875,6 +995,26 @@ func (m *Newest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refilling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refilling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -154,6 +154,7 @@ func (n *nation) loseDisks() {
 			recoverBy(&ledger.Recover{Step: &ledger.Recover_Records{Records: piece}}),
 			recoverBy(&ledger.Recover{Step: new(ledger.Recover_ReadFrom)}),
 			recoverBy(&ledger.Recover{Step: &ledger.Recover_Ask{Ask: number}}),
+			recoverBy(&ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: number}}),
 		}})
 		n.restored, n.keys[string(public(key))] = n, key
 		n.disk, n.twinDisk, n.mirrorDisk = backup, backup.Clone(), store.NewMemory()

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -18,8 +20,8 @@ import (
 // Checked is closed once Check has heard all that it waits for. Until then the replica must decide and deny nothing.
 func (c *Copy) Checked() <-chan struct{} { return c.checked }
 
-// HeardEnough reports whether this start has compared the ledger with half of the counted keepers, and with every other
-// keeper and partner within reach. Any half has one of every majority, and so all that Progress has reported.
+// HeardEnough reports whether this start has compared the ledger with a quorum of the counted keepers, and with every other
+// keeper and partner within reach. One of those has each change that the nation has confirmed.
 func (c *Copy) HeardEnough() bool { return c.heardEnough.Load() || c.Keepers() == 0 }
 
 // HeardEvery reports whether it has been compared with every counted keeper. Until then one of them may hold an order that the ledger lacks.
@@ -48,6 +50,7 @@ type answer struct {
 	from    *keeper
 	heads   []*msg.Signed
 	deeds   []*msg.Signed
+	whole   bool // see wire.Newest.Whole
 	refused bool // the first call failed, so it is not within reach
 	absent  bool // the charter gives it no address, and so it keeps nothing
 }
@@ -56,6 +59,8 @@ type answer struct {
 type poll struct {
 	unheard        map[*keeper]bool // true if it has refused a call
 	heard, counted int              // of the counted keepers
+	whole          int              // of those that are heard
+	partners       bool             // the counted keepers are partners, for which no write waits
 	// returning says that one has answered which had refused. The others that did may be about to, as when a site gets its power back.
 	returning bool
 }
@@ -69,8 +74,20 @@ func (p *poll) take(a answer, counts bool) {
 	if delete(p.unheard, a.from); counts && a.absent {
 		p.counted--
 	} else if counts {
-		p.heard++
+		if p.heard++; a.whole {
+			p.whole++
+		}
 	}
+}
+
+// hasQuorum wants a majority, since half of an even number could miss what was confirmed just before a station was removed.
+// One that has lost its disk doesn't count. But once all are heard, there is no more to learn.
+func (p *poll) hasQuorum() bool {
+	return 2*p.whole > p.counted || p.heard == p.counted || p.partners && 2*p.heard >= p.counted
+}
+
+func newPoll(counted []*keeper) *poll {
+	return &poll{unheard: map[*keeper]bool{}, counted: len(counted), partners: len(counted) > 0 && counted[0].Role == wire.Replica}
 }
 
 // expectsMore reports whether any that is unheard may be within reach.
@@ -90,22 +107,27 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	asked := c.withAllPartners(keepers.all)
-	p, answers := &poll{unheard: map[*keeper]bool{}, counted: len(keepers.counted)}, make(chan answer, 2*len(asked))
+	p, answers := newPoll(keepers.counted), make(chan answer, 2*len(asked))
 	for _, k := range asked {
 		p.unheard[k] = false
 		asking.Go(func() { c.askHeads(ctx, k, slices.Contains(keepers.all, k), answers) })
 	}
-	patience, waited, half := time.NewTimer(answerWithin), false, false
+	patience, waited, quorum := time.NewTimer(answerWithin), false, false
 	defer patience.Stop()
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
+	select {
+	case <-c.checked: // the leader may have sent pieces by now
+	default:
+		c.founding.Store(c.neverCopied())
+	}
 	for ctx.Err() == nil && c.keepers() == keepers {
-		if !half && 2*p.heard >= p.counted {
-			if half = true; p.returning {
+		if !quorum && p.hasQuorum() {
+			if quorum = true; p.returning {
 				waited = false
 				patience.Reset(answerWithin)
 			}
 		}
-		if settled := len(answers) == 0; settled && half && (waited || !p.expectsMore() || c.Halted()) {
+		if settled := len(answers) == 0; settled && quorum && (waited || !p.expectsMore() || c.Halted()) {
 			c.TakeWord(p.heard == p.counted)
 		} else if settled && waited {
 			c.endWait()
@@ -116,6 +138,7 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 		select {
 		case a := <-answers:
 			c.compare(ctx, a)
+			a.whole = a.whole || c.founding.Load()
 			p.take(a, slices.Contains(keepers.counted, a.from))
 		case <-patience.C:
 			waited = true
@@ -123,6 +146,11 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (c *Copy) neverCopied() (never bool) {
+	c.View(func(r store.Reader) { never = ledger.Archive{Reader: r}.CopiedThrough() == 0 })
+	return never
 }
 
 // withAllPartners adds a replica of each partner that keeps no copy. Its mirror may be ahead of every keeper.
@@ -147,6 +175,7 @@ func (c *Copy) askHeads(ctx context.Context, k *keeper, keeps bool, answers chan
 			if code := status.Code(err); err == nil || code == codes.Unimplemented || code == codes.PermissionDenied && !keeps || ctx.Err() != nil {
 				published := newest.GetPublished()
 				last = answer{from: k, heads: append(published[:min(len(published), publicLogs)], newest.GetHead(), newest.GetBeyondDamage()), deeds: newest.GetDeeds()}
+				last.whole = newest.Whole() || code == codes.Unimplemented
 				return
 			}
 			if first {

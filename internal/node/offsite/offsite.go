@@ -46,9 +46,11 @@ type Config struct {
 	Halted func() bool
 	// Wants reports whether a keeper, by the ledger's number for it, may hold orders that the ledger lacks.
 	Wants func(keeper int32) bool
+	// Life returns the mandate of the ledger's life. If it is halted, that is of the life that it has been voted, if any, with the number that it asked for.
+	Life func() (mandate uint32, asked uint64)
 	// Barrier and Commit go through Raft, and don't wait for Check.
 	Barrier func(context.Context) error
-	Commit  func(context.Context, *ledger.Command) error
+	Commit  func(context.Context, ...*ledger.Command) error
 	// ShowDeeds has the ledger halt if it has lost one of some deeds, which may be hostile.
 	ShowDeeds func(context.Context, []*msg.Signed) error
 	Log       *slog.Logger
@@ -62,6 +64,9 @@ type Copy struct {
 	checked                 chan struct{}
 	endWait                 func() // closes checked
 	heardEnough, heardEvery atomic.Bool
+	// founding says that the ledger had never been copied when this replica started. A station that is empty has then lost nothing.
+	founding atomic.Bool
+	rereads  rereads
 
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter
@@ -80,8 +85,6 @@ type keeper struct {
 	answers   atomic.Bool
 	diskFails atomic.Bool // it could not store the last piece, and so doesn't count as answering
 	position  atomic.Uint64
-	// tookOurs says that it has taken a piece from this ledger since any halt. A former life can then add no more.
-	tookOurs atomic.Bool
 }
 
 // number is how the ledger names a keeper.
@@ -146,7 +149,8 @@ func askNewest(ctx context.Context, client wire.KeeperClient, starting bool, opt
 func (c *Copy) judge(head *msg.Signed) (position uint64, lost, ok bool) {
 	c.View(func(r store.Reader) {
 		position, ok = c.changes.Reached(r, c.Charter, head), true
-		for _, kind := range []msg.Log{msg.Log_CHANGES, msg.Log_AUTHORITY, msg.Log_CLAIMS} {
+		lost = ledger.Archive{Reader: r}.LacksChanges(c.Charter, c.changes.Nation, head, c.Voice())
+		for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
 			lost = lost || chain.Log{Nation: c.changes.Nation, Kind: kind}.Lost(r, c.Charter, head, c.Voice()...)
 		}
 	})

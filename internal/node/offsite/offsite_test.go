@@ -130,8 +130,12 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 			r.locked(func() { wants = r.ledger.WantsCopyAt(keeper) })
 			return wants
 		},
+		Life: func() (mandate uint32, asked uint64) {
+			r.locked(func() { mandate, asked = r.ledger.SealingLife() })
+			return mandate, asked
+		},
 		Barrier: func(context.Context) error { return nil },
-		Commit:  func(_ context.Context, command *ledger.Command) error { return r.commit(command) },
+		Commit:  func(_ context.Context, commands ...*ledger.Command) error { return r.commit(commands...) },
 		Log:     slog.New(slog.NewTextHandler(r.Output(), nil)),
 	})
 	ctx, cancel := context.WithCancel(r.Context())
@@ -148,9 +152,9 @@ func (r *rig) locked(do func()) {
 	do()
 }
 
-func (r *rig) commit(command *ledger.Command) (err error) {
+func (r *rig) commit(commands ...*ledger.Command) (err error) {
 	r.locked(func() {
-		err = r.ledger.Apply(r.disk, &ledger.Batch{Now: r.charter.Start.Unix(), Commands: []*ledger.Command{command}}).Results[0].Err
+		err = r.ledger.Apply(r.disk, &ledger.Batch{Now: r.charter.Start.Unix(), Commands: commands}).Results[0].Err
 	})
 	return err
 }

@@ -1,9 +1,12 @@
 package offsite
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const (
@@ -27,6 +31,8 @@ type reading struct {
 
 	mu    sync.Mutex                 // lets one piece at a time into the log
 	taken map[[sha256.Size]byte]bool // the hashes of records that are committed
+	// sealed has, by a life's mandate, the keepers that were read to the end after an old site could add no more, and says of each whether it is whole.
+	sealed map[uint32]map[wire.Identity]bool
 }
 
 // Unread counts the keepers that a new life has yet to read to the end.
@@ -39,9 +45,10 @@ func (c *Copy) Unread(l *ledger.Ledger) (keepers int) {
 	return keepers
 }
 
-// readBack follows each keeper for as long as the ledger wants its copy. It tells a halted ledger once each has been read or has failed.
+// readBack follows each keeper for as long as the ledger wants its copy. It tells a halted ledger once each has been read or has failed,
+// and again once a quorum of the stations is sealed and read.
 func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
-	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}}
+	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}, sealed: map[uint32]map[wire.Identity]bool{}}
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for _, k := range keepers {
@@ -57,18 +64,32 @@ func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
 			})
 		})
 	}
-	began, said := time.Now(), int32(-1)
+	began, said, saidSealed := time.Now(), int32(-1), uint64(0)
 	for clock.Pause(ctx, backlogEvery) && c.Halted() {
 		done, waited := r.done.Load(), time.Since(began)
 		over := int(done) == len(keepers) || waited > answerWithin && r.busy.Load() == 0 || waited > readWithin
 		if over && done != said && c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_ReadFrom{ReadFrom: done}}) == nil {
 			said = done
 		}
+		if mandate, asked := c.Life(); mandate != 0 && asked != saidSealed && r.hasQuorum(mandate) &&
+			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}}) == nil {
+			saidSealed = asked
+		}
 	}
 }
 
-func (c *Copy) recover(ctx context.Context, step *ledger.Recover) error {
-	return c.Commit(ctx, &ledger.Command{Does: &ledger.Command_Recover{Recover: step}})
+func (r *reading) hasQuorum(mandate uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.isQuorum(r.sealed[mandate])
+}
+
+func (c *Copy) recover(ctx context.Context, steps ...*ledger.Recover) error {
+	var commands []*ledger.Command
+	for _, step := range steps {
+		commands = append(commands, &ledger.Command{Does: &ledger.Command_Recover{Recover: step}})
+	}
+	return c.Commit(ctx, commands...)
 }
 
 // A bookmark is how far one keeper has been read.
@@ -91,12 +112,14 @@ func (r *reading) follow(ctx context.Context, k *keeper, client wire.KeeperClien
 		done()
 	}
 	r.busy.Add(-1)
-	for final := false; err == nil && clock.Pause(ctx, sendEvery) && r.Wants(k.number()); {
-		if !final {
-			final = k.tookOurs.Load()
+	for sealedFor := uint32(0); err == nil && clock.Pause(ctx, retryEvery) && r.Wants(k.number()); {
+		mandate, asked := r.Life()
+		if mandate == 0 {
 			err = r.readOn(ctx, k, client, mark)
+		} else if mandate != sealedFor {
+			sealedFor, err = mandate, r.sealAndRead(ctx, k, client, mark, mandate)
 		}
-		if err == nil && final && len(mark.unopened) == 0 {
+		if err == nil && mandate != 0 && asked == 0 && len(mark.unopened) == 0 {
 			return r.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Drained{Drained: k.number()}})
 		}
 		for key, lacked := range mark.unopened {
@@ -106,6 +129,54 @@ func (r *reading) follow(ctx context.Context, k *keeper, client wire.KeeperClien
 		}
 	}
 	return err
+}
+
+// sealAndRead gives a keeper a head that names a life, and then reads it to the end. An old site halts at that head, and so adds nothing after it.
+func (r *reading) sealAndRead(ctx context.Context, k *keeper, client wire.KeeperClient, mark *bookmark, mandate uint32) error {
+	isSealed := func(n *wire.Newest) bool { return r.changes.SignedSince(mandate, r.Charter, n.GetHead(), r.Voice()...) }
+	newest, err := askNewest(ctx, client, false)
+	for err == nil && !isSealed(newest) {
+		seal := r.sealAt(newest.Head, mandate)
+		if isSealed(&wire.Newest{Head: seal.Piece.Head}) { // or else the replica has yet to be given the life's key
+			call, cancel := context.WithTimeout(ctx, pieceWithin)
+			newest, err = client.Keep(call, seal)
+			cancel()
+		}
+		if err == nil && !isSealed(newest) {
+			clock.Pause(ctx, retryEvery)
+			newest, err = askNewest(ctx, client, false)
+		}
+	}
+	if err == nil {
+		err = r.readOn(ctx, k, client, mark)
+	}
+	if err != nil {
+		return err
+	}
+	whole := newest.Whole() && len(mark.unopened) == 0 && mark.leftBytes > 0
+	if newest, err = askNewest(ctx, client, false); !isSealed(newest) { // it has lost its disk meanwhile
+		return cmp.Or(err, errStartOver)
+	}
+	if slices.Contains(slices.Collect(maps.Values(mark.unopened)), true) {
+		return nil // it counts once the key is found
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.sealed[mandate] == nil {
+		r.sealed[mandate] = map[wire.Identity]bool{}
+	}
+	r.sealed[mandate][k.Identity] = whole
+	return nil
+}
+
+// sealAt makes an empty piece that names a life. It has a keeper's own position if the ledger shares that, so that less is sent again.
+func (c *Copy) sealAt(newest *msg.Signed, mandate uint32) *wire.KeepRequest {
+	at := &msg.Head{Hash: make([]byte, sha256.Size)}
+	if position, _, _ := c.judge(newest); position > 0 {
+		_ = msg.Decode(newest.Body, at) // judge has opened it
+	}
+	head := &msg.Head{Nation: int32(c.changes.Nation), Log: c.changes.Kind, Position: at.Position, Hash: at.Hash, Life: mandate}
+	return &wire.KeepRequest{Piece: c.seal(new(ledger.Records), head), Follows: newest.GetSignature(), FollowsAny: at.Position == 0, Partial: true}
 }
 
 func (r *reading) holds(key []byte) bool {
@@ -122,19 +193,23 @@ func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClien
 		if err != nil || len(kept.Pieces) == 0 {
 			return err
 		}
+		var opened [][]byte
 		for _, piece := range kept.Pieces {
 			if r.isOurs(piece) {
 				continue
 			}
 			records, err := r.open(piece)
 			if _, known := mark.unopened[string(piece.Key)]; err == nil {
-				r.take(ctx, records)
+				opened = append(opened, records)
 			} else if !known {
 				r.Log.Error("a part of the nation's copy can't be opened", "keeper", k.Identity, "error", err)
 				if mark.unopened[string(piece.Key)] = errors.Is(err, errNoKey); len(mark.unopened) == mostUnknownKeys {
 					break
 				}
 			}
+		}
+		if err := r.take(ctx, opened); err != nil {
+			return err
 		}
 		mark.cursor, mark.leftBytes = kept.Cursor, mark.leftBytes-kept.SizeVT()
 	}
@@ -150,14 +225,26 @@ func (r *reading) isOurs(piece *wire.Piece) bool {
 	return position > 0
 }
 
-func (r *reading) take(ctx context.Context, encoded []byte) {
+// take commits some pieces' records. A piece may hold a single order, so many share an entry of the log.
+func (r *reading) take(ctx context.Context, pieces [][]byte) error {
+	const entryBytes = 64 << 10
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if hash, records := sha256.Sum256(encoded), new(ledger.Records); !r.taken[hash] && records.UnmarshalVT(encoded) == nil {
+	for len(pieces) > 0 && ctx.Err() == nil {
+		var steps []*ledger.Recover
+		for size := 0; len(pieces) > 0 && size < entryBytes; pieces = pieces[1:] {
+			if hash, records := sha256.Sum256(pieces[0]), new(ledger.Records); !r.taken[hash] && records.UnmarshalVT(pieces[0]) == nil {
+				steps = append(steps, &ledger.Recover{Step: &ledger.Recover_Records{Records: records}})
+				r.taken[hash], size = true, size+len(pieces[0])
+			}
+		}
 		persist(ctx, func() bool {
-			err := r.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Records{Records: records}})
+			if len(steps) == 0 {
+				return true
+			}
+			err := r.recover(ctx, steps...)
 			return err == nil || errors.Is(err, ledger.ErrNotHalted)
 		})
-		r.taken[hash] = true
 	}
+	return ctx.Err()
 }

@@ -38,9 +38,6 @@ func (c *Copy) Lead(ctx context.Context) {
 	for ctx.Err() == nil {
 		phase, end := context.WithCancel(ctx)
 		halted, keepers := c.Halted(), c.keepers()
-		for _, k := range keepers.all {
-			k.tookOurs.Store(false)
-		}
 		var work sync.WaitGroup
 		work.Go(func() { c.readBack(phase, keepers.all) })
 		goOnWhile := func(haltedIs bool) bool {
@@ -131,7 +128,7 @@ func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pi
 		}
 		calledAt = time.Now()
 		call, cancel := context.WithTimeout(ctx, pieceWithin)
-		newest, err := client.Keep(call, &wire.KeepRequest{Piece: next.Piece, Follows: head.GetSignature()})
+		newest, err := client.Keep(call, &wire.KeepRequest{Piece: next.Piece, Follows: head.GetSignature(), Partial: next.full || !c.HeardEnough()})
 		cancel()
 		if k.diskFails.Store(status.Code(err) == codes.DataLoss); err != nil {
 			return err
@@ -142,9 +139,7 @@ func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pi
 		if !bytes.Equal(newest.Head.GetSignature(), head.GetSignature()) {
 			return errStartOver
 		}
-		if k.position.Store(position); next.Piece != nil {
-			k.tookOurs.Store(true)
-		}
+		k.position.Store(position)
 		took := time.Since(calledAt)
 		if pause = clock.UntilBeat(sendEvery, 0); next.full {
 			pause = backlogEvery

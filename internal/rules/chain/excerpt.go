@@ -35,3 +35,12 @@ func (l Log) Reached(r store.Reader, c *charter.Charter, signed *msg.Signed) uin
 	}
 	return head.Position
 }
+
+// SignedSince reports whether a head has our voice, and was signed in some life of ours or a later one.
+func (l Log) SignedSince(life uint32, c *charter.Charter, signed *msg.Signed, voice ...ed25519.PublicKey) bool {
+	if claimed := new(msg.Head); claimed.UnmarshalVT(signed.GetBody()) != nil || claimed.Life < life { // which spares checking a signature
+		return false
+	}
+	head, err := l.open(c, signed)
+	return err == nil && msg.Endorsed(head.Endorsements, voice)
+}

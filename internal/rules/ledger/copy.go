@@ -6,10 +6,12 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -115,7 +117,7 @@ func (a Archive) CopyLag(nation int) (reached int, unsent uint64, since int64) {
 // reach. That is nil if nothing has changed.
 func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Records, *msg.Head) {
 	piece, has := new(Records), map[uint64]bool{}
-	return piece, ChangeLog(nation).Excerpt(a.Reader, after, func(entry []byte) bool {
+	head := ChangeLog(nation).Excerpt(a.Reader, after, func(entry []byte) bool {
 		if enoughBytes <= 0 || entries == 0 {
 			return false
 		}
@@ -144,7 +146,21 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		}
 		return true
 	})
+	if head != nil {
+		head.Life = loadLife(a.Reader).Mandate
+	}
+	return piece, head
 }
+
+// LacksChanges reports whether a head of the nation's copy covers entries that this ledger lacks, or comes from a later life.
+// A new life sends the history that it shares with an old site again, so a head's position alone would not stop that site.
+func (a Archive) LacksChanges(c *charter.Charter, nation int, head *msg.Signed, voice []ed25519.PublicKey) bool {
+	log := ChangeLog(nation)
+	return log.Lost(a.Reader, c, head, voice...) || log.SignedSince(loadLife(a.Reader).Mandate+1, c, head, voice...)
+}
+
+// CopiedThrough is the position in the log of changes that a majority of the stations had, by the leader's last word.
+func (a Archive) CopiedThrough() uint64 { return loadCopier(a.Reader).progress.Position }
 
 // takeRecords adds what the ledger lacks of a piece. A new life takes only a former life's orders. Pieces may come in any order, and any number of times.
 func (l *Ledger) takeRecords(piece *Records) {

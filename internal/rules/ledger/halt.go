@@ -65,7 +65,7 @@ func (l *Ledger) checkOwnHead(head *msg.Signed) {
 			l.halt("a partner holds entries of this nation's log that its ledger lacks: it is an old copy, or its key is stolen")
 		}
 	}
-	if ChangeLog(l.self).Lost(l.store, l.charter, head, l.mandates.Voices().Of(l.self)...) {
+	if l.archive().LacksChanges(l.charter, l.self, head, l.mandates.Voices().Of(l.self)) {
 		l.halt("a station or a partner holds records of this nation that its ledger lacks: it is an old copy, or its key is stolen")
 	}
 }

@@ -11,7 +11,10 @@ package ledger
 //   - They may have countersigned any partner's deed. So the nation is no witness for the hours that they could reach.
 //   - They may have saved an order under any id or serial. So no id is denied, and serials start afresh.
 //
-// spec/life.pml is the model.
+// Once it is voted, the life first seals a majority of the nation's stations, so that an old site can confirm no more, and
+// reads them to the end. So it begins with all that was ever confirmed.
+//
+// spec/life.pml and spec/quorum.pml are the models.
 
 import (
 	"bytes"
@@ -176,6 +179,14 @@ func (l *Ledger) recover(r *Recover, by string) error {
 			l.life.Asked = step.Ask
 			l.note(by, "life", "asked for the new life %016x", step.Ask)
 		}
+		if r.AcceptLoss && l.life.Sealed != l.life.Asked {
+			l.life.Sealed = l.life.Asked
+			l.note(by, "life", "let the new life %016x begin without a majority of the stations", l.life.Asked)
+		}
+	case *Recover_Sealed:
+		if step.Sealed == l.life.Asked {
+			l.life.Sealed = step.Sealed
+		}
 	}
 	l.life.save(l.store)
 	return nil
@@ -242,6 +253,25 @@ func (l *Ledger) yieldToLife(ruling *escrow.Ruling) {
 	}
 }
 
+// VotedLife returns the mandate of the life that this ledger has been voted and has yet to begin, or 0.
+func (l *Ledger) VotedLife() uint32 {
+	if l.life.Asked == 0 {
+		return 0
+	}
+	if ruling := l.newestLife(); ruling != nil && ruling.Motion.Life == l.life.Asked {
+		return ruling.Motion.Mandate
+	}
+	return 0
+}
+
+// SealingLife returns the mandate that the keepers must be sealed with, or 0. If that life has yet to begin, it also returns its number.
+func (l *Ledger) SealingLife() (mandate uint32, asked uint64) {
+	if l.halted() {
+		return l.VotedLife(), l.life.Asked
+	}
+	return l.life.Mandate, 0
+}
+
 // tendLife begins the life that the partners have voted, and notes the satellites that have heard of it.
 func (l *Ledger) tendLife() {
 	life := l.life
@@ -249,8 +279,8 @@ func (l *Ledger) tendLife() {
 		return
 	}
 	ruling := l.newestLife()
-	if ruling != nil && ruling.Motion.Life == life.Asked && life.CopyRead {
-		l.beginLife(ruling.Motion.Mandate)
+	if mandate := l.VotedLife(); mandate != 0 && life.CopyRead && life.Sealed == life.Asked {
+		l.beginLife(mandate)
 	}
 	if l.halted() {
 		return
@@ -290,7 +320,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	l.testifyAgain()
 	t.BootstrapLife = min(t.BootstrapLife, mandate)
 	l.recopySettings() // a backup may have brought what the keepers lack
-	l.copier.changes() // so that every keeper is sent a piece, after which an old site can add none
+	l.copier.changes() // so that a keeper's head shows a disk from before the life to be old
 	l.note("", "life", "a new life began, under mandate %d", mandate)
 }
 

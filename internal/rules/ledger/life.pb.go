@@ -413,7 +413,9 @@ type Recover struct {
 	//	*Recover_ReadFrom
 	//	*Recover_Ask
 	//	*Recover_Drained
+	//	*Recover_Sealed
 	Step          isRecover_Step `protobuf_oneof:"step"`
+	AcceptLoss    bool           `protobuf:"varint,1321,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"` // with ask: an administrator's word that the life may begin without that majority
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +493,22 @@ func (x *Recover) GetDrained() int32 {
 	return 0
 }
 
+func (x *Recover) GetSealed() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*Recover_Sealed); ok {
+			return x.Sealed
+		}
+	}
+	return 0
+}
+
+func (x *Recover) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
+}
+
 type isRecover_Step interface {
 	isRecover_Step()
 }
@@ -511,6 +529,10 @@ type Recover_Drained struct {
 	Drained int32 `protobuf:"zigzag32,4,opt,name=drained,proto3,oneof"` // a keeper that has been read to the end since it took a piece of this life's
 }
 
+type Recover_Sealed struct {
+	Sealed uint64 `protobuf:"fixed64,1320,opt,name=sealed,proto3,oneof"` // the life that was asked for, once a majority of the stations has been sealed for it and then read to the end
+}
+
 func (*Recover_Records) isRecover_Step() {}
 
 func (*Recover_ReadFrom) isRecover_Step() {}
@@ -518,6 +540,8 @@ func (*Recover_ReadFrom) isRecover_Step() {}
 func (*Recover_Ask) isRecover_Step() {}
 
 func (*Recover_Drained) isRecover_Step() {}
+
+func (*Recover_Sealed) isRecover_Step() {}
 
 // LifeState says which of the nation's lives a ledger is, and how far it is towards the next.
 type LifeState struct {
@@ -530,6 +554,7 @@ type LifeState struct {
 	// By satellite: the first hour that nothing of a former life can reach. It is beyond all hours until the satellite has heard of this one.
 	FencedFromHour []int64 `protobuf:"varint,6,rep,packed,name=fenced_from_hour,json=fencedFromHour,proto3" json:"fenced_from_hour,omitempty"`
 	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"` // as in Recover: a station's index, or -1 less a partner's
+	Sealed         uint64  `protobuf:"fixed64,1320,opt,name=sealed,proto3" json:"sealed,omitempty"`        // as in Recover
 	Displaced      uint64  `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`    // how many spare numbers all its lives have given to orders whose serials were taken
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -612,6 +637,13 @@ func (x *LifeState) GetDrained() []int32 {
 		return x.Drained
 	}
 	return nil
+}
+
+func (x *LifeState) GetSealed() uint64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
 }
 
 func (x *LifeState) GetDisplaced() uint64 {
@@ -727,13 +759,18 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\fCopyProgress\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
-	"\x06unread\x18\x88\t \x01(\bR\x06unread\"\x94\x01\n" +
+	"\x06unread\x18\x88\t \x01(\bR\x06unread\"\xd1\x01\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
 	"\x03ask\x18\x03 \x01(\x06H\x00R\x03ask\x12\x1a\n" +
-	"\adrained\x18\x04 \x01(\x11H\x00R\adrainedB\x06\n" +
-	"\x04step\"\xee\x01\n" +
+	"\adrained\x18\x04 \x01(\x11H\x00R\adrained\x12\x19\n" +
+	"\x06sealed\x18\xa8\n" +
+	" \x01(\x06H\x00R\x06sealed\x12 \n" +
+	"\vaccept_loss\x18\xa9\n" +
+	" \x01(\bR\n" +
+	"acceptLossB\x06\n" +
+	"\x04step\"\x87\x02\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -741,7 +778,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\tcopy_read\x18\x04 \x01(\bR\bcopyRead\x12\x1b\n" +
 	"\tread_from\x18\x05 \x01(\x05R\breadFrom\x12(\n" +
 	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHour\x12\x18\n" +
-	"\adrained\x18\a \x03(\x11R\adrained\x12\x1d\n" +
+	"\adrained\x18\a \x03(\x11R\adrained\x12\x17\n" +
+	"\x06sealed\x18\xa8\n" +
+	" \x01(\x06R\x06sealed\x12\x1d\n" +
 	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"N\n" +
 	"\n" +
 	"EndedWrite\x12\x0e\n" +
@@ -819,6 +858,7 @@ func file_internal_rules_ledger_life_proto_init() {
 		(*Recover_ReadFrom)(nil),
 		(*Recover_Ask)(nil),
 		(*Recover_Drained)(nil),
+		(*Recover_Sealed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

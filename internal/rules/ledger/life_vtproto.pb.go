@@ -523,6 +523,18 @@ func (m *Recover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AcceptLoss {
+		i--
+		if m.AcceptLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -586,6 +598,21 @@ func (m *Recover_Drained) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x20
 	return len(dAtA) - i, nil
 }
+func (m *Recover_Sealed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Recover_Sealed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sealed))
+	i--
+	dAtA[i] = 0x52
+	i--
+	dAtA[i] = 0xc1
+	return len(dAtA) - i, nil
+}
 func (m *LifeState) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -615,6 +642,14 @@ func (m *LifeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sealed != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sealed))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Displaced != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Displaced))
@@ -945,6 +980,9 @@ func (m *Recover) SizeVT() (n int) {
 	if vtmsg, ok := m.Step.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.AcceptLoss {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -990,6 +1028,15 @@ func (m *Recover_Drained) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfZigzag(uint64(m.Drained))
 	return n
 }
+func (m *Recover_Sealed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *LifeState) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1027,6 +1074,9 @@ func (m *LifeState) SizeVT() (n int) {
 	}
 	if m.Displaced != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Displaced))
+	}
+	if m.Sealed != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2341,6 +2391,37 @@ func (m *Recover) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
 			m.Step = &Recover_Drained{Drained: v}
+		case 1320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Step = &Recover_Sealed{Sealed: v}
+		case 1321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2652,6 +2733,16 @@ func (m *LifeState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+			}
+			m.Sealed = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sealed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

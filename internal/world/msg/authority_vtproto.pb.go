@@ -2095,6 +2095,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Life != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Life))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Endorsements) > 0 {
 		for iNdEx := len(m.Endorsements) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Endorsements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3422,6 +3429,9 @@ func (m *Head) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Life != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Life))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8396,6 +8406,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+			}
+			m.Life = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Life |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
