@@ -53,6 +53,7 @@ func (n *Node) checkOut(ctx context.Context, satellite int) error {
 		return err
 	}
 	defer conn.Close()
+	awaitSafe := n.hold()
 	for segment := new(msg.Signed); ; {
 		signed, err := wire.NewPadClient(conn).CheckOut(ctx, segment)
 		if err != nil {
@@ -69,6 +70,9 @@ func (n *Node) checkOut(ctx context.Context, satellite int) error {
 		n.look(func(l *ledger.Ledger) { draft = l.Answer(report, ledger.Contact{Start: l.Now(), End: l.Now() + 600}) })
 		if draft.Segment == nil {
 			return nil // a restored ledger answers no satellite
+		}
+		if err := awaitSafe(ctx); err != nil {
+			return err
 		}
 		if segment, err = n.sign(draft); err != nil {
 			return err

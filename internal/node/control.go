@@ -106,7 +106,18 @@ func (d *driver) lead(ctx context.Context) {
 	d.events.bell.Ring()
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for d.signing.await(ctx, watchdogEvery/2) {
+	for next := n.hold(); d.signing.await(ctx, watchdogEvery/2); {
+		awaitSafe := next // from before these actions were decided
+		next = n.hold()
+		call := func(id control.ID, partner func() control.Event) {
+			calls.Go(func() {
+				if awaitSafe(ctx) != nil {
+					d.events.put(control.Failed{ID: id})
+				} else {
+					d.events.put(partner())
+				}
+			})
+		}
 		n.watchdog.cameRound(signing)
 		var last control.Plead
 		var signed *msg.Signed // its plea
@@ -122,12 +133,12 @@ func (d *driver) lead(ctx context.Context) {
 					last, signed = a, n.accord.Sign(key, a.Plea)
 				}
 				plea := signed
-				calls.Go(func() { d.events.put(d.plead(ctx, a, plea)) })
+				call(a.ID, func() control.Event { return d.plead(ctx, a, plea) })
 			case control.Tell:
 				if key, err := n.keys.findAny(a.Keys); err != nil {
 					d.events.put(control.Failed{ID: a.ID})
 				} else {
-					calls.Go(func() { d.events.put(d.tell(ctx, a, n.accord.Sign(key, a.Word))) })
+					call(a.ID, func() control.Event { return d.tell(ctx, a, n.accord.Sign(key, a.Word)) })
 				}
 			case control.Publish:
 				if command, err := a.Sign(n.accord, n.keys.find); err != nil {

@@ -19,6 +19,10 @@ const deedsPerWord, wordBytes = 6, 128
 
 // Earmark says yes only to what the nation has committed.
 func (s *partnerService) Earmark(ctx context.Context, signed *msg.Signed) (*msg.Signed, error) {
+	return safely(ctx, s.node, s.earmark, signed)
+}
+
+func (s *partnerService) earmark(ctx context.Context, signed *msg.Signed) (*msg.Signed, error) {
 	n := s.node
 	if err := s.spend(ctx, deedsPerWord+len(signed.Body)/wordBytes); err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
+	"accord.example/boreal/internal/node/offsite"
 	"accord.example/boreal/internal/node/peers"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
@@ -131,7 +132,9 @@ func (ln *line) run(ctx context.Context) {
 	var downlinking sync.WaitGroup
 	defer downlinking.Wait()
 	downlinking.Go(func() { ln.downlink(ctx) })
+	defer n.lineConns.Delete(ln.station)
 	for conn != nil {
+		n.lineConns.Store(ln.station, conn)
 		attached, detach := context.WithCancel(ctx)
 		var attaching sync.WaitGroup
 		attaching.Go(func() {
@@ -195,10 +198,12 @@ func (ln *line) attach(ctx context.Context, conn *peers.StationConn) error {
 		return err
 	}
 	ctx = stream.Context() // which also keeps gRPC from moving the stream to a new connection unseen
+	hold, timetables, safe := ln.node.machine.gate.Hold(), &mailbox[*wire.ToStation]{bell: ln.awake}, make(chan []*wire.ToStation)
 	ln.streams++
 	ln.stream.Store(ln.streams)
 	defer ln.detached()
-	both.Go(func() error { return ln.send(ctx, stream) })
+	both.Go(func() error { return ln.release(ctx, hold, timetables, safe) })
+	both.Go(func() error { return ln.send(ctx, stream, timetables, safe) })
 	both.Go(func() error { return ln.receive(ctx, stream, &conn.Inflow) })
 	return both.Wait()
 }
@@ -211,7 +216,32 @@ func (ln *line) detached() {
 	ln.news.inflow = nil // the next bytes may be only a handshake
 }
 
-func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) error {
+// release passes timetables, bookings and replies on once they are safe. If the ledger halts first, it ends the stream.
+func (ln *line) release(ctx context.Context, hold offsite.Hold, timetables *mailbox[*wire.ToStation], safe chan<- []*wire.ToStation) error {
+	for {
+		var held []*wire.ToStation
+		select {
+		case <-ln.awake:
+		case <-ctx.Done():
+			return nil
+		}
+		for range len(ln.replies) {
+			held = append(held, &wire.ToStation{About: &wire.ToStation_Reply{Reply: <-ln.replies}})
+		}
+		if held = slices.Concat(held, timetables.take(), ln.bookings()); len(held) == 0 {
+			continue
+		}
+		if err := hold.Await(ctx); err != nil {
+			return err
+		}
+		select {
+		case safe <- held:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient, timetables *mailbox[*wire.ToStation], safe <-chan []*wire.ToStation) error {
 	// The lines send their heartbeats in a few groups. Waking for each line alone costs too much
 	// processor time, and sending them all at once holds orders up. They go by the time of day, so that
 	// a station hears all its owners in one waking, as far as their clocks agree.
@@ -223,7 +253,14 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) erro
 	heartbeat := time.NewTimer(untilBeat())
 	defer heartbeat.Stop()
 	sent := timetablesSent{}
-	for outgoing := ln.beat(sent); ; {
+	beat := func() []*wire.ToStation {
+		outgoing := ln.beat(sent)
+		for _, timetable := range outgoing[1:] {
+			timetables.put(timetable)
+		}
+		return outgoing[:1]
+	}
+	for outgoing := beat(); ; {
 		for _, message := range outgoing {
 			if err := stream.Send(message); err != nil {
 				return err
@@ -232,11 +269,8 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient) erro
 		select {
 		case <-heartbeat.C:
 			heartbeat.Reset(untilBeat())
-			outgoing = ln.beat(sent)
-		case <-ln.awake:
-			outgoing = ln.bookings()
-		case reply := <-ln.replies:
-			outgoing = []*wire.ToStation{{About: &wire.ToStation_Reply{Reply: reply}}}
+			outgoing = beat()
+		case outgoing = <-safe:
 		case <-ctx.Done():
 			return nil
 		}

@@ -93,6 +93,9 @@ func (n *Node) Status() Status {
 	if err == nil && s.Halted == "" && n.CheckCorroborated() != nil {
 		err = errFewStations
 	}
+	if err == nil {
+		err = n.CheckQuorum()
+	}
 	if err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -35,6 +36,8 @@ func (n *Node) newCopy() *offsite.Copy {
 		View: n.machine.view, Barrier: n.raftBarrier, Log: n.log,
 		Voice:  func() []ed25519.PublicKey { return n.machine.voices.Load().Of(n.Nation()) },
 		Halted: n.halted, ShowDeeds: n.showDeeds,
+		Gate: &n.machine.gate, HearClock: func(station int, clockS int64) { n.time.hearStationClock(station, clockS) },
+		Line: func(station int) grpc.ClientConnInterface { return lineConn{n, station} },
 		Wants: func(keeper int32) bool {
 			wants := true // until there is a ledger to say
 			n.look(func(l *ledger.Ledger) { wants = l.WantsCopyAt(keeper) })
@@ -123,13 +126,14 @@ func (n *Node) AwaitsCopy() bool { return n.machine.awaitsCopy.Load() }
 // A CopyStatus says how the nation's copy stands, by its leader's last word.
 type CopyStatus struct {
 	Keepers, Reached int
-	Unsent           uint64 // commits
-	Since            int64  // when the first of those was made
+	Unsent           uint64  // commits
+	Since            int64   // when the first of those was made
+	Missing          []int32 // stations, if the others make no quorum
 }
 
 // CopyStatus never waits for other replicas.
 func (n *Node) CopyStatus() CopyStatus {
-	s := CopyStatus{Keepers: n.copy.Keepers()}
+	s := CopyStatus{Keepers: n.copy.Keepers(), Missing: *n.machine.missing.Load()}
 	n.machine.view(func(r store.Reader) { s.Reached, s.Unsent, s.Since = ledger.Archive{Reader: r}.CopyLag(n.Nation()) })
 	return s
 }

@@ -10,7 +10,6 @@ import (
 
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/station"
@@ -151,9 +150,6 @@ func TestASiblingWhoseClockWasSetAtTheThawStopsAGrantThatItHelpsToCommit(t *test
 }
 
 func TestTheFirstOrderAfterAThawGetsNoWindowThatHasPassed(t *testing.T) {
-	if knownbug.Open(t, 173, `got a window that had passed`) {
-		return
-	}
 	withFreezableNation(t, func(f *freezable) {
 		time.Sleep(7 * time.Millisecond)
 		f.freeze()

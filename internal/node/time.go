@@ -45,6 +45,7 @@ type timekeeper struct {
 
 	mu     sync.Mutex
 	keeper *timekeeping.Keeper
+	clocks map[int32]int64 // by station
 }
 
 // A ledgerTime is a ledger's time and era, and how far it has planned, to be read without its lock.
@@ -55,7 +56,7 @@ type ledgerTime struct {
 }
 
 func newTimekeeper(n *Node) *timekeeper {
-	t := &timekeeper{node: n, steady: clock.Steer(n.config.Clock), started: time.Now(), askAll: clock.NewBell(), stations: n.ownStations()}
+	t := &timekeeper{node: n, steady: clock.Steer(n.config.Clock), started: time.Now(), askAll: clock.NewBell(), stations: n.ownStations(), clocks: map[int32]int64{}}
 	t.keeper = timekeeping.New(len(n.charter.Nations[n.Nation()].Replicas), len(n.charter.Nations), len(t.stations))
 	t.resume()
 	return t

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -113,18 +114,32 @@ func (t *timekeeper) Stamp() (clockMs int64) {
 
 // HearStamp takes a sibling's Stamp.
 func (t *timekeeper) HearStamp(member int, clockMs int64) {
-	t.glimpse(timekeeping.Source{Index: member}, clockMs)
+	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
+		k.Glimpse(m, timekeeping.Source{Index: member}, clockMs)
+	})
 }
 
 // hearClock takes the clock in a station's heartbeat. Those that were sent during a freeze wait in the network's buffers.
 func (ln *line) hearClock(clockS int64) {
 	if n := ln.node; n.charter.Station(ln.station).Nation == n.Nation() {
-		n.time.glimpse(timekeeping.Source{Station: true, Index: ln.station}, clockS*1000)
+		n.time.hearStationClock(ln.station, clockS)
 	}
 }
 
-func (t *timekeeper) glimpse(from timekeeping.Source, clockMs int64) {
-	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { k.Glimpse(m, from, clockMs) })
+// hearStationClock takes the clock of one of the nation's own stations. One comes with each answer to a piece of the copy, and
+// the leader passes them on with its word that a change is safe. So every grant meets the signs of a freeze before it is answered.
+func (t *timekeeper) hearStationClock(station int, clockS int64) {
+	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
+		t.clocks[int32(station)] = clockS
+		k.Glimpse(m, timekeeping.Source{Station: true, Index: station}, clockS*1000)
+	})
+}
+
+// stationClocks returns the last that was heard of each.
+func (t *timekeeper) stationClocks() map[int32]int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return maps.Clone(t.clocks)
 }
 
 var errWindowPassed = fmt.Errorf("%w: it has just found that it was frozen past this order's window; send the order again for its ending", ErrUnavailable)

@@ -8,7 +8,6 @@ import (
 
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -79,9 +78,6 @@ func TestALenderFetchesItsPendingDeedFromAThirdNation(t *testing.T) {
 }
 
 func TestALenderThatGoesBackPastItsLastLoanHaltsEvenInACut(t *testing.T) {
-	if knownbug.Open(t, 303, `it would grant what it has lent`) {
-		return
-	}
 	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
 		lender := a.nodes[1][0]
 		old := lender.config

@@ -12,17 +12,29 @@ import (
 
 // Watch returns the order with an id, if this replica's copy has one, and all orders as they change
 // from exactly then on, for reading only. The channel closes when ctx ends, or as soon as a change
-// would be missed.
+// would be missed, or does not become safe in time.
 func (n *Node) Watch(ctx context.Context, id string) (*ledger.Order, <-chan []*ledger.Order, error) {
-	return n.machine.watch(ctx, id, &n.machine.watchers)
+	return n.watch(ctx, id, &n.machine.watchers)
 }
 
 // WatchData is Watch, and also has an ended order again whenever there is news of its data.
 func (n *Node) WatchData(ctx context.Context, id string) (*ledger.Order, <-chan []*ledger.Order, error) {
-	return n.machine.watch(ctx, id, &n.machine.dataWatchers)
+	return n.watch(ctx, id, &n.machine.dataWatchers)
 }
 
-func (m *machine) watch(ctx context.Context, id string, among *watchers) (*ledger.Order, <-chan []*ledger.Order, error) {
+func (n *Node) watch(ctx context.Context, id string, among *watchers) (*ledger.Order, <-chan []*ledger.Order, error) {
+	awaitSafe := n.hold()
+	order, changes, err := n.machine.watch(ctx, id, among, awaitSafe)
+	if err == nil {
+		err = awaitSafe(ctx)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return order, changes, nil
+}
+
+func (m *machine) watch(ctx context.Context, id string, among *watchers, awaitSafe func(context.Context) error) (*ledger.Order, <-chan []*ledger.Order, error) {
 	m.open.RLock()
 	defer m.open.RUnlock()
 	if m.db == nil {
@@ -30,7 +42,7 @@ func (m *machine) watch(ctx context.Context, id string, among *watchers) (*ledge
 	}
 	m.untold.RLock()
 	defer m.untold.RUnlock()
-	return ledger.Archive{Reader: disk.Reader(m.db)}.Find(id), among.add(ctx), nil
+	return ledger.Archive{Reader: disk.Reader(m.db)}.Find(id), among.add(ctx, awaitSafe), nil
 }
 
 // A watcher may fall behind by so many batches, and so many orders. All watchers share the same
@@ -49,7 +61,7 @@ type watcher struct {
 }
 
 // add returns a channel that has no buffer, so that a reader who is dropped keeps none of the backlog.
-func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
+func (w *watchers) add(ctx context.Context, awaitSafe func(context.Context) error) <-chan []*ledger.Order {
 	ctx, drop := context.WithCancel(ctx)
 	one, out := &watcher{backlog: make(chan []*ledger.Order, watchBacklog), drop: drop}, make(chan []*ledger.Order)
 	w.mu.Lock()
@@ -59,7 +71,7 @@ func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
 	}
 	w.all[one] = struct{}{}
 	go func() {
-		one.pass(ctx, out)
+		one.pass(ctx, out, awaitSafe)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.all, one)
@@ -68,10 +80,15 @@ func (w *watchers) add(ctx context.Context) <-chan []*ledger.Order {
 	return out
 }
 
-func (one *watcher) pass(ctx context.Context, out chan<- []*ledger.Order) {
-	for {
+func (one *watcher) pass(ctx context.Context, out chan<- []*ledger.Order, awaitSafe func(context.Context) error) {
+	for safe := 0; ; safe-- { // batches
 		select {
 		case changed := <-one.backlog:
+			if safe == 0 { // one wait serves the whole backlog
+				if safe = 1 + len(one.backlog); awaitSafe(ctx) != nil {
+					return
+				}
+			}
 			one.orders.Add(-int64(len(changed)))
 			select {
 			case out <- changed:

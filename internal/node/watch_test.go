@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 
@@ -12,7 +13,8 @@ func TestAWatcherThatFallsBehindIsEndedAndKeepsNoBacklog(t *testing.T) {
 	for _, c := range []struct{ batches, orders int }{{100, 1000}, {2000, 1}} {
 		bubble.Test(t, func(t *testing.T) {
 			var w watchers
-			slow, fast := w.add(t.Context()), w.add(t.Context())
+			safe := func(context.Context) error { return nil }
+			slow, fast := w.add(t.Context(), safe), w.add(t.Context(), safe)
 			for range c.batches {
 				w.tell(make([]*ledger.Order, c.orders))
 				if _, open := <-fast; !open {

@@ -62,8 +62,8 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err != nil { // a sibling may have it
 		return nil, status.Error(codes.Unavailable, "this replica lacks its nation's newest key")
 	}
-	recorded, err := n.record(ctx, witness)
-	if err != nil {
+	var recorded []bool
+	if err := n.Confirm(ctx, func() (err error) { recorded, err = n.record(ctx, witness); return err }); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	answer := &wire.Countersignatures{Signatures: make([][]byte, len(bodies))}
@@ -98,6 +98,10 @@ func (n *Node) record(ctx context.Context, witness *ledger.Witness) (recorded []
 
 // Deeds gives a partner the deeds that this nation has given or received, the partner's own, and what those rest on.
 func (s *partnerService) Deeds(ctx context.Context, request *wire.DeedsRequest) (*wire.Fetched, error) {
+	return safely(ctx, s.node, s.fetched, request)
+}
+
+func (s *partnerService) fetched(ctx context.Context, request *wire.DeedsRequest) (*wire.Fetched, error) {
 	if err := s.spend(ctx, 4*deedsPerCall); err != nil {
 		return nil, err
 	}

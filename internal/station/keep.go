@@ -8,7 +8,12 @@ import (
 
 // Keep adds to the copy of the station's own nation.
 func (s *Station) Keep(ctx context.Context, request *wire.KeepRequest) (*wire.Newest, error) {
-	return s.keeper.Keep(ctx, request)
+	newest, err := s.keeper.Keep(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	newest.ClockS = s.clock.Now()
+	return newest, nil
 }
 
 // Kept reads that copy back.

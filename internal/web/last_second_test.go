@@ -14,7 +14,6 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -51,9 +50,6 @@ func (k *keptNation) newLife() {
 }
 
 func TestTheLastOrderOutlivesTheLossOfEveryDisk(t *testing.T) {
-	if knownbug.Open(t, 502, `the acknowledged order is gone`) {
-		return
-	}
 	withKeptNation(t, func(k *keptNation) {
 		_, _, stop := k.startStation(0), k.startStation(1), k.found()
 		saved := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
@@ -66,9 +62,6 @@ func TestTheLastOrderOutlivesTheLossOfEveryDisk(t *testing.T) {
 
 // The first may have reached its satellite, and run.
 func TestALostOrderThatIsSentAgainIsNotSaidNeverToHaveRun(t *testing.T) {
-	if knownbug.Open(t, 502, `its id is now another order's, which is refused with ran: no`) {
-		return
-	}
 	withKeptNation(t, func(k *keptNation) {
 		_, _, stop := k.startStation(0), k.startStation(1), k.found()
 		saved := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
@@ -82,9 +75,6 @@ func TestALostOrderThatIsSentAgainIsNotSaidNeverToHaveRun(t *testing.T) {
 }
 
 func TestAnOrderThatHasEndedIsNotOpenAgainInANewLife(t *testing.T) {
-	if knownbug.Open(t, 502, `it was cancelled, and is sealed`) {
-		return
-	}
 	withKeptNation(t, func(k *keptNation) {
 		_, _, stop := k.startStation(0), k.startStation(1), k.found()
 		k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
@@ -99,9 +89,6 @@ func TestAnOrderThatHasEndedIsNotOpenAgainInANewLife(t *testing.T) {
 }
 
 func TestDisksThatGoBackPastTheLastOrderDoNotGrantItsWindowAgain(t *testing.T) {
-	if knownbug.Open(t, 284, `two acknowledged orders start at`) {
-		return
-	}
 	withKeptNation(t, func(k *keptNation) {
 		_, _, dir, old := k.startStation(0), k.startStation(1), k.TempDir(), k.TempDir()
 		k.must(replica.Found(dir))

@@ -29,6 +29,9 @@ func (s *server) mountRecovery(r *router) {
 func (s *server) viewCopy() client.Copy {
 	now := s.node.CopyStatus()
 	view := client.Copy{Keepers: now.Keepers, Reached: now.Reached, Unsent: now.Unsent}
+	for _, station := range now.Missing {
+		view.Missing = append(view.Missing, int(station))
+	}
 	if now.Unsent > 0 {
 		view.LagS = max(s.node.Now()-now.Since, 0)
 	}

@@ -40,11 +40,15 @@ func (s *server) mountSTAPI(r *router) {
 		if method == http.MethodGet {
 			known = append(known, "limit", "next")
 		}
-		checked := func(c stapiCall) (stapi.Document, error) {
+		checked := func(c stapiCall) (document stapi.Document, err error) {
 			if wrong := checkQuery(c.URL.RawQuery, known...); wrong != nil {
 				return nil, queryFault{wrong}
 			}
-			return handle(c)
+			if method != http.MethodGet { // an order waits by itself, and a search promises nothing
+				return handle(c)
+			}
+			err = s.node.Confirm(c.Context(), func() error { document, err = handle(c); return err })
+			return document, err
 		}
 		r.mux.HandleFunc(method+" "+path, s.admit(to, answerSTAPI(cmp.Or(to.status, http.StatusOK), mediaType, checked)))
 	}

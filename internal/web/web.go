@@ -109,8 +109,10 @@ func newServer(n *node.Node, config Config, loopback bool) *server {
 func (s *server) newHandler() (http.Handler, error) {
 	r := newRouter(s.admit)
 	r.run = func(ctx context.Context, to route, input any, handle func(context.Context) error) error {
-		return s.once(ctx, to, input, func(ctx context.Context) error {
-			return s.onCurrentFleet(ctx, func() error { return handle(ctx) })
+		return s.confirmed(ctx, to, func() error {
+			return s.once(ctx, to, input, func(ctx context.Context) error {
+				return s.onCurrentFleet(ctx, func() error { return handle(ctx) })
+			})
 		})
 	}
 	s.mountOrders(r)

@@ -151,6 +151,7 @@ type Newest struct {
 	Published     []*msg.Signed          `protobuf:"bytes,2,rep,name=published,proto3" json:"published,omitempty"`                              // from a partner: the heads that it has of the nation's two public logs
 	Deeds         []*msg.Signed          `protobuf:"bytes,700,rep,name=deeds,proto3" json:"deeds,omitempty"`                                    // from a partner: the newest that it has of the nation's, under each mandate
 	BeyondDamage  *msg.Signed            `protobuf:"bytes,1160,opt,name=beyond_damage,json=beyondDamage,proto3" json:"beyond_damage,omitempty"` // the newest head after a damaged piece; head is then the one before that, so that the piece is sent again
+	ClockS        int64                  `protobuf:"varint,1300,opt,name=clock_s,json=clockS,proto3" json:"clock_s,omitempty"`                  // from a station: its mission time, as in its heartbeats
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +212,13 @@ func (x *Newest) GetBeyondDamage() *msg.Signed {
 		return x.BeyondDamage
 	}
 	return nil
+}
+
+func (x *Newest) GetClockS() int64 {
+	if x != nil {
+		return x.ClockS
+	}
+	return 0
 }
 
 type KeptRequest struct {
@@ -322,12 +330,14 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\vKeepRequest\x12(\n" +
 	"\x05piece\x18\x01 \x01(\v2\x12.boreal.wire.PieceR\x05piece\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\fR\afollows\x12\x1a\n" +
-	"\bstarting\x18\x03 \x01(\bR\bstarting\"\xb7\x01\n" +
+	"\bstarting\x18\x03 \x01(\bR\bstarting\"\xd1\x01\n" +
 	"\x06Newest\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12,\n" +
 	"\tpublished\x18\x02 \x03(\v2\x0e.boreal.SignedR\tpublished\x12%\n" +
 	"\x05deeds\x18\xbc\x05 \x03(\v2\x0e.boreal.SignedR\x05deeds\x124\n" +
-	"\rbeyond_damage\x18\x88\t \x01(\v2\x0e.boreal.SignedR\fbeyondDamage\"%\n" +
+	"\rbeyond_damage\x18\x88\t \x01(\v2\x0e.boreal.SignedR\fbeyondDamage\x12\x18\n" +
+	"\aclock_s\x18\x94\n" +
+	" \x01(\x03R\x06clockS\"%\n" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"P\n" +
 	"\n" +

@@ -166,6 +166,13 @@ func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockS))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.BeyondDamage != nil {
 		size, err := m.BeyondDamage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -373,6 +380,9 @@ func (m *Newest) SizeVT() (n int) {
 	if m.BeyondDamage != nil {
 		l = m.BeyondDamage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -875,6 +885,25 @@ func (m *Newest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockS", wireType)
+			}
+			m.ClockS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

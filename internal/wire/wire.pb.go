@@ -1382,6 +1382,102 @@ func (x *Downlink) GetConfirm() bool {
 	return false
 }
 
+type SafeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"` // of the log, at that position
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SafeRequest) Reset() {
+	*x = SafeRequest{}
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SafeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SafeRequest) ProtoMessage() {}
+
+func (x *SafeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SafeRequest.ProtoReflect.Descriptor instead.
+func (*SafeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SafeRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *SafeRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+type Safety struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StationClocks map[int32]int64        `protobuf:"bytes,1,rep,name=station_clocks,json=stationClocks,proto3" json:"station_clocks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the mission time that each of the nation's stations last showed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Safety) Reset() {
+	*x = Safety{}
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Safety) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Safety) ProtoMessage() {}
+
+func (x *Safety) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Safety.ProtoReflect.Descriptor instead.
+func (*Safety) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Safety) GetStationClocks() map[int32]int64 {
+	if x != nil {
+		return x.StationClocks
+	}
+	return nil
+}
+
 type FitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1390,7 +1486,7 @@ type FitRequest struct {
 
 func (x *FitRequest) Reset() {
 	*x = FitRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1498,7 @@ func (x *FitRequest) String() string {
 func (*FitRequest) ProtoMessage() {}
 
 func (x *FitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1511,7 @@ func (x *FitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
 func (*FitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 // Fitness says what a replica would lack as a leader.
@@ -1429,7 +1525,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1537,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1550,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fitness) GetKeyless() int32 {
@@ -1479,7 +1575,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1587,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1600,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 type Health struct {
@@ -1518,7 +1614,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1626,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1639,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1577,7 +1673,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1685,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1698,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1629,7 +1725,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1737,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1750,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1681,7 +1777,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1789,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1802,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1731,7 +1827,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1839,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1852,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1774,7 +1870,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1882,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1895,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1856,7 +1952,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1964,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1977,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Count) GetBoot() uint64 {
@@ -2005,7 +2101,15 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\x12\x19\n" +
-	"\aconfirm\x18\xcc\b \x01(\bR\aconfirm\"\f\n" +
+	"\aconfirm\x18\xcc\b \x01(\bR\aconfirm\"=\n" +
+	"\vSafeRequest\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x99\x01\n" +
+	"\x06Safety\x12M\n" +
+	"\x0estation_clocks\x18\x01 \x03(\v2&.boreal.wire.Safety.StationClocksEntryR\rstationClocks\x1a@\n" +
+	"\x12StationClocksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\f\n" +
 	"\n" +
 	"FitRequest\"C\n" +
 	"\aFitness\x12\x18\n" +
@@ -2059,11 +2163,12 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x01\x126\n" +
 	"\x06Uptime\x12\x18.boreal.wire.TimeRequest\x1a\x12.boreal.wire.Count2C\n" +
 	"\tSatellite\x126\n" +
-	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xb4\x01\n" +
+	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xeb\x01\n" +
 	"\aSibling\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading\x12;\n" +
 	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x124\n" +
-	"\x03Fit\x12\x17.boreal.wire.FitRequest\x1a\x14.boreal.wire.Fitness2n\n" +
+	"\x03Fit\x12\x17.boreal.wire.FitRequest\x1a\x14.boreal.wire.Fitness\x125\n" +
+	"\x04Safe\x12\x18.boreal.wire.SafeRequest\x1a\x13.boreal.wire.Safety2n\n" +
 	"\x06Mirror\x120\n" +
 	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x122\n" +
 	"\x04Copy\x12\x12.boreal.wire.Shelf\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
@@ -2080,7 +2185,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*Challenge)(nil),           // 0: boreal.wire.Challenge
 	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
@@ -2102,107 +2207,113 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Plan)(nil),                // 17: boreal.wire.Plan
 	(*Uplink)(nil),              // 18: boreal.wire.Uplink
 	(*Downlink)(nil),            // 19: boreal.wire.Downlink
-	(*FitRequest)(nil),          // 20: boreal.wire.FitRequest
-	(*Fitness)(nil),             // 21: boreal.wire.Fitness
-	(*ServingRequest)(nil),      // 22: boreal.wire.ServingRequest
-	(*Health)(nil),              // 23: boreal.wire.Health
-	(*Shelf)(nil),               // 24: boreal.wire.Shelf
-	(*Reach)(nil),               // 25: boreal.wire.Reach
-	(*Records)(nil),             // 26: boreal.wire.Records
-	(*TimeRequest)(nil),         // 27: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 28: boreal.wire.Reading
-	(*Count)(nil),               // 29: boreal.wire.Count
-	(*msg.DeedsHeld)(nil),       // 30: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 31: boreal.Signed
-	(*msg.Certificate)(nil),     // 32: boreal.Certificate
-	(*msg.Assents)(nil),         // 33: boreal.Assents
-	(*msg.KeyHeld)(nil),         // 34: boreal.KeyHeld
-	(msg.Log)(0),                // 35: boreal.Log
-	(*msg.Answer)(nil),          // 36: boreal.Answer
-	(*msg.Timetable)(nil),       // 37: boreal.Timetable
-	(*msg.Contact)(nil),         // 38: boreal.Contact
-	(*KeepRequest)(nil),         // 39: boreal.wire.KeepRequest
-	(*KeptRequest)(nil),         // 40: boreal.wire.KeptRequest
-	(*msg.Ask)(nil),             // 41: boreal.Ask
-	(*msg.Delivery)(nil),        // 42: boreal.Delivery
-	(*Newest)(nil),              // 43: boreal.wire.Newest
-	(*KeptPieces)(nil),          // 44: boreal.wire.KeptPieces
-	(*msg.Chunk)(nil),           // 45: boreal.Chunk
+	(*SafeRequest)(nil),         // 20: boreal.wire.SafeRequest
+	(*Safety)(nil),              // 21: boreal.wire.Safety
+	(*FitRequest)(nil),          // 22: boreal.wire.FitRequest
+	(*Fitness)(nil),             // 23: boreal.wire.Fitness
+	(*ServingRequest)(nil),      // 24: boreal.wire.ServingRequest
+	(*Health)(nil),              // 25: boreal.wire.Health
+	(*Shelf)(nil),               // 26: boreal.wire.Shelf
+	(*Reach)(nil),               // 27: boreal.wire.Reach
+	(*Records)(nil),             // 28: boreal.wire.Records
+	(*TimeRequest)(nil),         // 29: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 30: boreal.wire.Reading
+	(*Count)(nil),               // 31: boreal.wire.Count
+	nil,                         // 32: boreal.wire.Safety.StationClocksEntry
+	(*msg.DeedsHeld)(nil),       // 33: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 34: boreal.Signed
+	(*msg.Certificate)(nil),     // 35: boreal.Certificate
+	(*msg.Assents)(nil),         // 36: boreal.Assents
+	(*msg.KeyHeld)(nil),         // 37: boreal.KeyHeld
+	(msg.Log)(0),                // 38: boreal.Log
+	(*msg.Answer)(nil),          // 39: boreal.Answer
+	(*msg.Timetable)(nil),       // 40: boreal.Timetable
+	(*msg.Contact)(nil),         // 41: boreal.Contact
+	(*KeepRequest)(nil),         // 42: boreal.wire.KeepRequest
+	(*KeptRequest)(nil),         // 43: boreal.wire.KeptRequest
+	(*msg.Ask)(nil),             // 44: boreal.Ask
+	(*msg.Delivery)(nil),        // 45: boreal.Delivery
+	(*Newest)(nil),              // 46: boreal.wire.Newest
+	(*KeptPieces)(nil),          // 47: boreal.wire.KeptPieces
+	(*msg.Chunk)(nil),           // 48: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	30, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	31, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	32, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	31, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	33, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
-	34, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
-	35, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
-	31, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	31, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	36, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
-	37, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	33, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	34, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	35, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	34, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	36, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
+	37, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
+	38, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
+	34, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	34, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	39, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
+	40, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
 	12, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
 	13, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	31, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	31, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	31, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	31, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	34, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	34, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	34, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	34, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
 	15, // 17: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
 	17, // 18: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
 	16, // 19: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
-	31, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	38, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	31, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	31, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	39, // 24: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
-	40, // 25: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
-	9,  // 26: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	0,  // 27: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	41, // 28: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	31, // 29: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	31, // 30: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
-	42, // 31: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
-	3,  // 32: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	5,  // 33: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	7,  // 34: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	27, // 35: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	39, // 36: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
-	40, // 37: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
-	11, // 38: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	27, // 39: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
-	18, // 40: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	27, // 41: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	22, // 42: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	20, // 43: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	24, // 44: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	24, // 45: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	43, // 46: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
-	44, // 47: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
-	45, // 48: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	31, // 49: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	10, // 50: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 51: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	31, // 52: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
-	2,  // 53: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
-	4,  // 54: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	6,  // 55: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	8,  // 56: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	28, // 57: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	43, // 58: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
-	44, // 59: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
-	14, // 60: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	29, // 61: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	19, // 62: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	28, // 63: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	23, // 64: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	21, // 65: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	25, // 66: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	26, // 67: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	46, // [46:68] is the sub-list for method output_type
-	24, // [24:46] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	34, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	41, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	34, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	34, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	32, // 24: boreal.wire.Safety.station_clocks:type_name -> boreal.wire.Safety.StationClocksEntry
+	42, // 25: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
+	43, // 26: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
+	9,  // 27: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 28: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	44, // 29: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	34, // 30: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	34, // 31: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
+	45, // 32: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
+	3,  // 33: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	5,  // 34: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	7,  // 35: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	29, // 36: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	42, // 37: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	43, // 38: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	11, // 39: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	29, // 40: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	18, // 41: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	29, // 42: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	24, // 43: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	22, // 44: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	20, // 45: boreal.wire.Sibling.Safe:input_type -> boreal.wire.SafeRequest
+	26, // 46: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	26, // 47: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	46, // 48: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	47, // 49: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	48, // 50: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	34, // 51: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	10, // 52: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 53: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	34, // 54: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
+	2,  // 55: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
+	4,  // 56: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	6,  // 57: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	8,  // 58: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	30, // 59: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	46, // 60: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	47, // 61: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	14, // 62: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	31, // 63: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	19, // 64: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	30, // 65: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	25, // 66: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	23, // 67: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	21, // 68: boreal.wire.Sibling.Safe:output_type -> boreal.wire.Safety
+	27, // 69: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	28, // 70: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	48, // [48:71] is the sub-list for method output_type
+	25, // [25:48] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
@@ -2235,7 +2346,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -907,6 +907,7 @@ const (
 	Sibling_Time_FullMethodName    = "/boreal.wire.Sibling/Time"
 	Sibling_Serving_FullMethodName = "/boreal.wire.Sibling/Serving"
 	Sibling_Fit_FullMethodName     = "/boreal.wire.Sibling/Fit"
+	Sibling_Safe_FullMethodName    = "/boreal.wire.Sibling/Safe"
 )
 
 // SiblingClient is the client API for Sibling service.
@@ -919,6 +920,8 @@ type SiblingClient interface {
 	Serving(ctx context.Context, in *ServingRequest, opts ...grpc.CallOption) (*Health, error)
 	// Fit is for a leader that is not. It fails if the replica should not lead now.
 	Fit(ctx context.Context, in *FitRequest, opts ...grpc.CallOption) (*Fitness, error)
+	// Safe is for the leader. It returns once a quorum of the nation's stations has flushed the caller's log of changes so far.
+	Safe(ctx context.Context, in *SafeRequest, opts ...grpc.CallOption) (*Safety, error)
 }
 
 type siblingClient struct {
@@ -959,6 +962,16 @@ func (c *siblingClient) Fit(ctx context.Context, in *FitRequest, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *siblingClient) Safe(ctx context.Context, in *SafeRequest, opts ...grpc.CallOption) (*Safety, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Safety)
+	err := c.cc.Invoke(ctx, Sibling_Safe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SiblingServer is the server API for Sibling service.
 // All implementations must embed UnimplementedSiblingServer
 // for forward compatibility.
@@ -969,6 +982,8 @@ type SiblingServer interface {
 	Serving(context.Context, *ServingRequest) (*Health, error)
 	// Fit is for a leader that is not. It fails if the replica should not lead now.
 	Fit(context.Context, *FitRequest) (*Fitness, error)
+	// Safe is for the leader. It returns once a quorum of the nation's stations has flushed the caller's log of changes so far.
+	Safe(context.Context, *SafeRequest) (*Safety, error)
 	mustEmbedUnimplementedSiblingServer()
 }
 
@@ -987,6 +1002,9 @@ func (UnimplementedSiblingServer) Serving(context.Context, *ServingRequest) (*He
 }
 func (UnimplementedSiblingServer) Fit(context.Context, *FitRequest) (*Fitness, error) {
 	return nil, status.Error(codes.Unimplemented, "method Fit not implemented")
+}
+func (UnimplementedSiblingServer) Safe(context.Context, *SafeRequest) (*Safety, error) {
+	return nil, status.Error(codes.Unimplemented, "method Safe not implemented")
 }
 func (UnimplementedSiblingServer) mustEmbedUnimplementedSiblingServer() {}
 func (UnimplementedSiblingServer) testEmbeddedByValue()                 {}
@@ -1063,6 +1081,24 @@ func _Sibling_Fit_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sibling_Safe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SafeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SiblingServer).Safe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sibling_Safe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SiblingServer).Safe(ctx, req.(*SafeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Sibling_ServiceDesc is the grpc.ServiceDesc for Sibling service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1081,6 +1117,10 @@ var Sibling_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Fit",
 			Handler:    _Sibling_Fit_Handler,
+		},
+		{
+			MethodName: "Safe",
+			Handler:    _Sibling_Safe_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -57,6 +57,7 @@ type press struct {
 	grown    <-chan struct{} // closed if the log has had urgent news since
 
 	signed atomic.Pointer[signedHeartbeat] // the last
+	safe   atomic.Uint64                   // an end of the log that may be told
 
 	// backIssues are editions that stop short of the log's end. They carry no time, so they can be
 	// kept for longer. After a cut, every partner's replica wants the same ones.

@@ -69,6 +69,8 @@ type Config struct {
 	// View lends the Raft state, as committed and unchanging, for one short read.
 	// It need not call read while there is no state to lend.
 	View func(read func(store.Reader))
+	// Hold is called before one of our own logs is read. What it returns fails unless all that has been read may be told. Default: it may.
+	Hold func() (awaitSafe func(context.Context) error)
 	// Current reports whether this replica is in touch with its group and has
 	// applied what the group has committed. It is called often.
 	Current func() bool
@@ -123,6 +125,9 @@ func Open(config Config) (*Feed, error) {
 	}
 	if config.Confirmed == nil {
 		config.Confirmed = time.Now
+	}
+	if config.Hold == nil {
+		config.Hold = func() func(context.Context) error { return func(context.Context) error { return nil } }
 	}
 	if config.RoundTrip == nil {
 		config.RoundTrip = func(int) time.Duration { return 0 }

@@ -135,6 +135,7 @@ func (f *Feed) serve(ctx context.Context, caller wire.Identity, log chain.Log, c
 // that is committed. But it leaves the time off, so that the reader doesn't take its view for
 // fresh, and then ends the stream.
 func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log, doubts doubts, out *outlet) error {
+	safe, awaitSafe := &f.presses[log.Kind].safe, f.config.Hold()
 	for {
 		if err := out.awaitTurn(ctx); err != nil {
 			return err
@@ -153,6 +154,12 @@ func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log,
 		}
 		if f.config.Voicing.AwaitsSay(reader) || !f.maySend(doubts) {
 			return errMayBeOld
+		}
+		if e.end != safe.Load() {
+			if err := awaitSafe(ctx); err != nil {
+				return status.Error(codes.Unavailable, err.Error())
+			}
+			safe.Store(e.end)
 		}
 		chunk := e.chunk
 		if log.Kind == msg.Log_CLAIMS && chunk.After+uint64(len(chunk.Entries)) >= e.end { // a backlog's chunks are the same for all readers

@@ -1,6 +1,7 @@
 // Package offsite keeps a copy of a nation's own records at its stations and at two partners, and reads it back after a loss.
 //
-// No grant waits for it. Keepers can neither read nor forge it: they can only withhold it. send.go streams it, check.go
+// Keepers can neither read nor forge it: they can only withhold it. send.go streams it, gate.go holds back all word of a
+// change until most stations have that, and rounds.go hurries it meanwhile. check.go
 // compares a ledger that has just started with it, and read.go gives a halted ledger, and then its new life, what that lacks.
 package offsite
 
@@ -51,6 +52,11 @@ type Config struct {
 	Commit  func(context.Context, *ledger.Command) error
 	// ShowDeeds has the ledger halt if it has lost one of some deeds, which may be hostile.
 	ShowDeeds func(context.Context, []*msg.Signed) error
+	// Gate is opened as far as a quorum of the stations has the log.
+	Gate *Gate
+	// Line, if set, is the connection over which a station is sent the copy. HearClock is given the clock in each of its answers.
+	Line      func(station int) grpc.ClientConnInterface
+	HearClock func(station int, clockS int64)
 	Log       *slog.Logger
 }
 
@@ -72,6 +78,9 @@ type keeperList struct {
 	all []*keeper
 	// counted are the keepers whose majority stands for all: the stations, which a cut leaves in reach, or else the partners.
 	counted []*keeper
+	// A change is safe once so many of the stations in quorum have flushed it.
+	quorum []*keeper
+	needed int
 }
 
 type keeper struct {
@@ -80,6 +89,10 @@ type keeper struct {
 	answers   atomic.Bool
 	diskFails atomic.Bool // it could not store the last piece, and so doesn't count as answering
 	position  atomic.Uint64
+	// slow says that a quorum had its last piece before it did.
+	slow atomic.Bool
+	// awaitedSince is when it was first called since it last took the copy, or nil.
+	awaitedSince atomic.Pointer[time.Time]
 	// tookOurs says that it has taken a piece from this ledger since any halt. A former life can then add no more.
 	tookOurs atomic.Bool
 }
@@ -115,7 +128,9 @@ func (c *Copy) keepers() *keeperList {
 	if now.counted = now.all; len(stations) > 0 {
 		now.counted = now.all[:len(stations)]
 	}
-	if c.listed == nil || !slices.EqualFunc(now.all, c.listed.all, func(a, b *keeper) bool { return a.Identity == b.Identity }) {
+	quorum, needed := wire.Quorum(c.edition, c.changes.Nation)
+	now.quorum, now.needed = slices.DeleteFunc(slices.Clone(now.all), func(k *keeper) bool { return !slices.Contains(quorum, k.Identity) }), needed
+	if c.listed == nil || len(now.quorum) != len(c.listed.quorum) || !slices.EqualFunc(now.all, c.listed.all, func(a, b *keeper) bool { return a.Identity == b.Identity }) {
 		c.listed = now
 	}
 	return c.listed

@@ -130,6 +130,7 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 			r.locked(func() { wants = r.ledger.WantsCopyAt(keeper) })
 			return wants
 		},
+		Gate:    new(Gate),
 		Barrier: func(context.Context) error { return nil },
 		Commit:  func(_ context.Context, command *ledger.Command) error { return r.commit(command) },
 		Log:     slog.New(slog.NewTextHandler(r.Output(), nil)),

@@ -43,17 +43,14 @@ func (c *Copy) Lead(ctx context.Context) {
 		}
 		var work sync.WaitGroup
 		work.Go(func() { c.readBack(phase, keepers.all) })
-		goOnWhile := func(haltedIs bool) bool {
-			for clock.Pause(ctx, backlogEvery) && c.keepers() == keepers {
-				if c.Halted() != haltedIs {
-					return true
-				}
-			}
-			return false
+		for halted && clock.Pause(ctx, backlogEvery) && c.keepers() == keepers {
+			halted = c.Halted()
 		}
-		if !halted || goOnWhile(true) { // the reading goes on into the new life
-			work.Go(func() { c.sendAll(phase) })
-			goOnWhile(false)
+		if !halted { // the reading goes on into the new life
+			hold := c.Gate.Hold()
+			work.Go(func() { c.sendAll(phase, hold) })
+			for clock.Pause(ctx, backlogEvery) && c.keepers() == keepers && !c.Halted() && c.Gate.Hold() == hold { // a halt may be over by the next look
+			}
 		}
 		end()
 		work.Wait()
@@ -69,42 +66,46 @@ func (c *Copy) Progress() *ledger.CopyProgress {
 		}
 		progress.Unread = progress.Unread || c.Wants(k.number())
 	}
-	var positions []uint64
-	for _, k := range keepers.counted {
-		positions = append(positions, k.position.Load())
-	}
-	if slices.Sort(positions); len(positions) > 0 {
-		progress.Position = positions[(len(positions)-1)/2] // a majority is so far
-	}
+	progress.Position, progress.Missing = heldBy(keepers.counted, len(keepers.counted)/2+1), keepers.missing()
 	return progress
 }
 
-func (c *Copy) sendAll(ctx context.Context) {
+func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 	select {
 	case <-c.checked:
 	case <-ctx.Done():
 		return
 	}
-	pieces := &pieceCache{copy: c}
-	var sending sync.WaitGroup
-	for _, k := range c.keepers().all {
-		sending.Go(func() {
-			c.visit(k, func(client wire.KeeperClient) {
-				for again := true; again; again = clock.Pause(ctx, retryEvery) {
-					err := c.send(ctx, k, client, pieces)
-					if k.answers.Swap(false) && ctx.Err() == nil {
-						c.Log.Info("a keeper has stopped taking the nation's copy", "keeper", k.Identity, "error", err)
-					}
-				}
-			})
-		})
+	s := &sending{Copy: c, to: c.keepers(), hold: hold, pieces: pieceCache{copy: c}}
+	s.round.Store(&round{over: make(chan struct{})})
+	for _, k := range s.to.all {
+		k.position.Store(0) // it may have lost its disk since this replica last led
 	}
-	sending.Wait()
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for _, k := range s.to.all {
+		supply := func(client wire.KeeperClient) {
+			defer k.awaitedSince.Store(nil)
+			for again := true; again; again = clock.Pause(ctx, retryEvery) {
+				err := s.send(ctx, k, client)
+				if k.answers.Swap(false) && ctx.Err() == nil {
+					c.Log.Info("a keeper has stopped taking the nation's copy", "keeper", k.Identity, "error", err)
+				}
+			}
+		}
+		if c.Line != nil && slices.Contains(s.to.quorum, k) {
+			senders.Go(func() { supply(wire.NewStationClient(c.Line(k.Index))) })
+		} else {
+			senders.Go(func() { c.visit(k, supply) })
+		}
+	}
+	s.hurry(ctx)
 }
 
 // send keeps one keeper up to date, until a call fails.
-func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pieces *pieceCache) error {
-	calledAt := time.Now()
+func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient) error {
+	c, calledAt := s.Copy, time.Now()
+	k.awaitedSince.CompareAndSwap(nil, new(calledAt))
 	newest, err := askNewest(ctx, client, false)
 	if err != nil {
 		return err
@@ -119,17 +120,21 @@ func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pi
 	} else if !ok {
 		return errStartOver
 	}
-	k.answers.Store(!k.diskFails.Load())
+	if k.answers.Store(!k.diskFails.Load()); k.answers.Load() {
+		k.awaitedSince.Store(nil)
+	}
+	s.hearClock(k, newest)
 	pause, pieceBytes := clock.UntilBeat(sendEvery, 0), leastPieceBytes
 	if k.Role == wire.Replica && time.Since(calledAt) > answerWithin {
 		pause = partnersRest
 	}
-	for k.position.Store(position); clock.Pause(ctx, pause) && !c.Halted(); {
-		next := pieces.after(position, pieceBytes)
+	for s.flushed(k, position); s.awaitTurn(ctx, k, pause) && !c.Halted(); {
+		next := s.pieces.after(position, pieceBytes)
 		if pause = clock.UntilBeat(sendEvery, 0); next.Piece == nil && time.Since(calledAt) < callEvery {
 			continue
 		}
 		calledAt = time.Now()
+		k.awaitedSince.CompareAndSwap(nil, new(calledAt))
 		call, cancel := context.WithTimeout(ctx, pieceWithin)
 		newest, err := client.Keep(call, &wire.KeepRequest{Piece: next.Piece, Follows: head.GetSignature()})
 		cancel()
@@ -142,7 +147,9 @@ func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pi
 		if !bytes.Equal(newest.Head.GetSignature(), head.GetSignature()) {
 			return errStartOver
 		}
-		if k.position.Store(position); next.Piece != nil {
+		k.awaitedSince.Store(nil)
+		s.hearClock(k, newest)
+		if s.flushed(k, position); next.Piece != nil {
 			k.tookOurs.Store(true)
 		}
 		took := time.Since(calledAt)
@@ -159,14 +166,21 @@ func (c *Copy) send(ctx context.Context, k *keeper, client wire.KeeperClient, pi
 	return ctx.Err()
 }
 
+// hearClock must come before the gate opens. A replica that has just thawed then knows so before it answers.
+func (s *sending) hearClock(k *keeper, newest *wire.Newest) {
+	if k.Role == wire.Station && newest.ClockS != 0 {
+		s.HearClock(k.Index, newest.ClockS)
+	}
+}
+
 // A pieceCache makes each piece once for all the keepers that are equally far. All pieces that are made within one
-// beat end at the same position, or keepers that differed once would differ for ever.
+// beat or round end at the same position, or keepers that differed once would differ for ever.
 type pieceCache struct {
 	copy *Copy
 
 	mu     sync.Mutex
 	beat   time.Time
-	end    uint64 // of the log of changes, at the first call in that beat
+	end    uint64 // of the log of changes, at the first call in that beat, or as the last round began
 	recent []madePiece
 }
 
@@ -177,12 +191,24 @@ type madePiece struct {
 	full           bool // there is more
 }
 
+// extend lets pieces go as far as the log does now, and returns that position.
+func (p *pieceCache) extend() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.readEnd()
+	return p.end
+}
+
+func (p *pieceCache) readEnd() {
+	p.beat = time.Now().Round(sendEvery)
+	p.copy.View(func(r store.Reader) { p.end, _ = p.copy.changes.End(r) })
+}
+
 func (p *pieceCache) after(position uint64, roomBytes int) madePiece {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if beat := time.Now().Round(sendEvery); !beat.Equal(p.beat) {
-		p.beat = beat
-		p.copy.View(func(r store.Reader) { p.end, _ = p.copy.changes.End(r) })
+	if !time.Now().Round(sendEvery).Equal(p.beat) {
+		p.readEnd()
 	}
 	for _, made := range p.recent {
 		if made.after == position && (made.full && made.roomBytes == roomBytes || made.through == p.end && made.roomBytes <= roomBytes) {

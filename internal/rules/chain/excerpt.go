@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/ed25519"
 
 	"accord.example/boreal/internal/platform/store"
@@ -34,4 +35,10 @@ func (l Log) Reached(r store.Reader, c *charter.Charter, signed *msg.Signed) uin
 		return 0
 	}
 	return head.Position
+}
+
+// Has reports whether the log has some hash at a position.
+func (l Log) Has(r store.Reader, position uint64, hash []byte) bool {
+	ours, ok := l.at(r, position)
+	return ok && bytes.Equal(ours.hash[:], hash)
 }

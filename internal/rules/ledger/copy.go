@@ -68,14 +68,23 @@ func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 }
 
 func (c *copier) noteProgress(s store.Store, said *CopyProgress) {
-	next := &CopyProgress{Position: said.GetPosition(), Reached: said.GetReached(), Unread: said.GetUnread()}
+	next := &CopyProgress{Position: said.GetPosition(), Reached: said.GetReached(), Unread: said.GetUnread(), Missing: said.GetMissing()}
 	if next.Position == 0 {
 		next.Position = c.progress.Position
 	}
-	if next.Position != c.progress.Position || next.Reached != c.progress.Reached || next.Unread != c.progress.Unread {
+	if next.Position != c.progress.Position || next.Reached != c.progress.Reached || next.Unread != c.progress.Unread || !slices.Equal(next.Missing, c.progress.Missing) {
 		c.progress = next
 		s.Set(key(copyPrefix), msg.Encode(next))
 	}
+}
+
+// MissingStations lists the nation's stations that don't take its copy, by the leader's last word, if the others make no quorum.
+// A halted ledger sends none. The caller must not change the list.
+func (l *Ledger) MissingStations() []int32 {
+	if l.halted() {
+		return nil
+	}
+	return l.copier.progress.Missing
 }
 
 // beginCopy is the migration that gives the copy what is still of use from before there was one.

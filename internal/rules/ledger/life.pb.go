@@ -346,9 +346,10 @@ func (x *BootstrapRule) GetLife() uint32 {
 // CopyProgress is the leader's word on the keepers.
 type CopyProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // in the log of changes, that most of the nation's stations have; 0 if that is not known
-	Reached       int32                  `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`   // how many keepers answer
-	Unread        bool                   `protobuf:"varint,1160,opt,name=unread,proto3" json:"unread,omitempty"`  // the ledger still wants the copy at some keeper
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`         // in the log of changes, that most of the nation's stations have; 0 if that is not known
+	Reached       int32                  `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`           // how many keepers answer
+	Unread        bool                   `protobuf:"varint,1160,opt,name=unread,proto3" json:"unread,omitempty"`          // the ledger still wants the copy at some keeper
+	Missing       []int32                `protobuf:"varint,1300,rep,packed,name=missing,proto3" json:"missing,omitempty"` // the nation's stations that don't take the copy, if the others make no quorum
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +403,13 @@ func (x *CopyProgress) GetUnread() bool {
 		return x.Unread
 	}
 	return false
+}
+
+func (x *CopyProgress) GetMissing() []int32 {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
 }
 
 // Recover is a step on a halted ledger's way to a new life, or in that life's reading of the copy.
@@ -723,11 +731,13 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\rBootstrapRule\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\tR\x04mark\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\tR\x04kept\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\rR\x04life\"]\n" +
+	"\x04life\x18\x03 \x01(\rR\x04life\"x\n" +
 	"\fCopyProgress\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
-	"\x06unread\x18\x88\t \x01(\bR\x06unread\"\x94\x01\n" +
+	"\x06unread\x18\x88\t \x01(\bR\x06unread\x12\x19\n" +
+	"\amissing\x18\x94\n" +
+	" \x03(\x05R\amissing\"\x94\x01\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +

@@ -1,0 +1,38 @@
+package web
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+var (
+	// unheldRoutes tell of no order, quota or setting of the nation's, or are what it needs to get a quorum of stations back.
+	// Asking for a new life halts the ledger, which then sends no copy.
+	unheldRoutes = []string{"status", "list-claims", "get-claim", "versions", "upgrade", "recover", "list-rosters", "signed-rosters", "roster-heard"}
+	// stationRoutes change who makes the quorum, which may be had only afterwards. Every handshake passes such a change on.
+	stationRoutes = []string{"add-station", "change-station", "remove-station"}
+	// urgentRoutes take effect even while they can't be confirmed.
+	urgentRoutes = []string{"revoke-token", "set-time", "change-replica"}
+)
+
+// confirmed runs a handler, and returns once a quorum of the nation's stations has all that its answer may rest on.
+func (s *server) confirmed(ctx context.Context, to route, handle func() error) error {
+	switch {
+	case slices.Contains(unheldRoutes, to.id):
+		return handle()
+	case slices.Contains(stationRoutes, to.id), to.id == "change-replica" && len(s.charter.Nations[s.nation].Replicas) == 1: // which its stations then shut out
+		var err error
+		soon, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = s.node.Confirm(soon, func() error { err = handle(); return err })
+		return err
+	case !strings.HasPrefix(to.pattern, http.MethodGet) && !slices.Contains(urgentRoutes, to.id):
+		if err := s.node.CheckQuorum(); err != nil {
+			return err
+		}
+	}
+	return s.node.Confirm(ctx, handle)
+}
