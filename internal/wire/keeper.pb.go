@@ -177,7 +177,8 @@ type Newest struct {
 	Deeds        []*msg.Signed          `protobuf:"bytes,700,rep,name=deeds,proto3" json:"deeds,omitempty"`                                    // from a partner: the newest that it has of the nation's, under each mandate
 	BeyondDamage *msg.Signed            `protobuf:"bytes,1160,opt,name=beyond_damage,json=beyondDamage,proto3" json:"beyond_damage,omitempty"` // the newest head after a damaged piece; head is then the one before that, so that the piece is sent again
 	// The keeper's disk was empty or damaged, and every request since was partial. So it may lack what it once confirmed.
-	Refilling     bool `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	Refilling     bool  `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	ClockS        int64 `protobuf:"varint,1300,opt,name=clock_s,json=clockS,proto3" json:"clock_s,omitempty"` // from a station: its mission time, as in its heartbeats
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +246,13 @@ func (x *Newest) GetRefilling() bool {
 		return x.Refilling
 	}
 	return false
+}
+
+func (x *Newest) GetClockS() int64 {
+	if x != nil {
+		return x.ClockS
+	}
+	return 0
 }
 
 type KeptRequest struct {
@@ -363,14 +371,16 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	" \x01(\bR\apartial\x12 \n" +
 	"\vfollows_any\x18\xa9\n" +
 	" \x01(\bR\n" +
-	"followsAny\"\xd6\x01\n" +
+	"followsAny\"\xf0\x01\n" +
 	"\x06Newest\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12,\n" +
 	"\tpublished\x18\x02 \x03(\v2\x0e.boreal.SignedR\tpublished\x12%\n" +
 	"\x05deeds\x18\xbc\x05 \x03(\v2\x0e.boreal.SignedR\x05deeds\x124\n" +
 	"\rbeyond_damage\x18\x88\t \x01(\v2\x0e.boreal.SignedR\fbeyondDamage\x12\x1d\n" +
 	"\trefilling\x18\xa8\n" +
-	" \x01(\bR\trefilling\"%\n" +
+	" \x01(\bR\trefilling\x12\x18\n" +
+	"\aclock_s\x18\x94\n" +
+	" \x01(\x03R\x06clockS\"%\n" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"P\n" +
 	"\n" +

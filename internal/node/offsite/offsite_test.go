@@ -124,7 +124,7 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 			}
 			return nil, errors.New("no such key")
 		},
-		View:   func(read func(store.Reader)) { r.locked(func() { read(disk) }) },
+		View:   func(read func(store.Reader)) { r.locked(func() { read(r.disk) }) },
 		Halted: func() (halted bool) { r.locked(func() { halted = r.ledger.Halted() != "" }); return halted },
 		Wants: func(keeper int32) (wants bool) {
 			r.locked(func() { wants = r.ledger.WantsCopyAt(keeper) })
@@ -134,6 +134,7 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 			r.locked(func() { mandate, asked = r.ledger.SealingLife() })
 			return mandate, asked
 		},
+		Gate:    new(Gate),
 		Barrier: func(context.Context) error { return nil },
 		Commit:  func(_ context.Context, commands ...*ledger.Command) error { return r.commit(commands...) },
 		Log:     slog.New(slog.NewTextHandler(r.Output(), nil)),
@@ -141,6 +142,7 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
 	running.Go(func() { c.Check(ctx) })
+	running.Go(func() { c.ServeRereads(ctx) })
 	<-c.checked
 	running.Go(func() { c.Lead(ctx) })
 	return c, func() { cancel(); running.Wait() }

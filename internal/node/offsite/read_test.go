@@ -18,8 +18,8 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// newLife has the halted nation, which is alone in its Accord, vote itself one.
-func (r *rig) newLife() {
+// voteLife has the halted nation, which is alone in its Accord, vote itself a new life.
+func (r *rig) voteLife() {
 	_, key := charter.NewKey()
 	public := key.Public().(ed25519.PublicKey)
 	r.hold(append([]ed25519.PrivateKey{key}, *r.voices.Load()...)...)
@@ -32,12 +32,33 @@ func (r *rig) newLife() {
 	r.must(err)
 	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Vote{Vote: escrow.SignVote(r.charter.Fingerprint(), ballot, r.keys.Nations[0], key)}}))
 	r.voice.Store(&[]ed25519.PublicKey{public})
+}
+
+// lives gives a life that has been voted some time, and reports whether it has begun.
+func (r *rig) lives(within time.Duration) (begun bool) {
+	r.pass(within)
 	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}}))
-	r.locked(func() {
-		if why := r.ledger.Halted(); why != "" {
-			r.Error(why)
-		}
-	})
+	r.locked(func() { begun = r.ledger.Halted() == "" })
+	return begun
+}
+
+func (r *rig) newLife() {
+	r.Helper()
+	if r.voteLife(); !r.lives(time.Second) {
+		r.Error("no life has begun")
+	}
+}
+
+// newLifeAtALoss is for a nation that can't read a quorum of its stations.
+func (r *rig) newLifeAtALoss() {
+	r.Helper()
+	if r.voteLife(); r.lives(time.Minute) {
+		r.Error("a life has begun without a quorum")
+	}
+	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Recover{Recover: &ledger.Recover{Step: &ledger.Recover_Ask{Ask: 1}, AcceptLoss: true}}}))
+	if !r.lives(0) {
+		r.Error("no life has begun on the administrator's word")
+	}
 }
 
 // loseDisks has the nation save orders, and returns its ledger as it was when it stopped.
@@ -103,7 +124,7 @@ func TestAKeeperThatReturnsInTheNewLifeIsReadOnce(t *testing.T) {
 		}
 		_, stop := r.start(r.restored())
 		r.expectReadBack(0)
-		r.newLife()
+		r.newLifeAtALoss()
 		stop()
 
 		var reads atomic.Int32
@@ -129,7 +150,7 @@ func TestPiecesAreReadWhenTheirKeyIsFoundInTheNewLife(t *testing.T) {
 		_, stop := r.start(r.restored())
 		defer stop()
 		r.expectReadBack(0)
-		r.newLife()
+		r.newLifeAtALoss()
 		r.expectLate(0)
 		r.hold(append(slices.Clip(*r.voices.Load()), mislaid)...)
 		r.expectLate(5)
@@ -160,7 +181,7 @@ func TestADamagedPieceHidesNoLaterOneAndItsKeeperStaysUnread(t *testing.T) {
 		c, stop := r.start(store.NewMemory())
 		defer stop()
 		r.expectReadBack(5)
-		r.newLife()
+		r.newLifeAtALoss()
 		if r.expectLate(5); !c.Wants(0) {
 			r.Error("the keeper counts as read to the end")
 		}

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/ed25519"
 
 	"accord.example/boreal/internal/platform/store"
@@ -43,4 +44,10 @@ func (l Log) SignedSince(life uint32, c *charter.Charter, signed *msg.Signed, vo
 	}
 	head, err := l.open(c, signed)
 	return err == nil && msg.Endorsed(head.Endorsements, voice)
+}
+
+// Has reports whether the log has some hash at a position.
+func (l Log) Has(r store.Reader, position uint64, hash []byte) bool {
+	ours, ok := l.at(r, position)
+	return ok && bytes.Equal(ours.hash[:], hash)
 }
