@@ -44,12 +44,21 @@ func (s *server) viewCopy() client.Copy {
 
 // browseOrders is browse for a list, which would deny the orders that only a station has.
 func (s *server) browseOrders(ctx context.Context, list func(ledger.Archive) error) error {
-	if s.node.CheckCorroborated() != nil { // the barrier waits for the check of a start
-		if err := cmp.Or(s.node.Barrier(ctx), s.node.CheckCorroborated()); err != nil {
-			return explain(err)
-		}
+	if err := s.doubtStart(ctx); err != nil {
+		return explain(err)
 	}
 	return s.browse(ctx, list)
+}
+
+// doubtStart fails while the ledger may be an old one, and has not halted.
+func (s *server) doubtStart(ctx context.Context) error {
+	if s.node.CheckCorroborated() == nil {
+		return nil
+	}
+	if err := s.node.Barrier(ctx); err != nil || s.node.Status().Halted != "" { // the barrier waits for the check of a start
+		return err
+	}
+	return s.node.CheckCorroborated()
 }
 
 // markingDoubt runs a read, and returns why what it listed may be incomplete. A doubt may begin or end meanwhile.
@@ -88,13 +97,8 @@ var mendingRoutes = []string{"set-time", "upgrade", "revoke-token", "roster-hear
 func (s *server) vouchForAdministrator(ctx context.Context, to route) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	doubt := s.node.CheckCorroborated()
-	if doubt != nil { // the barrier waits for the check of a start
-		if doubt = s.node.Barrier(ctx); doubt == nil && s.node.Status().Halted == "" {
-			doubt = s.node.CheckCorroborated()
-		}
-	}
-	if doubt = cmp.Or(doubt, s.awaitCopy(ctx)); slices.Contains(mendingRoutes, to.id) {
+	doubt := cmp.Or(s.doubtStart(ctx), s.awaitCopy(ctx))
+	if slices.Contains(mendingRoutes, to.id) {
 		doubt = nil
 	}
 	return cmp.Or(s.stillLive(ctx), doubt)

@@ -55,7 +55,7 @@ func TestAStationThatLostItsDiskVouchesForNoStart(t *testing.T) {
 		old := r.leaveOrderAtDeadStation()
 		for start := range 2 { // the first one refills the station from the old disk
 			c, stop := r.start(old)
-			if r.pass(time.Minute); c.HeardEnough() {
+			if r.pass(time.Minute); c.HeardEnough() || c.Gate.Safe() > 0 {
 				r.Errorf("start %d takes the word of a station that has lost its disk", start)
 			}
 			stop()

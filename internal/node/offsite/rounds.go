@@ -93,7 +93,15 @@ func (s *sending) flushed(k *keeper, position uint64) {
 	if k.position.Swap(position) < position {
 		k.slow.Store(position <= s.Gate.Safe())
 	}
-	s.hold.Raise(heldBy(s.to.quorum, s.to.needed))
+	s.open()
+}
+
+// open does nothing until the start has been checked. An old ledger could otherwise fill an emptied station, and count that.
+func (s *sending) open() (checked bool) {
+	if checked = s.HeardEnough(); checked {
+		s.hold.Raise(heldBy(s.to.quorum, s.to.needed))
+	}
+	return checked
 }
 
 // heldBy returns the furthest position that so many of some keepers have.

@@ -96,6 +96,7 @@ func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 			senders.Go(func() { c.visit(k, supply) })
 		}
 	}
+	senders.Go(func() { persist(ctx, s.open) })
 	s.hurry(ctx)
 }
 
