@@ -100,7 +100,7 @@ func (f *Facts) uncleared(nation int, req Request, from, to float64) bool {
 	return false
 }
 
-// checkNewLife: a nation that has come back has every order but the last second's, denies none that it had, and tasks again.
+// checkNewLife: a nation that has come back has every order, denies none that it had, and tasks again.
 // A satellite that has heard of the new life runs nothing of the former.
 func checkNewLife(f *Facts, v *Finding) {
 	x := f.fault(0, forever, does("new_life"))
@@ -108,7 +108,7 @@ func checkNewLife(f *Facts, v *Finding) {
 		return
 	}
 	n, lost, saved, granted := x.Nations[0], 0, 0, float64(forever)
-	loss, oldest := f.fault(0, forever, about(n, "old_ledger")).From, 0.0
+	loss := f.fault(0, forever, about(n, "old_ledger")).From
 	for _, l := range f.Lives {
 		switch {
 		case l.Nation != n || len(l.Seen) == 0:
@@ -119,8 +119,8 @@ func checkNewLife(f *Facts, v *Finding) {
 			if next := f.ByID[idKey{n, l.Seen[0].ID}]; l.Replaced && next.Saved < loss {
 				continue // the next attempt had taken its place, and is judged instead
 			}
-			lost, oldest = lost+1, max(oldest, loss-l.Saved)
-			v.expect(loss-1 < l.Saved && l.Saved < x.From || f.overloaded(l.Saved, loss), "%v was saved %.2f s before the loss, and is gone", l, loss-l.Saved)
+			lost++
+			v.expect(false, "%v was saved %.2f s before the loss, and is gone", l, loss-l.Saved)
 		case l.Saved < loss:
 			saved++
 			v.expect(l.Final.ended(), "%v is from before the loss, and still open", l)
@@ -137,11 +137,11 @@ func checkNewLife(f *Facts, v *Finding) {
 		}
 	}
 	v.expect(granted < forever, "no order of nation %d has run in its new life", n)
-	v.Figure = fmt.Sprintf("%d orders came back, and %d of the last %.2f s were lost; the first grant that ran came %.1f s after the loss", saved, lost, oldest, granted-loss)
+	v.Figure = fmt.Sprintf("%d orders came back, and %d were lost; the first grant that ran came %.1f s after the loss", saved, lost, granted-loss)
 }
 
 // checkCopyWhole: a nation whose replicas' disks all went back, but none of its stations', grants nothing more on that ledger,
-// and reads back every order but the last second's.
+// and reads back every order.
 func checkCopyWhole(f *Facts, v *Finding) {
 	for n := range f.Nations {
 		x := f.fault(0, forever, about(n, "old_ledger"))
@@ -149,7 +149,7 @@ func checkCopyWhole(f *Facts, v *Finding) {
 			continue
 		}
 		for _, l := range f.Lives {
-			if l.Nation == n && l.Saved < x.From-1 && !f.overloaded(l.Saved+grace, l.Saved+1) {
+			if l.Nation == n && len(l.Seen) > 0 && l.Saved < x.From {
 				v.expect(l.Final != nil && l.Final.Serial == l.Seen[0].Serial || l.Replaced, "%v was saved %.2f s before the disks went back, and is gone", l, x.From-l.Saved)
 			}
 			if l.Nation == n && l.sent() > x.From+0.5 && f.fault(0, l.Saved, about(n, "newer_disks")) == nil {

@@ -7,9 +7,11 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,6 +21,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -34,8 +37,9 @@ func Restore(dir string, backup io.Reader, kept string) (secret string, err erro
 
 // Salvage is Restore from the folder of a stopped replica. If charterFile is empty, it uses the copy in that folder.
 func Salvage(ctx context.Context, dir, from, charterFile, kept string) (secret string, err error) {
-	replay := replayUnder(cmp.Or(charterFile, filepath.Join(from, charterCopyFile)))
-	err = replica.Salvage(ctx, dir, from, replay, markRestored(kept, &secret))
+	var log replay
+	gather := log.gather(cmp.Or(charterFile, filepath.Join(from, charterCopyFile)))
+	err = replica.Salvage(ctx, dir, from, gather, log.apply, markRestored(kept, &secret))
 	return secret, err
 }
 
@@ -60,32 +64,94 @@ func changeStore(db *pebble.DB, write func(store.Store) error) error {
 	return batch.Commit(pebble.NoSync)
 }
 
-func replayUnder(charterFile string) replica.Replayer {
-	return func(db *pebble.DB, isUnder func(rules string) bool) (func([]byte) error, error) {
-		c, err := charter.Load(charterFile)
-		if err != nil {
+// A replay is the end of a folder's log, which its saved state lacks.
+type replay struct {
+	charter *charter.Charter
+	nation  int
+	entries []compat.Entry
+}
+
+func (r *replay) gather(charterFile string) replica.Replayer {
+	return func(_ *pebble.DB, isUnder func(rules string) bool) (_ func([]byte) error, err error) {
+		if r.charter, err = charter.Load(charterFile); err != nil {
 			return nil, fmt.Errorf("its last writes are only in its log, and applying that takes the charter: give --charter (%w)", err)
 		}
-		for nation := range c.Nations {
-			if isUnder(ledger.Rules(c, nation)) {
-				m := newMachine(c, nation, nil)
-				return m.replay, m.Load(db)
+		for r.nation = range r.charter.Nations {
+			if isUnder(ledger.Rules(r.charter, r.nation)) {
+				return r.add, nil
 			}
 		}
 		return nil, fmt.Errorf("its log was written under another charter than %s", charterFile)
 	}
 }
 
-// replay is Apply for a machine that nobody else uses.
-func (m *machine) replay(proposal []byte) error {
-	entry, err := compat.Decode(proposal)
+func (r *replay) add(proposal []byte) error {
+	entry, err := compat.Decode(bytes.Clone(proposal))
+	r.entries = append(r.entries, entry)
+	return err
+}
+
+// apply applies the entries that were surely committed, or may have been confirmed without the stations. It sets the records of the rest aside.
+func (r *replay) apply(db *pebble.DB) error {
+	if len(r.entries) == 0 {
+		return nil
+	}
+	trial := db.NewIndexedBatch()
+	defer trial.Close()
+	count, unproven, err := r.split(disk.Batch(trial))
 	if err != nil {
 		return err
 	}
-	return changeStore(m.db, func(s store.Store) error {
-		_, err := m.applyEntry(s, entry)
+	return changeStore(db, func(s store.Store) error {
+		err := r.run(s, r.entries[:count], func(*ledger.Ledger) {})
+		if unproven != nil {
+			ledger.SetAside(s, unproven)
+		}
 		return err
 	})
+}
+
+// split tries all the entries on a store. It returns how many to apply, and the records that the others change, if any.
+func (r *replay) split(s store.Store) (count int, unproven *ledger.Records, err error) {
+	archive, log := ledger.Archive{Reader: s}, ledger.ChangeLog(r.nation)
+	proven, _ := log.End(s)  // a saved state has only what was committed
+	ends := []uint64{proven} // of the log of changes, after so many entries
+	err = r.run(s, r.entries, func(l *ledger.Ledger) {
+		end, _ := log.End(s)
+		ends, proven = append(ends, end), max(proven, archive.CopiedThrough())
+		if !r.waitsForStations(l) {
+			proven = end
+		}
+	})
+	if count = slices.IndexFunc(ends[1:], func(end uint64) bool { return end > proven }); count < 0 || err != nil {
+		return len(r.entries), nil, err
+	}
+	unproven, _ = archive.Piece(r.nation, ends[count], math.MaxUint64, math.MaxInt)
+	return count, unproven, nil
+}
+
+// waitsForStations reports whether the copy must say what a ledger confirmed. An earlier release's, which is nil here, didn't wait for
+// its stations. And all of a lone replica's log is committed.
+func (r *replay) waitsForStations(l *ledger.Ledger) bool {
+	if l == nil || len(r.charter.Nations[r.nation].Replicas) == 1 {
+		return false
+	}
+	_, needed := wire.Quorum(l.Charter(), r.nation)
+	return needed > 0 && l.Halted() == ""
+}
+
+func (r *replay) run(s store.Store, entries []compat.Entry, after func(*ledger.Ledger)) (err error) {
+	m := newMachine(r.charter, r.nation, nil)
+	if m.applier, m.ledger, err = compat.Load(r.charter, r.nation, s); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if _, err := m.applyEntry(s, entry); err != nil {
+			return fmt.Errorf("apply its log: %w", err)
+		}
+		after(m.ledger)
+	}
+	return nil
 }
 
 // copyCharter writes charterCopyFile, unless that is up to date.

@@ -10,7 +10,7 @@
 // exception is catching up, which a replica has to show in time.
 //
 // A nation that lost the disks of all its replicas at once is judged only on
-// nothing running twice or at once, and on whether it stops granting.
+// keeping its orders, on nothing running twice or at once, and on whether it stops granting.
 package audit
 
 import (

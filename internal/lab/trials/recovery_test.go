@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"accord.example/boreal/client"
@@ -153,24 +154,32 @@ func TestAReplicaThatRestartsWhileItsStationsAreDownTakesItsSiblingsWord(t *test
 		})
 	}
 	deniesAnID(0)
-	tr.kill(launch.Station(0))
+	restartStation := tr.kill(launch.Station(0))
 	tr.kill(launch.Replica(0, 1))()
+	desk := tr.replica(0, 1)
+	tr.await(func(ctx context.Context) error { // without its siblings' word it would say that it has heard too few since it started
+		_, err := desk.Submit(ctx, during("any", tr.hour(30), 1))
+		return unless(err != nil && strings.Contains(err.Error(), "stations [0] are missing"), nil, "it says %v", err)
+	})
+	restartStation()
 	deniesAnID(1)
 }
 
-// Only one station of three gets the first order, and that one is down when the old disks start.
+// Two stations of three get the first order. One of those goes back with the replica, and the other is down when the old disks start.
 func TestBothOrdersUnderOneSerialAreFoundWhenTheLastStationReturns(t *testing.T) {
 	long(t)
 	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Stations: 3, Replicas: 1}})
 	tr.awaitCopy(0)
 	old, err := tr.accord.Snapshot(tr.ctx(), launch.AllReplicas(0))
 	tr.must(err)
+	oldStation, err := tr.accord.Snapshot(tr.ctx(), launch.Station(1))
+	tr.must(err)
 	restarts := []func(){tr.kill(launch.Station(0))}
 	first := tr.granted(0, during("first", tr.hour(30), tr.shareJ()))
 	tr.awaitCopy(0)
 	restartLast := tr.kill(launch.Station(2))
 	restartNation := tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), old))
-	for _, restart := range append(restarts, tr.fault(tr.accord.Wipe(tr.ctx(), launch.Station(1))), restartNation) {
+	for _, restart := range append(restarts, tr.fault(tr.accord.Rollback(tr.ctx(), launch.Station(1), oldStation)), restartNation) {
 		restart()
 	}
 

@@ -83,8 +83,10 @@ func (p *poll) take(a answer, counts bool) {
 // hasQuorum wants a majority, since half of an even number could miss what was confirmed just before a station was removed.
 // One that has lost its disk doesn't count. But once all are heard, there is no more to learn.
 func (p *poll) hasQuorum() bool {
-	return 2*p.whole > p.counted || p.heard == p.counted || p.partners && 2*p.heard >= p.counted
+	return p.isWhole() || p.heard == p.counted || p.partners && 2*p.heard >= p.counted
 }
+
+func (p *poll) isWhole() bool { return 2*p.whole > p.counted }
 
 func newPoll(counted []*keeper) *poll {
 	return &poll{unheard: map[*keeper]bool{}, counted: len(counted), partners: len(counted) > 0 && counted[0].Role == wire.Replica}

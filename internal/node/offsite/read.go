@@ -71,17 +71,18 @@ func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
 		if over && done != said && c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_ReadFrom{ReadFrom: done}}) == nil {
 			said = done
 		}
-		if mandate, asked := c.Life(); mandate != 0 && asked != saidSealed && r.hasQuorum(mandate) &&
-			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}}) == nil {
+		mandate, asked := c.Life()
+		if sealed := r.sealedFor(mandate); mandate != 0 && asked != saidSealed && sealed.hasQuorum() &&
+			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}, Whole: sealed.isWhole()}) == nil {
 			saidSealed = asked
 		}
 	}
 }
 
-func (r *reading) hasQuorum(mandate uint32) bool {
+func (r *reading) sealedFor(mandate uint32) *poll {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.isQuorum(r.sealed[mandate])
+	return r.tally(r.sealed[mandate])
 }
 
 func (c *Copy) recover(ctx context.Context, steps ...*ledger.Recover) error {

@@ -33,7 +33,7 @@ type reread struct {
 // Reread compares the ledger with a quorum of the stations afresh, and reports whether that answered. If the ledger proved old, it has halted.
 func (c *Copy) Reread(ctx context.Context) bool {
 	q, all := &reread{whole: map[wire.Identity]bool{}, settled: make(chan struct{})}, &c.rereads
-	if c.isQuorum(q.whole) {
+	if c.tally(q.whole).hasQuorum() {
 		return true
 	}
 	all.locked(func() {
@@ -62,8 +62,8 @@ func (all *rereads) locked(do func()) {
 	do()
 }
 
-// isQuorum is hasQuorum for the present stations. heard says, of each keeper that has answered, whether it is whole.
-func (c *Copy) isQuorum(heard map[wire.Identity]bool) bool {
+// tally counts the present stations. heard says, of each keeper that has answered, whether it is whole.
+func (c *Copy) tally(heard map[wire.Identity]bool) *poll {
 	stations, _ := wire.Quorum(c.Endpoint.Charter(), c.changes.Nation)
 	p := &poll{counted: len(stations)}
 	for _, station := range stations {
@@ -71,7 +71,7 @@ func (c *Copy) isQuorum(heard map[wire.Identity]bool) bool {
 			p.take(answer{whole: whole}, true)
 		}
 	}
-	return p.hasQuorum()
+	return p
 }
 
 // ServeRereads calls the stations for Reread, until ctx ends.
@@ -124,7 +124,7 @@ func (c *Copy) rereadAt(ctx context.Context, k *keeper, client wire.KeeperClient
 		whole := newest.Whole() || c.neverCopied()
 		all.locked(func() {
 			for _, q := range asked {
-				if q.whole[k.Identity] = whole; all.waiting[q] && c.isQuorum(q.whole) {
+				if q.whole[k.Identity] = whole; all.waiting[q] && c.tally(q.whole).hasQuorum() {
 					delete(all.waiting, q)
 					close(q.settled)
 				}

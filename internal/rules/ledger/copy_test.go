@@ -4,16 +4,12 @@ import (
 	"fmt"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
 
 func TestTheCopyHasTheOrdersThatEndedUnderLedger40(t *testing.T) {
-	if knownbug.Open(t, 663, `the copy lacks the order that had ended`) {
-		return
-	}
 	w := newWorld(t)
 	w.submit(0, &ledger.Request{Id: "ended", NotBefore: w.now + hourS, DurationS: 1})
 	w.pass(0)
@@ -30,8 +26,11 @@ func TestTheCopyHasTheOrdersThatEndedUnderLedger40(t *testing.T) {
 	totals.Version = 40
 	disk.Set([]byte("T"), msg.Encode(totals))
 	ledger.Migrate(w.charter, 0, disk)
+	w.restore(0, disk)
+	w.tick(0)
+	elsewhere := w.copyOf(0)
 	w.restore(0, store.NewMemory())
-	w.readBack(0, new(kept).catchUp(0, disk))
+	w.readBack(0, elsewhere)
 	if w.findOrder(0, "open") == nil {
 		t.Fatal("the copy was not read")
 	}

@@ -54,6 +54,7 @@ const (
 	rosterPrefix         = 'Y' // nation: its whole RosterChain. Alone: the fleet's
 	recorderPrefix       = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix           = 'C' // nothing: CopyProgress
+	unprovenPrefix       = ',' // revision, position in the log of changes: Records that a restore has set aside
 	lifePrefix           = 'X' // nothing: LifeState
 	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
 	formerPrefix         = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them

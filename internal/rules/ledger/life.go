@@ -180,12 +180,12 @@ func (l *Ledger) recover(r *Recover, by string) error {
 			l.note(by, "life", "asked for the new life %016x", step.Ask)
 		}
 		if r.AcceptLoss && l.life.Sealed != l.life.Asked {
-			l.life.Sealed = l.life.Asked
+			l.life.Sealed, l.life.ReadWhole = l.life.Asked, false
 			l.note(by, "life", "let the new life %016x begin without a majority of the stations", l.life.Asked)
 		}
 	case *Recover_Sealed:
 		if step.Sealed == l.life.Asked {
-			l.life.Sealed = step.Sealed
+			l.life.Sealed, l.life.ReadWhole = step.Sealed, r.Whole
 		}
 	}
 	l.life.save(l.store)
@@ -299,7 +299,8 @@ func (l *Ledger) tendLife() {
 
 func (l *Ledger) beginLife(mandate uint32) {
 	life, t := l.life, l.totals
-	*life = LifeState{Displaced: life.Displaced}
+	l.settleUnproven()
+	*life = LifeState{Displaced: life.Displaced, UncopiedFrom: life.UncopiedFrom, UncopiedThrough: life.UncopiedThrough}
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
 	for _, serial := range l.queue.Keys() {

@@ -424,6 +424,7 @@ type Recover struct {
 	//	*Recover_Sealed
 	Step          isRecover_Step `protobuf_oneof:"step"`
 	AcceptLoss    bool           `protobuf:"varint,1321,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"` // with ask: an administrator's word that the life may begin without that majority
+	Whole         bool           `protobuf:"varint,1322,opt,name=whole,proto3" json:"whole,omitempty"`                             // with sealed: most of the stations had lost nothing, so all that was ever confirmed has been read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +518,13 @@ func (x *Recover) GetAcceptLoss() bool {
 	return false
 }
 
+func (x *Recover) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 type isRecover_Step interface {
 	isRecover_Step()
 }
@@ -561,11 +569,15 @@ type LifeState struct {
 	ReadFrom int32                  `protobuf:"varint,5,opt,name=read_from,json=readFrom,proto3" json:"read_from,omitempty"`
 	// By satellite: the first hour that nothing of a former life can reach. It is beyond all hours until the satellite has heard of this one.
 	FencedFromHour []int64 `protobuf:"varint,6,rep,packed,name=fenced_from_hour,json=fencedFromHour,proto3" json:"fenced_from_hour,omitempty"`
-	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"` // as in Recover: a station's index, or -1 less a partner's
-	Sealed         uint64  `protobuf:"fixed64,1320,opt,name=sealed,proto3" json:"sealed,omitempty"`        // as in Recover
-	Displaced      uint64  `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`    // how many spare numbers all its lives have given to orders whose serials were taken
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"`                // as in Recover: a station's index, or -1 less a partner's
+	Sealed         uint64  `protobuf:"fixed64,1320,opt,name=sealed,proto3" json:"sealed,omitempty"`                       // as in Recover
+	ReadWhole      bool    `protobuf:"varint,1321,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"` // as Recover.whole
+	// The ended orders with serials in this range may be from before the nation kept a copy, and have yet to be added to it.
+	UncopiedFrom    uint64 `protobuf:"varint,1322,opt,name=uncopied_from,json=uncopiedFrom,proto3" json:"uncopied_from,omitempty"`
+	UncopiedThrough uint64 `protobuf:"varint,1323,opt,name=uncopied_through,json=uncopiedThrough,proto3" json:"uncopied_through,omitempty"`
+	Displaced       uint64 `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"` // how many spare numbers all its lives have given to orders whose serials were taken
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LifeState) Reset() {
@@ -650,6 +662,27 @@ func (x *LifeState) GetDrained() []int32 {
 func (x *LifeState) GetSealed() uint64 {
 	if x != nil {
 		return x.Sealed
+	}
+	return 0
+}
+
+func (x *LifeState) GetReadWhole() bool {
+	if x != nil {
+		return x.ReadWhole
+	}
+	return false
+}
+
+func (x *LifeState) GetUncopiedFrom() uint64 {
+	if x != nil {
+		return x.UncopiedFrom
+	}
+	return 0
+}
+
+func (x *LifeState) GetUncopiedThrough() uint64 {
+	if x != nil {
+		return x.UncopiedThrough
 	}
 	return 0
 }
@@ -769,7 +802,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
 	"\x06unread\x18\x88\t \x01(\bR\x06unread\x12\x19\n" +
 	"\amissing\x18\x94\n" +
-	" \x03(\x05R\amissing\"\xd1\x01\n" +
+	" \x03(\x05R\amissing\"\xe8\x01\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
@@ -779,8 +812,10 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\x06H\x00R\x06sealed\x12 \n" +
 	"\vaccept_loss\x18\xa9\n" +
 	" \x01(\bR\n" +
-	"acceptLossB\x06\n" +
-	"\x04step\"\x87\x02\n" +
+	"acceptLoss\x12\x15\n" +
+	"\x05whole\x18\xaa\n" +
+	" \x01(\bR\x05wholeB\x06\n" +
+	"\x04step\"\xf9\x02\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -790,7 +825,14 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHour\x12\x18\n" +
 	"\adrained\x18\a \x03(\x11R\adrained\x12\x17\n" +
 	"\x06sealed\x18\xa8\n" +
-	" \x01(\x06R\x06sealed\x12\x1d\n" +
+	" \x01(\x06R\x06sealed\x12\x1e\n" +
+	"\n" +
+	"read_whole\x18\xa9\n" +
+	" \x01(\bR\treadWhole\x12$\n" +
+	"\runcopied_from\x18\xaa\n" +
+	" \x01(\x04R\funcopiedFrom\x12*\n" +
+	"\x10uncopied_through\x18\xab\n" +
+	" \x01(\x04R\x0funcopiedThrough\x12\x1d\n" +
 	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"N\n" +
 	"\n" +
 	"EndedWrite\x12\x0e\n" +

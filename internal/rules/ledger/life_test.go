@@ -55,7 +55,9 @@ func (w *world) readBack(n int, k *kept) {
 func (w *world) askForLife(n int, number uint64) *msg.Motion {
 	w.must(w.do(n, recovery(&ledger.Recover{Step: new(ledger.Recover_ReadFrom)})).Err)
 	w.must(w.do(n, recovery(&ledger.Recover{Step: &ledger.Recover_Ask{Ask: number}})).Err)
-	w.must(w.do(n, recovery(&ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: number}})).Err)
+	if w.nations[n].Life().Sealed != number { // unless a loss has been accepted
+		w.must(w.do(n, recovery(&ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: number}, Whole: true})).Err)
+	}
 	motion := w.motion(msg.Motion_GRANT, n)
 	motion.Key = lifeKey.Public().(ed25519.PublicKey)
 	motion.Life, w.nations[n].keys = number, [][]byte{motion.Key}

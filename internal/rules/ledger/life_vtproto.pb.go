@@ -546,6 +546,18 @@ func (m *Recover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Whole {
+		i--
+		if m.Whole {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.AcceptLoss {
 		i--
 		if m.AcceptLoss {
@@ -665,6 +677,32 @@ func (m *LifeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UncopiedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncopiedThrough))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.UncopiedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncopiedFrom))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.ReadWhole {
+		i--
+		if m.ReadWhole {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Sealed != 0 {
 		i -= 8
@@ -1013,6 +1051,9 @@ func (m *Recover) SizeVT() (n int) {
 	if m.AcceptLoss {
 		n += 3
 	}
+	if m.Whole {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1107,6 +1148,15 @@ func (m *LifeState) SizeVT() (n int) {
 	}
 	if m.Sealed != 0 {
 		n += 10
+	}
+	if m.ReadWhole {
+		n += 3
+	}
+	if m.UncopiedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncopiedFrom))
+	}
+	if m.UncopiedThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncopiedThrough))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2528,6 +2578,26 @@ func (m *Recover) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptLoss = bool(v != 0)
+		case 1322:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Whole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Whole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2849,6 +2919,64 @@ func (m *LifeState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sealed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadWhole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadWhole = bool(v != 0)
+		case 1322:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncopiedFrom", wireType)
+			}
+			m.UncopiedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncopiedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1323:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncopiedThrough", wireType)
+			}
+			m.UncopiedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncopiedThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,28 +1,46 @@
 package ledger_test
 
 import (
+	"math"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A restore applies a folder's whole log. A deposed leader's ends in a cancellation that no majority committed.
+// setAside undoes what nation 0 does meanwhile, and keeps its records as a restore keeps those of a log's last entries.
+func (w *world) setAside(meanwhile func()) {
+	proven := w.nations[0].store.Clone()
+	end, _ := ledger.ChangeLog(0).End(proven)
+	meanwhile()
+	unproven, _ := w.archive(0).Piece(0, end, math.MaxUint64, math.MaxInt)
+	ledger.SetAside(proven, unproven)
+	w.restore(0, proven)
+}
+
+// A deposed leader's log ends in a cancellation that no majority committed.
 func TestARestoreShowsNoCancellationThatWasNeverCommitted(t *testing.T) {
-	if knownbug.Open(t, 680, `an order that is on board shows as cancelled`) {
-		return
-	}
 	w := newWorld(t)
 	id := w.order(0, w.inHour(1, 1)).Request.Id
-	shared := w.nations[0].store.Clone()
-	w.do(0, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: id}})
+	w.setAside(func() { w.do(0, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: id}}) })
 	folder := w.nations[0].store.Clone()
-	w.restore(0, shared)
 	w.pass(0)
 	kept := w.copyOf(0)
 	w.restoreMarked(0, folder)
-	if w.readBack(0, kept); w.findOrder(0, id).State == msg.State_CANCELLED {
-		t.Error("an order that is on board shows as cancelled")
+	for _, step := range []func(){func() { w.readBack(0, kept) }, func() { w.newLife(0) }} {
+		if step(); w.findOrder(0, id).State == msg.State_CANCELLED {
+			t.Error("an order that is on board shows as cancelled")
+		}
+	}
+}
+
+func TestALifeThatCannotReadTheWholeCopyTakesTheLastOrdersOfItsFolder(t *testing.T) {
+	w := newWorld(t)
+	var last *ledger.Order
+	w.setAside(func() { last = w.order(0, w.inHour(1, 1)) })
+	w.restoreMarked(0, w.nations[0].store)
+	w.must(w.do(0, recovery(&ledger.Recover{Step: &ledger.Recover_Ask{Ask: lifeNumber}, AcceptLoss: true})).Err)
+	if w.newLife(0); w.findOrder(0, last.Request.Id).GetStart() != last.Start {
+		t.Error("the order is gone")
 	}
 }

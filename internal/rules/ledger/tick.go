@@ -37,6 +37,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	l.totals.Backlogged = t.Backlogged
 	l.copier.noteProgress(l.store, t.Copy)
 	l.tendLife()
+	l.recopyEnded()
 	l.showVoice()
 	if t.Surveyed {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {

@@ -15,7 +15,7 @@ import (
 // in one entry of the log and before Load, so the ledger that they get has only its charter, self, totals and store.
 var migrations = map[uint32][]func(l *Ledger){
 	41: {doubtLaunches, beginCopy},
-	43: {dropPhantoms, copySettings},
+	43: {dropPhantoms, copySettings, planRecopy},
 }
 
 const upgradePrefix = 'z' // "stage": Stage; "checksum": the last Checksum; nation: the wire version that it reads

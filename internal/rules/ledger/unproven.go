@@ -1,0 +1,27 @@
+package ledger
+
+// The last entries in a replica's log may never have been committed, and no disk says which were. A restore from such a folder
+// therefore applies only those that the leader had reported to be at most stations, and sets the records of the others aside.
+// Any of those that was confirmed is in the copy too. So a new life takes them only if it can't read the whole copy.
+
+import (
+	"slices"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// SetAside saves the records of such entries.
+func SetAside(s store.Store, unproven *Records) {
+	s.Set(key(unprovenPrefix, unproven.Revision), msg.Encode(unproven))
+}
+
+// settleUnproven is the last step before a life begins.
+func (l *Ledger) settleUnproven() {
+	if !l.life.ReadWhole {
+		for _, piece := range slices.Collect(records[Records](scan(l.store, unprovenPrefix))) {
+			l.takeRecords(piece)
+		}
+	}
+	l.store.DeleteRange(key(unprovenPrefix), key(unprovenPrefix+1))
+}
