@@ -14,14 +14,10 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [60](bug-60-checks-that-excuse.md) | The auditor and the simulator excused real violations |
 | [107](bug-107-strangers-handshakes.md) | Nothing bounds the processor time of strangers' handshakes |
 | [129](bug-129-deeds-that-nobody-signs.md) | A gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever |
-| [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
 | [201](bug-201-a-change-of-key-undoes-a-reinstatement.md) | A change of key undid a reinstatement that was open beside it |
 | [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
-| [284](bug-284-two-branches.md) | A rollback that a start did not notice |
-| [303](bug-303-a-rollback-past-a-delivered-loan.md) | A lender that is rolled back past a delivered loan grants its seconds again |
 | [370](bug-370-asks-behind-a-backlog.md) | A returning nation's asks go unanswered |
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
-| [502](bug-502-the-last-second.md) | A nation answers before its stations have the answer |
 | [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
 | [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
@@ -47,8 +43,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
 | [653](bug-653-relist-in-an-old-file.md) | `relist` in an old file, and a new charter key, undo confirmed changes |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
-| [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
-| [680](bug-680-a-restore-keeps-what-never-committed.md) | A restore from a deposed leader's folder kept writes that were never committed |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
 
@@ -69,6 +63,9 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
+| [284](bug-284-two-branches.md) | A rollback that a start did not notice |
+| [303](bug-303-a-rollback-past-a-delivered-loan.md) | A lender that is rolled back past a delivered loan grants its seconds again |
 | [375](bug-375-elections-that-feed-themselves.md) | Each election caused the next |
 | [380](bug-380-a-deed-that-only-a-third-nation-has.md) | A deed counted at a third nation, and stayed pending at its giver |
 | [381](bug-381-a-late-timetable-in-the-simulator.md) | The simulator gave a station a timetable that had been replanned |
@@ -77,6 +74,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [420](bug-420-one-token-filled-the-waitlist.md) | One token's flood could fill the waitlist for all |
 | [421](bug-421-a-ruling-took-no-room.md) | The auditor gave a ruling no room on the uplink |
 | [501](bug-501-a-killed-ledger-opens-in-no-release.md) | A ledger that was killed opened in no later release |
+| [502](bug-502-the-last-second.md) | A nation answers before its stations have the answer |
 | [503](bug-503-a-restore-skips-the-log.md) | A restore from a folder dropped writes that were in its log |
 | [504](bug-504-a-new-life-lost-the-policy.md) | A new life lost the policy, and then deleted orders |
 | [506](bug-506-a-keeper-confirmed-what-it-lacked.md) | A keeper confirmed what it had not flushed, and took a read error for the end |
@@ -150,6 +148,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [659](bug-659-a-closure-while-ahead.md) | A `close` while the time is ahead erases earlier blackouts |
 | [661](bug-661-a-call-outlived-its-node.md) | A call to a partner outlived its node |
 | [662](bug-662-a-large-share-ran-out-of-room.md) | A nation with a large share ran out of room for deeds |
+| [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
+| [680](bug-680-a-restore-keeps-what-never-committed.md) | A restore from a deposed leader's folder kept writes that were never committed |
 | [681](bug-681-the-migration-kept-records-of-doubles.md) | The first migration for bug 651 left deeds, blackouts and ended orders |
 | [682](bug-682-an-old-backup-outranked-the-copy.md) | A second life's backup of ledger 42 outranked the copy |
 | [684](bug-684-a-late-policy-undoes-the-new-lifes.md) | A policy that was read late undid what the new life had set |

@@ -42,3 +42,6 @@ Until the next message from outside, every replica has the same state and the sa
 That would put a round trip on grants that take 3 ms, and stop them while the nation's own stations are down. Asking in parallel helps only if the answer beats the commit. Asking more often narrows the gap to a round trip, and never closes it.
 
 So it is a limit. `TestAThawWithNoSignCostsOnlyTheOrdersOfAQuarterSecondWhichEndTruly` holds its bound and the ending, on whole replicas in virtual time.
+
+## How the rest was fixed
+All of the above assumed that no answer may wait for a station. [Now each does](bug-502-the-last-second.md), and `TestTheFirstOrderAfterAThawGetsNoWindowThatHasPassed` passes.

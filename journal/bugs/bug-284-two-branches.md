@@ -36,3 +36,6 @@ Only making each grant wait for a majority of the stations would tell the two ap
 That argument doesn't cover [a deed that was delivered and not yet published](../earmarks-review.md#a-lender-that-is-rolled-back-misses-a-trace-within-its-reach). Its borrower is within reach, and no start looked for it. That was [bug 303](bug-303-a-rollback-past-a-delivered-loan.md).
 
 We did not make 404 wait for the partners' copies too. They are ahead of every station only if all were down, and a partner can be gone for good, where a station can be removed.
+
+## How the rest was fixed
+All of the above assumed that no answer may wait for a station. [Now each does](bug-502-the-last-second.md), and `TestDisksThatGoBackPastTheLastOrderDoNotGrantItsWindowAgain` passes.

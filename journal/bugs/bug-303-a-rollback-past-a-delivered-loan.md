@@ -27,3 +27,6 @@ The node also dropped every fetched deed whose id its book had, and so its own p
 
 ## Tests
 `TestALenderThatIsRolledBackGrantsNoSecondsThatItsBorrowerSaysItHas` was expected to fail, and now passes unchanged. `traces_test.go` in `ledger` has the liar, the new life and the reused number. That in `node` has both ways on real replicas, in virtual time.
+
+## How the rest was fixed
+All of the above assumed that no answer may wait for a station. [Now each does](bug-502-the-last-second.md), and `TestALenderThatGoesBackPastItsLastLoanHaltsEvenInACut` passes.

@@ -1,43 +1,45 @@
-# Bug 502: a nation answers before its stations have the answer
+# Bug 502: a nation answered before its stations had the answer
 
-**It is open.** Models that checked the promises and tested recovery found it. What is left of [bug 284](bug-284-two-branches.md) and [bug 303](bug-303-a-rollback-past-a-delivered-loan.md) has the same cause.
+Models that checked the promises and tested recovery found it. What was left of [bug 284](bug-284-two-branches.md), [bug 303](bug-303-a-rollback-past-a-delivered-loan.md) and [bug 173](bug-173-windows-in-the-past-after-a-thaw.md) had the same cause.
 
-## How it shows
-A write is answered once most replicas have it. The copy leaves twice a second. If most disks are lost or go back in between:
+## How it showed
+A write was answered once most replicas had it, and the copy left twice a second. If most disks were lost or went back in between:
 
-| what happens | expected to fail |
+| what happened | test |
 |---|---|
-| An acknowledged order is gone. On real processes, 5 of 60 were. | `TestTheLastOrderOutlivesTheLossOfEveryDisk` |
-| Sent again, it is refused with `ran: no`. In one run the first had run. | `TestALostOrderThatIsSentAgainIsNotSaidNeverToHaveRun` |
-| An order that had ended is open again. That was seen for an executed one; the test cancels. | `TestAnOrderThatHasEndedIsNotOpenAgainInANewLife` |
-| The rollback is not noticed, and the window is granted twice. | `TestDisksThatGoBackPastTheLastOrderDoNotGrantItsWindowAgain` |
-| A lender in a cut doesn't notice that it has lost a loan. | `TestALenderThatGoesBackPastItsLastLoanHaltsEvenInACut` |
+| An acknowledged order was gone. On real processes, 5 of 60 were. | `TestTheLastOrderOutlivesTheLossOfEveryDisk` |
+| Sent again, it was refused with `ran: no`. In one run the first had run. | `TestALostOrderThatIsSentAgainIsNotSaidNeverToHaveRun` |
+| An order that had ended was open again. | `TestAnOrderThatHasEndedIsNotOpenAgainInANewLife` |
+| The rollback was not noticed, and the window was granted twice. | `TestDisksThatGoBackPastTheLastOrderDoNotGrantItsWindowAgain` |
+| A lender in a cut didn't notice that it had lost a loan. | `TestALenderThatGoesBackPastItsLastLoanHaltsEvenInACut` |
 
-## What has been done
-No fix has been tried. Two things that it rests on are in place: [a keeper confirms only what it has flushed](bug-506-a-keeper-confirmed-what-it-lacked.md), and [the copy has every setting](bug-504-a-new-life-lost-the-policy.md).
+## The fix
+A position in the log of changes is **safe** once a majority of the nation's stations has flushed it. Nothing that rests on a later one leaves the nation (`node/safe.go`). The wait comes after Raft, so the ledger's rules don't depend on it.
 
-## The design, not yet modelled or measured
-Call a position in the log of changes **safe** once a majority of the counted keepers has flushed it. `Copy.Progress` works that out already. Nothing may leave the nation that rests on an entry beyond the safe position.
+`spec/quorum.pml` was written first. It decided these rules, and fails without each:
 
-1. **Send at once.** A commit wakes the senders. Each station has one piece in flight, and its next piece has all that came meanwhile. Partners stay on the beat. A slow minority costs nothing.
-2. **Wait after Raft, in two places.** A proposal returns, and a barrier ends, once the log's end at that moment is safe. The barrier matters as much: a read or a retry would otherwise show a grant that is not safe. A read must wait for the position of the snapshot that it uses.
-   Followers learn the safe position and its hash from the leader, outside the log. The ledger's rules don't change.
-3. **Hold what is pushed** likewise: watches, segments, confirmations of receipts, heads of the two public logs, promises, pleas, countersignatures, earmarks' yeses and votes. A segment that left early is how a lost order ran.
-4. **Every confirmed change moves the log.** Rosters and settings of the time don't yet. `on_board` needs none, since a new life takes every open order for sealed.
-5. **Read a quorum.** A start already hears half of the stations, which meets every majority. A replica that thaws must do so again. A new life must not begin until half are read to the end without a gap; today it goes on after 2 s with none. A missing id is then 404 again, and a list is whole.
-6. **Ask the time too.** A station's answer to a piece has its uptime, as its heartbeats do. Every grant then meets a sign of a freeze before it is answered, which ends [bug 173](bug-173-windows-in-the-past-after-a-thaw.md) (`TestTheFirstOrderAfterAThawGetsNoWindowThatHasPassed`).
-7. **Without a quorum,** turn writes away with 503 before they are proposed, and say which stations are missing. One that was committed gets an answer that says its outcome is unknown, and its retry settles that.
+| rule | why | test in `node/offsite` |
+|---|---|---|
+| A reading needs a majority too. | Half of an even number meets every majority of the same stations, but not one from before a removal. | `TestAStartWaitsForHalfOfItsStations` |
+| A station that has lost its disk counts in no reading until it is refilled to the end, by a ledger that has itself read a majority. | Otherwise an old ledger fills it, and then takes its word. The station keeps that mark on its disk. | `TestAStationThatLostItsDiskVouchesForNoStart`, `TestARefilledStationCountsAgain` |
+| Stations change one at a time, each change once a majority has caught up. | Two such majorities always meet, so no joint quorum is needed. | `TestAStationThatIsUpIsSparedOnlyOnceMostHaveCaughtUp` |
+| A new life seals a majority, reads it to the end, and only then begins. | An old site could confirm an order between a reading and a later seal. A life used to begin after 2 s with none read. | `TestANewLifeWaitsForAMajorityThatHasKeptItsDisks` |
+| Every head of the copy names its life. | A new life sends again the history that it shares with the old site, and those heads would have let that site go on. | `TestAnOldSiteFindsEveryStationSealedFromBeforeTheLifeBegins` |
+| A 404, or a list that is called complete, needs a fresh reading. | A snapshot of running machines remembers an old one. A write needs none, since a station takes only a piece that follows its newest. | `TestARereadShowsThatARunningLedgerHasGoneBack` |
 
-### What the model must decide
-- **A station with an empty or old disk** breaks the overlap of two quorums. An empty one must not count in a reading until a leader has refilled it. An old one can't know that it is old. Bearing f of those at the moment of the loss takes write and read quorums that overlap in f + 1, so a start should go on hearing all within reach.
-- **Changing the stations** needs majorities of both the old and the new set until the new has caught up. Removing a dead majority is then the operator's word that nothing is lost.
-- **An old site** must confirm nothing once the new life has read. So seal half of the stations first, and read them afterwards. Today the new life's first piece seals a station, after the reading.
-- **Two stations** make a majority of two, so one dead station would stop all grants. Writing to one and reading both moves that cost to the start. A nation with no station would wait for partners, and so stop in a cut. It must go on as today, and keeps this bug.
-- **Refilling** sends only the last week, so an order can outlive the pieces that hold it.
+The seal is an ordinary piece, so the last release's stations take it. It comes after the vote, so that a rehearsed restore stops no running site, and newer disks can still be put back.
+Once every station is heard there is no more to learn, so that counts as a quorum even if most were empty. A ledger that was never copied counts empty stations, or no nation could be founded with one down.
 
-### Expected cost
-One round trip to the median station, and its fsync, on each write. A loan pays that at the lender, at the witnesses and at the borrower. A nation that is cut off from most of its own stations confirms nothing.
+Pieces are now smaller and more. So a keeper holds 1 GiB, where it held 256 MiB, and a recovery commits many pieces at once.
 
-### Rejected
+## What no majority bears
+- A station whose disk goes back at the same time as all the replicas' can't know that. The model fails then, unless every station is heard. So a start still waits for all within reach.
+- Removing a dead station, adding stations while most are down, and `boreal recover --accept-loss` are the operator's word.
+- A nation with no station waits for nobody, since waiting for partners would stop it in a cut.
+
+A snapshot of running machines can also show an order's earlier state, until its leader next calls a station. That is within 3 s. Closing that would put a round trip on every read.
+
+## Rejected
 - *Sending sooner, without waiting,* only narrows the gap.
 - *Stations as Raft voters* would hold the whole log, partners' deeds too, and a majority of voters could still be all replicas.
+- *Writing to one of two stations, and reading both,* would bear one dead station. But two sites could then each confirm at their own.

@@ -20,6 +20,14 @@ To delete a confirmed order is worse than to keep an unanswered write, so the fi
 
 Letting the copy's record outrank the log's won't do either. The copy's last record of an order is the same whether its cancellation was overwritten, or committed and not yet copied.
 
-## Still open
-Once no write is answered before the stations have it ([bug 502](bug-502-the-last-second.md)), the copy alone can say what was confirmed.
-`TestARestoreShowsNoCancellationThatWasNeverCommitted` is expected to fail.
+## The fix
+No write is now answered before the stations have it ([bug 502](bug-502-the-last-second.md)), so the copy alone says what was confirmed. Nothing need be undone.
+
+Each of the leader's ticks says how far most stations are, and they are sent only what is committed. A restore tries the whole log once to find the furthest such word, and applies the entries up to there.
+It sets the records of the rest aside. A new life drops those if it has read a majority of the stations whole, and otherwise takes them, so a folder that outlives its stations loses no order.
+
+All of a lone replica's log is committed, and is applied. So is that of ledger 42 or earlier, or of a nation with no station, which confirmed what the copy may lack. From a deposed leader, those still bring its unanswered writes.
+
+**Cost.** A restore applies the log's end twice. It lacks the deeds and audit lines of about the last tenth of a second, as a backup lacks later ones.
+
+**Tests.** `TestARestoreAppliesOnlyWhatTheCopyCannotSpeakFor`, `TestARestoreShowsNoCancellationThatWasNeverCommitted` and `TestALifeThatCannotReadTheWholeCopyTakesTheLastOrdersOfItsFolder`.
