@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// CopyRoomBytes is how much of one nation's copy a keeper holds.
+	// CopyRoomBytes is how much of one nation's copy a station holds. A partner's pieces are fewer and pack better, so it holds a quarter of that.
 	CopyRoomBytes = 1 << 30
 	// copyBytesS is how much one nation may have a keeper write and read in a second.
 	copyBytesS = 8 << 20
@@ -101,7 +101,11 @@ func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.spool == nil { // stations may share a data folder
-		s.spool, err = spool.Open(filepath.Join(k.dir, fmt.Sprintf("nation-%d-at-%d", caller.Nation, self.Index)), CopyRoomBytes)
+		roomBytes := CopyRoomBytes
+		if self.Role != Station {
+			roomBytes /= 4
+		}
+		s.spool, err = spool.Open(filepath.Join(k.dir, fmt.Sprintf("nation-%d-at-%d", caller.Nation, self.Index)), roomBytes)
 	}
 	if err == nil {
 		err = use(s.spool)

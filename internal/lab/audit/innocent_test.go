@@ -144,7 +144,8 @@ var innocent = map[string]func(*scene){
 		retraces(sc, 24*sec)
 		sc.own(9000, 40*sec)
 	},
-	"a nation that lost its ledger lost orders, and granted for a moment": func(sc *scene) {
+	"a nation that lost its ledger and a station's disk lost orders, and granted for a moment": func(sc *scene) {
+		sc.fault(record.Fault{Do: record.Wipe, Stations: []int{0}, From: 20 * sec, To: 22 * sec})
 		lostLedger(sc)
 		sc.own(9000, 10*sec).vanishes()
 		sc.own(9000, 24*sec)
