@@ -47,7 +47,7 @@ func TestOrdersThatAreSavedAreAnsweredWithoutASearch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.Nations[0].Replicas[0].Address, c.Stations[0].Address = "127.0.0.1:1", "127.0.0.1:1"
+	c.Nations[0].Replicas[0].Address = "127.0.0.1:1"
 	if err := keys.SignAll(c); err != nil {
 		t.Fatal(err)
 	}
@@ -62,7 +62,6 @@ func TestOrdersThatAreSavedAreAnsweredWithoutASearch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.copy.TakeWord(true) // it has no station to ask
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = n.Run(t.Context()) })

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,6 +27,8 @@ type freezable struct {
 	*testing.T
 	world *clock.Clock // the stations'
 	nodes []*Node
+	// stopStation[i] ends station i, and returns what starts it again.
+	stopStation [3]func() (start func())
 }
 
 func withFreezableNation(t *testing.T, test func(*freezable)) {
@@ -44,11 +47,18 @@ func withFreezableNation(t *testing.T, test func(*freezable)) {
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 		for i, dir := range dirs {
-			s, err := station.Open(station.Config{Charter: c, Station: i, Key: keys.Stations[i], Clock: f.world, DataDir: stationsDir, Network: network})
-			must(err)
-			listener, err := s.Listen("")
-			must(err)
-			running.Go(func() { _ = s.Run(t.Context(), listener) })
+			var start func()
+			start = func() {
+				s, err := station.Open(station.Config{Charter: c, Station: i, Key: keys.Stations[i], Clock: f.world, DataDir: stationsDir, Network: network})
+				must(err)
+				listener, err := s.Listen("")
+				must(err)
+				ctx, cancel := context.WithCancel(t.Context())
+				ended := make(chan struct{})
+				running.Go(func() { _ = s.Run(ctx, listener); close(ended) })
+				f.stopStation[i] = func() func() { cancel(); <-ended; return start }
+			}
+			start()
 			must(replica.Found(dir))
 			n, err := Open(Config{
 				Charter: c, Replica: i, Key: keys.Replicas[0][i], NationKey: keys.Nations[0], Dir: dir,
@@ -94,35 +104,36 @@ func (f *freezable) order(n *Node, id string) (*ledger.Order, error) {
 	return n.Submit(f.Context(), &ledger.Request{Id: id, DurationS: 5, NotBefore: n.charter.Start.Add(30 * time.Hour).Unix()}, "")
 }
 
-// A limit: with no sign of the freeze, the nation is in the very state of one that had no fault.
-func TestAThawWithNoSignCostsOnlyTheOrdersOfAQuarterSecondWhichEndTruly(t *testing.T) {
-	withFreezableNation(t, func(f *freezable) {
-		time.Sleep(7 * time.Millisecond)
-		f.freeze()
-		thawed, n := time.Now(), f.nodes[0]
-		var passed []*ledger.Order
-		for i := 0; time.Since(thawed) < time.Second; i++ {
-			sentAfter := time.Since(thawed)
-			if o, err := f.order(n, fmt.Sprint(i)); err == nil && o.State == msg.State_ACCEPTED && o.Start < f.world.Now() {
-				if passed = append(passed, o); sentAfter > compareEvery {
-					t.Errorf("%v after the thaw, an order got a window that had passed", sentAfter)
+// The only sign of the freeze is in the stations' answers to the order's own piece of the copy.
+func TestAThawWithNoOtherSignGrantsNoWindowThatHasPassed(t *testing.T) {
+	for asked := range 3 {
+		t.Run(fmt.Sprint(asked), func(t *testing.T) {
+			withFreezableNation(t, func(f *freezable) {
+				time.Sleep(7 * time.Millisecond)
+				f.freeze()
+				thawed, n := time.Now(), f.nodes[asked]
+				var withheld []string
+				for i := 0; time.Since(thawed) < time.Second; i++ {
+					sentAfter := time.Since(thawed)
+					if o, err := f.order(n, fmt.Sprint(i)); errors.Is(err, errWindowPassed) {
+						withheld = append(withheld, fmt.Sprint(i))
+					} else if err == nil && o.State == msg.State_ACCEPTED && o.Start < f.world.Now() {
+						t.Errorf("%v after the thaw, replica %d granted a window that had passed", sentAfter, asked)
+					}
+					time.Sleep(20 * time.Millisecond)
 				}
-			}
-			time.Sleep(20 * time.Millisecond)
-		}
-		if len(passed) == 0 {
-			t.Error("no order got a window that had passed, so the limit is gone or the test is wrong")
-		}
-		for i, granted := range passed {
-			if i > 0 && granted.Start < passed[i-1].Start+5 {
-				t.Errorf("order %d overlaps the one before", i)
-			}
-			o, err := f.order(n, granted.Request.Id)
-			if err != nil || o.State != msg.State_EXPIRED || o.Reason != msg.Reason_MISSED || msg.Ran(o.State, o.Reason.Doubt()) != "no" {
-				t.Errorf("a second after the thaw, order %d is %v (%v)", i, o, err)
-			}
-		}
-	})
+				if len(withheld) != 1 {
+					t.Errorf("replica %d withheld the answers to %v, not only to the first order", asked, withheld)
+				}
+				for _, id := range withheld {
+					o, err := f.order(n, id)
+					if err != nil || o.State != msg.State_EXPIRED || o.Reason != msg.Reason_MISSED || msg.Ran(o.State, o.Reason.Doubt()) != "no" {
+						t.Errorf("a second after the thaw, order %s is %v (%v)", id, o, err)
+					}
+				}
+			})
+		})
+	}
 }
 
 // The replica that takes the order knows nothing as it dates the batch.

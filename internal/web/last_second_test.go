@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-// Each of these tests stops a nation as soon as it has answered a desk. Its stations stay up.
+// Most of these tests stop a nation as soon as it has answered a desk. Its stations stay up.
 
 // lastAnswer sends a request just after the copy has gone out.
 func (k *keptNation) lastAnswer(status int, target, body string) (o client.Order) {
@@ -100,6 +101,35 @@ func TestDisksThatGoBackPastTheLastOrderDoNotGrantItsWindowAgain(t *testing.T) {
 		k.startOn(old)
 		if second := k.answer("POST", "/v1/orders", k.farOrder("b")); second.Window != nil && second.Window.Start.Equal(first.Window.Start) {
 			k.Errorf("two acknowledged orders start at %v", first.Window.Start)
+		}
+	})
+}
+
+func TestWithoutMostStationsNoReadShowsWhatTheyLackAndOneCanBeRemoved(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, stopStation, _ := k.startStation(0), k.startStation(1), k.found()
+		unavailable := func(why string, requests ...string) {
+			for _, request := range requests {
+				parts := append(strings.SplitN(request, " ", 3), "")
+				if said := k.expect(http.StatusServiceUnavailable, parts[0], parts[1], parts[2]); !strings.Contains(said, why) {
+					k.Errorf("%s got %s, which doesn't say %q", request, said, why)
+				}
+			}
+		}
+		stopStation()
+		unavailable("outcome is unknown", "POST /v1/orders "+k.farOrder("a"))
+		time.Sleep(time.Second)
+		unavailable("stations [1] are missing", "GET /readyz", "GET /v1/orders/a", "GET /v1/orders", "GET /v1/watch?id=a", "GET /v1/audit", "GET "+stapiPath+"/orders/a")
+		unavailable("takes no writes", "POST /v1/orders "+k.farOrder("b"), "POST /v1/orders/a/cancel", `PUT /v1/policy {"reserve_percent":5}`)
+		if status := k.expect(http.StatusOK, "GET", "/v1/status", ""); !strings.Contains(status, `"missing":[1]`) {
+			k.Error("the status is", status)
+		}
+		k.expect(http.StatusOK, "DELETE", "/v1/roster/stations/1", "")
+		time.Sleep(time.Second)
+		k.expect(http.StatusOK, "GET", "/readyz", "")
+		k.expect(http.StatusNotFound, "GET", "/v1/orders/b", "")
+		if o := k.answer("GET", "/v1/orders/a", ""); o.Window == nil || o.State == client.Cancelled {
+			k.Errorf("the order is %+v", o)
 		}
 	})
 }

@@ -149,7 +149,7 @@ func TestALateCopyOfAnyWriteChangesNothing(t *testing.T) {
 	}
 	for _, c := range cases {
 		t.Run(c.operation, func(t *testing.T) {
-			d := startLoneNation(t, size, 0)
+			d := startLoneNation(t, size, 0, 1, 2, 3) // a quorum, even beside a station that is moved to where nobody listens
 			sendAll := func(name string, requests []string) {
 				for i, request := range requests {
 					if w := d.sendWrite(t, fmt.Sprint(name, i), request); w.Code >= 300 {

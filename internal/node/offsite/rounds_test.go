@@ -1,0 +1,73 @@
+package offsite
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
+)
+
+// confirm saves an order and waits at the gate. It returns the stations that have the order a moment later.
+func (r *rig) confirm(c *Copy) (holders []int, took time.Duration, err error) {
+	hold, began := c.Gate.Hold(), time.Now()
+	r.save(1)
+	var end Mark
+	r.locked(func() { end.Position, end.Hash = c.changes.End(r.disk) })
+	c.Gate.Note(end, false, false)
+	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
+	defer cancel()
+	err = hold.Await(ctx)
+	took = time.Since(began)
+	r.pass(time.Millisecond)
+	for _, k := range c.keepers().all {
+		if k.position.Load() == end.Position {
+			holders = append(holders, k.Index)
+		}
+	}
+	return holders, took, err
+}
+
+func TestARoundGoesToAQuorumAndToTheOthersOnlyIfThatIsLate(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c, stop := r.start(store.NewMemory())
+		defer stop()
+		r.save(1)
+		r.pass(clock.UntilBeat(sendEvery, 0) + time.Second + time.Millisecond)
+		expect := func(when string, most time.Duration) []int {
+			holders, took, err := r.confirm(c)
+			if err != nil || len(holders) != 2 || took > most {
+				r.Fatalf("%s, stations %v have the order, after %v (%v)", when, holders, took, err)
+			}
+			return holders
+		}
+		first := expect("with all up", 0)[0]
+		r.stops[first]()
+		expect("as one of the quorum fails", leastPatience)
+		second := expect("after that", 0)[0]
+		if r.pass(time.Minute); len(c.Progress().Missing) > 0 {
+			r.Error("a minority counts as missing")
+		}
+		r.stops[second]()
+		_, _, err := r.confirm(c)
+		if missing := c.Progress().Missing; err == nil || !slices.Equal(missing, []int32{int32(min(first, second)), int32(max(first, second))}) {
+			r.Errorf("with one station of three the wait ends in %v, and stations %v are missing", err, missing)
+		}
+	})
+}
+
+func TestWhatWasReadBeforeAHaltOrASnapshotNeverPasses(t *testing.T) {
+	for name, overtake := range map[string]func(*Gate){"halt": func(g *Gate) { g.Note(Mark{Position: 2}, true, false) }, "snapshot": (*Gate).Forget} {
+		gate := new(Gate)
+		hold := gate.Hold()
+		gate.Note(Mark{Position: 1}, false, false)
+		overtake(gate)
+		hold.Raise(2)
+		if err := hold.Await(t.Context()); !errors.Is(err, ErrOvertaken) || gate.Safe() != 0 {
+			t.Errorf("after a %s the wait ends in %v, and the log is safe up to %d", name, err, gate.Safe())
+		}
+	}
+}
