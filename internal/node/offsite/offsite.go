@@ -47,9 +47,11 @@ type Config struct {
 	Halted func() bool
 	// Wants reports whether a keeper, by the ledger's number for it, may hold orders that the ledger lacks.
 	Wants func(keeper int32) bool
+	// Life returns the mandate of the ledger's life. If it is halted, that is of the life that it has been voted, if any, with the number that it asked for.
+	Life func() (mandate uint32, asked uint64)
 	// Barrier and Commit go through Raft, and don't wait for Check.
 	Barrier func(context.Context) error
-	Commit  func(context.Context, *ledger.Command) error
+	Commit  func(context.Context, ...*ledger.Command) error
 	// ShowDeeds has the ledger halt if it has lost one of some deeds, which may be hostile.
 	ShowDeeds func(context.Context, []*msg.Signed) error
 	// Gate is opened as far as a quorum of the stations has the log.
@@ -68,6 +70,9 @@ type Copy struct {
 	checked                 chan struct{}
 	endWait                 func() // closes checked
 	heardEnough, heardEvery atomic.Bool
+	// founding says that the ledger had never been copied when this replica started. A station that is empty has then lost nothing.
+	founding atomic.Bool
+	rereads  rereads
 
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter
@@ -93,8 +98,6 @@ type keeper struct {
 	slow atomic.Bool
 	// awaitedSince is when it was first called since it last took the copy, or nil.
 	awaitedSince atomic.Pointer[time.Time]
-	// tookOurs says that it has taken a piece from this ledger since any halt. A former life can then add no more.
-	tookOurs atomic.Bool
 }
 
 // number is how the ledger names a keeper.
@@ -161,7 +164,8 @@ func askNewest(ctx context.Context, client wire.KeeperClient, starting bool, opt
 func (c *Copy) judge(head *msg.Signed) (position uint64, lost, ok bool) {
 	c.View(func(r store.Reader) {
 		position, ok = c.changes.Reached(r, c.Charter, head), true
-		for _, kind := range []msg.Log{msg.Log_CHANGES, msg.Log_AUTHORITY, msg.Log_CLAIMS} {
+		lost = ledger.Archive{Reader: r}.LacksChanges(c.Charter, c.changes.Nation, head, c.Voice())
+		for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
 			lost = lost || chain.Log{Nation: c.changes.Nation, Kind: kind}.Lost(r, c.Charter, head, c.Voice()...)
 		}
 	})

@@ -38,9 +38,6 @@ func (c *Copy) Lead(ctx context.Context) {
 	for ctx.Err() == nil {
 		phase, end := context.WithCancel(ctx)
 		halted, keepers := c.Halted(), c.keepers()
-		for _, k := range keepers.all {
-			k.tookOurs.Store(false)
-		}
 		var work sync.WaitGroup
 		work.Go(func() { c.readBack(phase, keepers.all) })
 		for halted && clock.Pause(ctx, backlogEvery) && c.keepers() == keepers {
@@ -99,6 +96,7 @@ func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 			senders.Go(func() { c.visit(k, supply) })
 		}
 	}
+	senders.Go(func() { persist(ctx, s.open) })
 	s.hurry(ctx)
 }
 
@@ -136,7 +134,7 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 		calledAt = time.Now()
 		k.awaitedSince.CompareAndSwap(nil, new(calledAt))
 		call, cancel := context.WithTimeout(ctx, pieceWithin)
-		newest, err := client.Keep(call, &wire.KeepRequest{Piece: next.Piece, Follows: head.GetSignature()})
+		newest, err := client.Keep(call, &wire.KeepRequest{Piece: next.Piece, Follows: head.GetSignature(), Partial: next.full || !c.HeardEnough()})
 		cancel()
 		if k.diskFails.Store(status.Code(err) == codes.DataLoss); err != nil {
 			return err
@@ -149,9 +147,7 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 		}
 		k.awaitedSince.Store(nil)
 		s.hearClock(k, newest)
-		if s.flushed(k, position); next.Piece != nil {
-			k.tookOurs.Store(true)
-		}
+		s.flushed(k, position)
 		took := time.Since(calledAt)
 		if pause = clock.UntilBeat(sendEvery, 0); next.full {
 			pause = backlogEvery
@@ -215,7 +211,7 @@ func (p *pieceCache) after(position uint64, roomBytes int) madePiece {
 			return made
 		}
 	}
-	made := madePiece{after: position, roomBytes: roomBytes}
+	made := madePiece{after: position, roomBytes: roomBytes, full: position < p.end}
 	if position >= p.end {
 		return made
 	}
