@@ -33,7 +33,7 @@ const settle = 15 * time.Second
 
 // Measure plays one return, and prints what it took.
 func Measure(ctx context.Context, config Config, out io.Writer) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Minute) // against a hang: it takes three on a quiet host
 	defer cancel()
 	a := &accord{Config: config}
 	if err := a.found(); err != nil {

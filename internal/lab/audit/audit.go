@@ -65,6 +65,7 @@ type Finding struct {
 	Violations int       `json:"violations"`
 	Examples   []string  `json:"examples,omitempty"` // the first few violations
 	Excused    []Excused `json:"excused,omitempty"`  // these are not among them
+	Stalled    int       `json:"stalled,omitempty"`  // nor are these delays, which a stall of the host explains
 }
 
 const mostExamples = 10
@@ -101,6 +102,7 @@ func Audit(r *record.Record) (*Verdict, error) {
 	v.Fates = e.fates()
 	v.Figures = e.measure(v.Fates)
 	work.Wait()
+	e.weighStalls(r, v.Findings)
 	for _, f := range v.Findings {
 		v.Violations += f.Violations
 	}

@@ -41,12 +41,12 @@ type satelliteHour struct {
 	hour      int64
 }
 
-func gather(r *record.Record) *evidence {
+func gather(r *record.Record, stalls ...record.Stall) *evidence {
 	r = withRevocationsOnAdded(r)
 	satellites := len(r.Charter.Satellites)
 	e := &evidence{
 		Record:   r,
-		outages:  newOutages(r),
+		outages:  newOutages(r, stalls...),
 		grants:   make([][]*story, satellites),
 		logs:     make([][]*onboard.Entry, satellites),
 		contacts: make([][]record.Contact, satellites),

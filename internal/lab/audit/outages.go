@@ -86,6 +86,7 @@ type outages struct {
 	diskLost     []spans   // by satellite
 	unlinked     [][]spans // two nations can't talk directly, or one is out
 	apart        [][]spans // nor through a third
+	stalled      spans     // the host held the whole machine up
 
 	lostLedger []bool
 	losses     []loss
@@ -99,7 +100,7 @@ type loss struct {
 	backAt time.Duration // the last of them was back by this, and may have published anew since
 }
 
-func newOutages(r *record.Record) *outages {
+func newOutages(r *record.Record, stalls ...record.Stall) *outages {
 	nations, stations, satellites := len(r.Charter.Nations), len(r.Charter.Stations), len(r.Charter.Satellites)
 	o := &outages{
 		replicaOut: map[[2]int]spans{}, lostLedger: make([]bool, nations),
@@ -149,6 +150,7 @@ func newOutages(r *record.Record) *outages {
 		o.weighNation(nation, len(r.Charter.Nations[nation].Replicas), faults)
 		o.nationShaken[nation] = union(o.nationShaken[nation], o.nationOut[nation])
 	}
+	o.pauseAll(r, stalls)
 	o.weighLinks(r.Faults)
 	return o
 }

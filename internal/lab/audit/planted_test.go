@@ -2,7 +2,6 @@ package audit
 
 import (
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -378,7 +377,7 @@ var planted = []violation{
 
 func TestEachPlantedViolationIsCaught(t *testing.T) {
 	tried := map[string]bool{}
-	for _, p := range slices.Concat(planted, againstPhysics, plantedMissing, plantedTimings, plantedData, plantedRetirements, plantedClosures, nearAnExcuse) {
+	for _, p := range allPlanted() {
 		tried[p.check] = true
 		t.Run(p.check+"/"+p.what, func(t *testing.T) {
 			sc := newScene(t)

@@ -92,5 +92,5 @@ func (e *evidence) deliverable(s *story) bool {
 			}
 		}
 	}
-	return s.grantedBy < start && e.heardFrom(s.nation, satellite, s.grantedBy) < start && !e.spoiled(s)
+	return s.grantedBy < start && e.heardFrom(s.nation, satellite, s.grantedBy) < start && !e.spoiled(s) && !e.stalled.touch(start, start+toBegin)
 }

@@ -63,7 +63,7 @@ func (e *evidence) mistimed(s *story, l look) string {
 		return "was reported off time, but " + truth
 	case started < e.Run.Wall(l.Started[0])-slack || started > e.Run.Wall(l.Started[1])+slack:
 		return fmt.Sprintf("is said to have started from %s to %s, but %s", moment(e.Run.Wall(l.Started[0])), moment(e.Run.Wall(l.Started[1])), truth)
-	case off < tolerance/3 && !e.Run.Shared && e.Run.RoundTrip < tolerance/2 &&
+	case off < tolerance/3 && !e.Run.Shared && e.Run.RoundTrip < tolerance/2 && !e.stalled.touch(s.sent, l.answered) &&
 		!slices.ContainsFunc(e.Faults, func(f record.Fault) bool { return f.From <= l.answered }):
 		return "has its time doubted with no fault to explain that: " + truth
 	}

@@ -93,6 +93,7 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	defer watchers.Wait()
 	defer stopWatching()
 	d.watch(watching, &watchers)
+	watchers.Go(func() { d.watchHost(watching) })
 	scoring, stopScoring := context.WithCancel(ctx)
 	defer stopScoring()
 	watchers.Go(func() { d.measureCores(scoring) })

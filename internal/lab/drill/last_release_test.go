@@ -26,8 +26,9 @@ func long(t *testing.T) {
 	t.Parallel()
 }
 
-// accords has a place for each that may run at once. One takes nearly two cores with its drill, and is judged by the wall clock.
-var accords = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+// accords has a place for each that may run at once. One takes nearly two cores with its drill, and is judged by the
+// wall clock. It gets five, since a busy host may give a virtual machine only a third of its cores.
+var accords = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/5))
 
 func awaitCores(t *testing.T) {
 	t.Parallel()
@@ -153,6 +154,7 @@ func addRan(r *record.Record) {
 
 // joinParts tells a record of the stop between its two parts, and dates the first part's logs as the second's are.
 func joinParts(r *record.Record, first record.Run, resumed time.Duration) {
+	r.Run.Stalls = append(first.Stalls, r.Run.Stalls...)
 	for i, f := range r.Faults {
 		if f.Do == record.Revoke && f.From >= resumed {
 			r.Faults[i].From = first.Wall(first.Began + revokedAt)

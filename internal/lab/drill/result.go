@@ -62,6 +62,7 @@ type Report struct {
 	Cost       *record.Cost   `json:"cost,omitempty"`
 	// GeneratorBehind means that the drill itself sent orders late, which the waits include.
 	GeneratorBehind bool            `json:"generator_behind"`
+	StalledS        float64         `json:"stalled_s,omitempty"` // in all, by the machine's host
 	Checks          []audit.Finding `json:"checks"`
 
 	result *Result
@@ -102,11 +103,15 @@ func (r *Result) Judge() (*Report, error) {
 		}
 	}
 	score := plan.Score(outcomes)
+	var stalledS float64
+	for _, stall := range run.Stalls {
+		stalledS += (stall.To - stall.From).Seconds()
+	}
 	return &Report{
 		Name: run.Name, Violations: verdict.Violations, Figures: verdict.Figures, Checks: verdict.Findings,
 		Fill: score.Fill, NationFill: score.Nations, LaterS: score.LaterS, HotOrders: plan.HotOrders, Cost: run.Cost,
-		GeneratorBehind: verdict.Figures.SentLateMs.P99 > behindMs,
-		result:          r, fates: verdict.Fates, plan: plan, keys: keys,
+		GeneratorBehind: verdict.Figures.SentLateMs.P99 > behindMs, StalledS: stalledS,
+		result: r, fates: verdict.Fates, plan: plan, keys: keys,
 	}, nil
 }
 

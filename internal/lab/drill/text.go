@@ -23,10 +23,17 @@ type waitRow struct {
 }
 
 func (r *Report) verdict() string {
-	if r.Violations == 0 {
-		return "every promise held"
+	stalled := 0
+	for _, f := range r.Checks {
+		stalled += f.Stalled
 	}
-	return fmt.Sprintf("FAILED with %d violations", r.Violations)
+	switch {
+	case r.Violations > 0:
+		return fmt.Sprintf("FAILED with %d violations", r.Violations)
+	case stalled > 0:
+		return fmt.Sprintf("no answer was wrong, but %d things were late while the host stalled this machine", stalled)
+	}
+	return "every promise held"
 }
 
 func (r *Report) waitRows() []waitRow {
@@ -72,6 +79,9 @@ func (r *Report) lines() []line {
 	if c, orders := r.Cost, float64(r.AllOrders); c != nil && orders > 0 {
 		lines = append(lines, line{"an order cost", fmt.Sprintf("%.2f ms in replicas, %.2f in stations and %.2f in satellites; %.0f bytes between nodes and %.0f with partners' stations",
 			1000*c.ReplicasS/orders, 1000*c.StationsS/orders, 1000*c.SatellitesS/orders, float64(c.PartnerBytes)/orders, float64(c.StationBytes)/orders)})
+	}
+	if r.StalledS > 0 {
+		lines = append(lines, line{"stalled", fmt.Sprintf("for %.1f s this machine's host withheld a third or more of the processor time that it asked for", r.StalledS)})
 	}
 	if r.GeneratorBehind {
 		lines = append(lines, line{"warning", fmt.Sprintf("the load generator fell behind: it sent 1%% of orders %s late or more, and the waits include that", milliseconds(r.SentLateMs.P99))})
@@ -134,6 +144,8 @@ func outcome(f audit.Finding) string {
 	switch {
 	case f.Violations > 0:
 		return fmt.Sprintf("%d BROKEN", f.Violations)
+	case f.Stalled > 0:
+		return fmt.Sprintf("%d stalled", f.Stalled)
 	case f.Judged == 0:
 		return "untried"
 	}

@@ -95,6 +95,22 @@ type Run struct {
 	Cores          float64 `json:"cores,omitempty"`          // in use by the Accord's processes, on average, while scored orders were due
 	UnreadNations  []int   `json:"unread_nations,omitempty"` // these gave no final reading
 	Cost           *Cost   `json:"cost,omitempty"`           // only of an Accord that was spread over machines
+	Stalls         []Stall `json:"stalls,omitempty"`
+}
+
+// A Stall is a time in which the host of the drill's virtual machine withheld its processors.
+type Stall struct {
+	From time.Duration `json:"from_ns"`
+	To   time.Duration `json:"to_ns"`
+}
+
+// AddStall records one, as part of the last if that ended as it began.
+func (r *Run) AddStall(from, to time.Duration) {
+	if n := len(r.Stalls); n > 0 && r.Stalls[n-1].To == from {
+		r.Stalls[n-1].To = to
+	} else {
+		r.Stalls = append(r.Stalls, Stall{from, to})
+	}
 }
 
 // A Cost is what an Accord used from the run's beginning until Ended.

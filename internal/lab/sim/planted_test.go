@@ -129,12 +129,12 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	}
 	for i, b := range slices.Concat(bugs, earmarkBugs) {
 		t.Run(b.name, func(t *testing.T) {
-			t.Parallel() // most of each is compiling, on one core
+			t.Parallel() // each on two cores, since a hunt plays four seeds ahead for every core that it has
 			from := "1"
 			if i >= len(bugs) {
 				from = fmt.Sprint(firstTreacherousSeed)
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.plant(t), "-vet=off", "-count=1",
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.plant(t), "-vet=off", "-count=1", "-cpu=2", "-timeout=0",
 				"-run", "^TestHunt$", "-args", "-hunt-from", from, "-hunt", strings.Join(b.foundBy, ",")).CombinedOutput()
 			found := regexp.MustCompile(`found by seed \d+: \w+`).Find(output)
 			if found == nil {

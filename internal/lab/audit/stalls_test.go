@@ -1,0 +1,41 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+
+	"accord.example/boreal/internal/lab/record"
+)
+
+func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
+	var explained []string
+	for _, p := range allPlanted() {
+		caughtDespite := func(stall record.Stall) bool {
+			sc := newScene(t)
+			p.plant(sc)
+			sc.Run.Stalls = []record.Stall{stall}
+			return sc.blames(t, p.check, p.says)
+		}
+		if !caughtDespite(record.Stall{From: -20 * sec, To: -19 * sec}) {
+			t.Errorf("a stall at another time hides that %s", p.what)
+		}
+		if !caughtDespite(record.Stall{To: 200 * sec}) {
+			explained = append(explained, p.what)
+		}
+	}
+	want := []string{
+		"an unsealed order outlives its window", "a receipt never comes", "a queued order waits for ever", "not there after 11 s",
+		"no news through a third nation", "a slow return", "a slow return, too busy to be seen lagging", "a replica falls silent at a return",
+		"a slow return, after a link and then a nation were out", "a gap in the mirror", "most orders get no answer",
+		"most grants fall, though only others borrowed of the revoked", "most grants expire", "a sound run is doubted", "data stays on board",
+		"most grants are refused, and their lender is revoked", "the same, and the satellite forgets why", "two grants in five are missed",
+		"a satellite runs nothing more, long after a restart",
+	}
+	if !slices.Equal(explained, want) {
+		t.Errorf("a stall of the whole run explains %#v", explained)
+	}
+}
+
+func allPlanted() []violation {
+	return slices.Concat(planted, againstPhysics, plantedMissing, plantedTimings, plantedData, plantedRetirements, plantedClosures, nearAnExcuse)
+}
