@@ -37,7 +37,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [565](bug-565-a-floor-withholds-an-idle-loan.md) | A floor withholds an idle loan |
 | [569](bug-569-a-steady-desk-kept-loans.md) | Orders with no deadline kept every loan on their satellite |
 | [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
-| [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [584](bug-584-a-grant-on-a-promise.md) | An order is granted on a loan that is only promised |
@@ -120,6 +119,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [577](bug-577-no-event-when-a-loan-is-confirmed.md) | A watch sent no event when an order's loan was confirmed |
 | [578](bug-578-stapi-required-parameters.md) | STAPI refuses two parameters that its schema requires |
 | [579](bug-579-a-failed-recover-halted.md) | A `boreal recover` that failed had halted the nation |
+| [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
 | [582](bug-582-a-fleet-change-before-the-partners-are-heard.md) | A change of the fleet was refused just after the founding |
 | [600](bug-600-a-lost-best-angle.md) | A moment's silence cost a desk its best angle |
 | [605](bug-605-a-watch-test-raced-the-leader.md) | A test of watches failed on a busy machine |
@@ -160,6 +160,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [701](bug-701-a-fresh-orbit-closes-a-lane.md) | Fresh elements closed a lane up to an hour early |
 | [720](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | A fix of bug 680 deleted one branch's confirmed orders, and was undone |
 | [721](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | That fix also deleted the last orders of a folder that was found late |
+| [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
 
 ## Not a bug
 

@@ -15,9 +15,10 @@ We did not let handshakes go on before the save. `spec/replace.pml` needs a sibl
 ## Cost
 A restart within those 15 s still waits, as it does beside a paused replica.
 
-## Left
-A leader that commits nothing still answers `/readyz` with 200. The fix of [bug 575](bug-575-a-watch-that-lags-says-alive.md) didn't end that. It asks for a barrier, which needs only heartbeats, and a follower whose disk hangs still answers those.
-`TestALeaderThatCommitsNothingIsNotReady` is expected to fail. It checks the two things that `/readyz` goes by, without HTTP, and passes if the disk is sound. No fix has been tried.
+## A leader that commits nothing
+It still answered `/readyz` with 200. The fix of [bug 575](bug-575-a-watch-that-lags-says-alive.md) didn't end that. It asks for a barrier, which needs only heartbeats, and a follower whose disk hangs still answers those.
+A replica is now not ready while what it has saved stays uncommitted for as long as any caller waits, just as when its own disk hangs. That costs the reads that it answered meanwhile.
+`TestALeaderThatCommitsNothingIsNotReady` fails without that.
 
 ## Test
 `TestAReplicaThatTakesNoNewConnectionsCountsAsGone`.

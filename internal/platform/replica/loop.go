@@ -241,7 +241,7 @@ func (l *loop) observe() {
 	}
 	l.checkCaughtUp()
 	farBehind := l.copying && l.view.RaftState != raft.StateLeader
-	l.ready = l.settled && !l.leaving && !l.hung() && !farBehind && l.view.Lead != raft.None &&
+	l.ready = l.settled && !l.leaving && !l.hung() && !l.stuck() && !farBehind && l.view.Lead != raft.None &&
 		l.applied.term == l.view.GetTerm() && l.applied.index >= l.appliedFloor
 	if l.ready {
 		l.readyAt = l.now
@@ -322,6 +322,8 @@ func (l *loop) publish() {
 		status.Waiting = "its disk is behind, and it can't reach a leader that has what is missing"
 	case l.view.Lead == raft.None:
 		status.Waiting = l.whyLeaderless()
+	case l.stuck() && status.Role == Leader:
+		status.Waiting = "too few of the others save what it sends: their disks may have stopped answering"
 	default:
 		status.Waiting = "it is catching up with the leader"
 	}

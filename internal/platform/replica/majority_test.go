@@ -38,9 +38,6 @@ func TestFourOfFiveGoOnAfterTwoOfThemRestart(t *testing.T) {
 
 // A replica's /readyz says 200 if it is ready and a barrier passes. The hung follower is the leader's only one.
 func TestALeaderThatCommitsNothingIsNotReady(t *testing.T) {
-	if knownbug.Open(t, 580, `yet it is ready and passes a barrier`) {
-		return
-	}
 	withWholeLogs(t, func(g *group) {
 		leader, others := g.cast()
 		const hangsFor = 30 * time.Second
@@ -54,5 +51,8 @@ func TestALeaderThatCommitsNothingIsNotReady(t *testing.T) {
 		if _, err := g.at(leader).read("orders"); writeErr != nil && err == nil && g.at(leader).Status().Ready {
 			g.Errorf("after 10 s a write gets %q, yet it is ready and passes a barrier", writeErr)
 		}
+		hung.syncTakes.Store(0)
+		pass(hangsFor)
+		g.awaitReady(leader)
 	})
 }

@@ -21,12 +21,21 @@ const (
 	hungWords = "its disk has stopped answering, or can't keep up"
 )
 
-// progress is the last tick at which each worker was idle or finished something.
-type progress struct{ appendedAt, appliedAt int }
+// progress is the last tick at which each worker, and the group, was idle or finished something.
+type progress struct {
+	appendedAt, appliedAt, committedAt int
+	commit                             uint64 // as it was at committedAt
+}
 
 func (l *loop) hung() bool { return l.now-min(l.appendedAt, l.appliedAt) > lostTicks }
 
+// stuck reports whether the group commits nothing that this replica has saved, as when the others' disks hang.
+func (l *loop) stuck() bool { return l.now-l.committedAt > lostTicks && l.view.GetCommit() == l.commit }
+
 func (l *loop) checkProgress() {
+	if commit := l.view.GetCommit(); commit != l.commit || commit >= l.disk.log.last().index {
+		l.commit, l.committedAt = commit, l.now
+	}
 	if l.appendsOwing == 0 {
 		l.appendedAt = l.now
 	}
