@@ -82,7 +82,7 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 	}
 	switch {
 	case life.ReadingCopy:
-		add("copy", "is being read back")
+		add("copy", `is being read back, which takes a majority of the stations and every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss"`)
 	case status.Halted != "":
 		add("copy", "read back from %d of %d keepers", life.ReadFrom, kept.Keepers)
 	case kept.Unsent > 0:

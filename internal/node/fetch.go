@@ -128,6 +128,9 @@ func (n *Node) fetch(ctx context.Context, giver int, slot escrow.Slot) (good []*
 	err = n.Peek(func(l *ledger.Ledger) error {
 		listed := l.BookWith(disk.Reader(n.machine.db), slot)
 		request.Held, book = l.HoldsIn(listed, slot), escrow.NewBook(n.Edition(), l.Mandates().Clone())
+		if l.Halted() == "" && l.LostIn(disk.Reader(n.machine.db), slot) {
+			request.Held.Newest = slices.DeleteFunc(request.Held.Newest, func(id *msg.DeedID) bool { return int(id.Giver) == n.Nation() })
+		}
 		for _, d := range listed.Deeds(slot.Satellite, slot.Hour) {
 			known[d.ID] = !d.Pending()
 		}

@@ -23,6 +23,9 @@ func (s *server) mountRecovery(r *router) {
 		summary: "Ask for a new life for a halted or revoked nation",
 		details: "The answer's life.asked is the number that a partner then proposes as new_life, with a new key. Asking again gives the same number. A nation that is revoked on every satellite halts as it asks."},
 		func(ctx context.Context, in *recoverQuery) (client.Status, error) {
+			if err := s.doubtStart(ctx); err != nil { // a revoked secret must not halt the nation
+				return client.Status{}, err
+			}
 			if err := s.node.AskForLife(ctx, callerOf(ctx).Name, in.AcceptLoss); err != nil {
 				return client.Status{}, err
 			}
@@ -77,7 +80,7 @@ func (s *server) markingDoubt(ctx context.Context, browse func(context.Context, 
 
 const tooFewAnswer = "too few of the nation's stations answer to show that this ledger is current: start them, or remove those that are gone for good"
 
-var errReadingCopy = unavailable.say("this nation has halted, and is reading its orders and its revoked tokens back from its copy")
+var errReadingCopy = unavailable.say("this nation has halted, and is reading its orders and its revoked tokens back from its copy, which takes a majority of its stations")
 
 // awaitCopy waits a little for a halted ledger to read its copy, which may show that the caller's token is revoked.
 func (s *server) awaitCopy(ctx context.Context) error {
@@ -91,7 +94,7 @@ func (s *server) awaitCopy(ctx context.Context) error {
 }
 
 // mendingRoutes are those that a nation may need before it can hear its stations or read its copy.
-var mendingRoutes = []string{"set-time", "upgrade", "revoke-token", "roster-heard", "add-station", "change-station", "remove-station"}
+var mendingRoutes = []string{"set-time", "upgrade", "revoke-token", "roster-heard", "add-station", "change-station", "remove-station", "recover"}
 
 // vouchForAdministrator fails while the ledger may be an old one, which lacks the revocation of the caller's token.
 func (s *server) vouchForAdministrator(ctx context.Context, to route) error {

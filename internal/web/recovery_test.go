@@ -150,6 +150,8 @@ func TestTheListsOfAHaltedNationSayThatTheyMayBeIncomplete(t *testing.T) {
 		stop()
 		stopStation()
 		k.found()
+		k.expect(http.StatusServiceUnavailable, "GET", "/v1/orders", "") // one station of two is no quorum
+		k.expect(http.StatusOK, "POST", "/v1/recover?accept_loss=true", "")
 		expectMarks(true)
 	})
 }

@@ -21,7 +21,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
 | [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
-| [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
 | [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
 | [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
 | [518](bug-518-slow-commits-are-blamed.md) | `cutoff_too_close` with no fault, and a slow refusal |
@@ -80,6 +79,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [507](bug-507-closures-that-were-read-late.md) | A new life dropped the closures and orbits that it read late |
 | [508](bug-508-the-mark-of-a-crash-is-erased-too-soon.md) | The mark of a store's crash was erased before the scrub |
 | [509](bug-509-up-drains-with-an-old-secret.md) | After a restore, `up` stopped without draining |
+| [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
 | [514](bug-514-a-flush-on-board-cost-windows.md) | A slow disk on board cost windows and receipts |
 | [517](bug-517-direct-too-soon.md) | The status said `direct` just before an order was refused for that partner |
 | [519](bug-519-old-stations-are-not-named.md) | A refusal didn't say that the stations were too old |
@@ -160,6 +160,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [701](bug-701-a-fresh-orbit-closes-a-lane.md) | Fresh elements closed a lane up to an hour early |
 | [720](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | A fix of bug 680 deleted one branch's confirmed orders, and was undone |
 | [721](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | That fix also deleted the last orders of a folder that was found late |
+| [760](bug-760-a-pause-was-taken-for-silence.md) | A pause at a start hid a rollback |
+| [761](bug-760-a-pause-was-taken-for-silence.md) | A pause ended a halted nation's wait for its copy |
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
 
 ## Not a bug

@@ -17,7 +17,7 @@ After all its replicas have restarted, a nation that hears under half of its sta
 
 ## Left
 A nation that can't hear its stations must be able to mend that. So `mendingRoutes` in `web/recovery.go` then still take a secret whose revocation only those stations have. `TestARevokedSecretRemovesNoStationWhileNoneIsHeard` is expected to fail. Those routes could ask for proof of the nation's key meanwhile; that has not been tried.
-A revocation from the last second before a loss is bug 502.
+`recover` is now among those routes, since a halted nation that has lost most of its stations must be able to accept that. No rule inside the ledger can close this: a founded disk with no station to ask is the same whether or not its secret was revoked.
 
 ## Tests
 `TestARevokedSecretDoesNothingAtANationThatIsFoundedAgain`, `TestTheTokensThatARevokedSecretMadeGoWhenItsRevocationIsRead`, `TestTheSecretsThatARestoreEndedStayEndedAfterAFounding`, `TestAnUpgradeGivesTheCopyThePolicyAndTheRevocations` and `TestANewLifeHasEverySetting`.

@@ -95,6 +95,10 @@ func TestANationComesBackFromItsCopyAlone(t *testing.T) {
 	if order, err := tr.desks[0].Order(tr.ctx(), "perhaps-lost"); client.CodeOf(err) != client.CodeUnknown {
 		t.Errorf("asked for an order that it may have lost, it says %+v, %v", order, err)
 	}
+	tr.await(func(ctx context.Context) error {
+		page, err := tr.desks[0].Deeds(ctx, client.DeedFilter{Giver: new(0)})
+		return unless(len(page.Items) == 1, err, "of its lost deeds it lists %+v", page.Items)
+	})
 	tr.awaitAware(0)
 	tr.denied(0, during("twice", given, 1), client.Refused, "uncleared")
 	tr.granted(0, during("next", tr.hour(3), 1))
@@ -119,7 +123,8 @@ func TestANationThatIsRolledBackInTheDarkGrantsAndDeniesNothing(t *testing.T) {
 	tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), old))()
 
 	saysNothing := func() {
-		desk := tr.awaitApplied(0, 0)
+		desk := tr.replica(0, 0)
+		tr.await(func(ctx context.Context) error { _, err := desk.Rosters(ctx); return err }) // which waits for Raft, and for no station
 		if order, err := desk.Submit(tr.ctx(), during("twice", tr.hour(30), tr.shareJ())); client.CodeOf(err) != client.CodeUnavailable {
 			t.Errorf("an order for the same energy got %+v, %v", order, err)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -114,8 +115,7 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 		p.unheard[k] = false
 		asking.Go(func() { c.askHeads(ctx, k, slices.Contains(keepers.all, k), answers) })
 	}
-	patience, waited, quorum := time.NewTimer(answerWithin), false, false
-	defer patience.Stop()
+	running, patience, quorum := runningTime(ctx, &asking), answerWithin, false
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
 	select {
 	case <-c.checked: // the leader may have sent pieces by now
@@ -125,10 +125,10 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 	for ctx.Err() == nil && c.keepers() == keepers {
 		if !quorum && p.hasQuorum() {
 			if quorum = true; p.returning {
-				waited = false
-				patience.Reset(answerWithin)
+				patience = running() + answerWithin
 			}
 		}
+		waited := running() >= patience
 		if settled := len(answers) == 0; settled && quorum && (waited || !p.expectsMore() || c.Halted()) {
 			c.TakeWord(p.heard == p.counted)
 		} else if settled && waited {
@@ -142,9 +142,7 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 			c.compare(ctx, a)
 			a.whole = a.whole || c.founding.Load()
 			p.take(a, slices.Contains(keepers.counted, a.from))
-		case <-patience.C:
-			waited = true
-		case <-time.After(retryEvery):
+		case <-time.After(health.TickEvery):
 		case <-ctx.Done():
 		}
 	}
@@ -199,6 +197,20 @@ func (c *Copy) compare(ctx context.Context, a answer) {
 			return ok && (!lost || c.Halted() || c.show(ctx, head) == nil)
 		})
 	}
+}
+
+// runningTime returns a clock that leaves out this process's pauses, since those are nobody's silence. It stops as ctx ends.
+func runningTime(ctx context.Context, tasks *sync.WaitGroup) (read func() time.Duration) {
+	var mu sync.Mutex
+	began, watch := time.Now(), health.NewStopwatch(0)
+	read = func() time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		running, _ := watch.Read(time.Since(began))
+		return running
+	}
+	tasks.Go(func() { clock.Every(ctx, health.TickEvery, func() { read() }) })
+	return read
 }
 
 func persist(ctx context.Context, try func() bool) {

@@ -3,7 +3,9 @@ package offsite
 // These are the mistakes that spec/quorum.pml plants, on real keepers.
 
 import (
+	"context"
 	"crypto/ed25519"
+	"sync"
 	"testing"
 	"time"
 
@@ -107,6 +109,11 @@ func TestANewLifeWaitsForAMajorityThatHasKeptItsDisks(t *testing.T) {
 		r.leaveOrderAtDeadStation()
 		_, stop := r.start(r.restored())
 		r.expectReadBack(1)
+		r.locked(func() {
+			if !r.ledger.AwaitsCopy() {
+				r.Error("it would answer without the last order")
+			}
+		})
 		r.voteLife()
 		for range 2 { // the next leader finds a seal at the empty station
 			if r.lives(time.Minute) {
@@ -179,6 +186,20 @@ func TestAStationThatIsUpIsSparedOnlyOnceMostHaveCaughtUp(t *testing.T) {
 		}
 		if r.stops[1](); c.CanSpare(r.Context(), 2) || !c.CanSpare(r.Context(), 1) {
 			r.Error("the last station that is up may go, or a dead one may not")
+		}
+	})
+}
+
+func TestAPauseOfTheReplicaIsNoKeepersSilence(t *testing.T) {
+	withRig(t, func(r *rig) {
+		var tasks sync.WaitGroup
+		ctx, pause := context.WithCancel(r.Context())
+		running := runningTime(ctx, &tasks)
+		r.pass(time.Second)
+		pause()
+		tasks.Wait()
+		if r.pass(time.Minute); running() < time.Second || running() >= answerWithin {
+			r.Errorf("a second's running and a minute's pause count as %v", running())
 		}
 	})
 }

@@ -31,8 +31,9 @@ type reading struct {
 
 	mu    sync.Mutex                 // lets one piece at a time into the log
 	taken map[[sha256.Size]byte]bool // the hashes of records that are committed
-	// sealed has, by a life's mandate, the keepers that were read to the end after an old site could add no more, and says of each whether it is whole.
-	sealed map[uint32]map[wire.Identity]bool
+	// ended has the keepers that were read to the end, and says of each whether it is whole. They are listed under
+	// the mandate that they had been sealed with, and under 0 for their first reading.
+	ended map[uint32]map[wire.Identity]bool
 }
 
 // Unread counts the keepers that a new life has yet to read to the end.
@@ -48,7 +49,7 @@ func (c *Copy) Unread(l *ledger.Ledger) (keepers int) {
 // readBack follows each keeper for as long as the ledger wants its copy. It tells a halted ledger once each has been read or has failed,
 // and again once a quorum of the stations is sealed and read.
 func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
-	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}, sealed: map[uint32]map[wire.Identity]bool{}}
+	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}, ended: map[uint32]map[wire.Identity]bool{}}
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for _, k := range keepers {
@@ -64,25 +65,41 @@ func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
 			})
 		})
 	}
-	began, said, saidSealed := time.Now(), int32(-1), uint64(0)
+	whileHalted, stop := context.WithCancel(ctx)
+	defer stop()
+	running, said, saidLacks, saidSealed := runningTime(whileHalted, &readers), int32(-1), false, uint64(0)
 	for clock.Pause(ctx, backlogEvery) && c.Halted() {
-		done, waited := r.done.Load(), time.Since(began)
+		done, waited, lacks := r.done.Load(), running(), !r.endedUnder(0).hasQuorum()
 		over := int(done) == len(keepers) || waited > answerWithin && r.busy.Load() == 0 || waited > readWithin
-		if over && done != said && c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_ReadFrom{ReadFrom: done}}) == nil {
-			said = done
+		if over && (done != said || lacks != saidLacks) &&
+			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_ReadFrom{ReadFrom: done}, LacksQuorum: lacks}) == nil {
+			said, saidLacks = done, lacks
 		}
 		mandate, asked := c.Life()
-		if sealed := r.sealedFor(mandate); mandate != 0 && asked != saidSealed && sealed.hasQuorum() &&
+		if sealed := r.endedUnder(mandate); mandate != 0 && asked != saidSealed && sealed.hasQuorum() &&
 			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}, Whole: sealed.isWhole()}) == nil {
 			saidSealed = asked
 		}
 	}
 }
 
-func (r *reading) sealedFor(mandate uint32) *poll {
+func (r *reading) endedUnder(mandate uint32) *poll {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.tally(r.sealed[mandate])
+	return r.tally(r.ended[mandate])
+}
+
+// noteEnd follows the reading of a keeper to its end. One with pieces under a key that the replica lacks counts once that is found.
+func (r *reading) noteEnd(k *keeper, newest *wire.Newest, mark *bookmark, mandate uint32) {
+	if slices.Contains(slices.Collect(maps.Values(mark.unopened)), true) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ended[mandate] == nil {
+		r.ended[mandate] = map[wire.Identity]bool{}
+	}
+	r.ended[mandate][k.Identity] = newest.Whole() && len(mark.unopened) == 0 && mark.leftBytes > 0
 }
 
 func (c *Copy) recover(ctx context.Context, steps ...*ledger.Recover) error {
@@ -103,12 +120,15 @@ type bookmark struct {
 
 // follow reads all that a keeper has, and then what an old site adds. If it fails, the keeper must be read again from the start.
 func (r *reading) follow(ctx context.Context, k *keeper, client wire.KeeperClient, done func()) error {
-	if _, err := askNewest(ctx, client, false); err != nil {
+	newest, err := askNewest(ctx, client, false)
+	if err != nil {
 		return err
 	}
 	mark := &bookmark{leftBytes: 2 * wire.CopyRoomBytes, unopened: map[string]bool{}}
 	r.busy.Add(1)
-	err := r.readOn(ctx, k, client, mark)
+	if err = r.readOn(ctx, k, client, mark); err == nil {
+		r.noteEnd(k, newest, mark, 0)
+	}
 	if err == nil && len(mark.unopened) == 0 {
 		done()
 	}
@@ -154,19 +174,10 @@ func (r *reading) sealAndRead(ctx context.Context, k *keeper, client wire.Keeper
 	if err != nil {
 		return err
 	}
-	whole := newest.Whole() && len(mark.unopened) == 0 && mark.leftBytes > 0
-	if newest, err = askNewest(ctx, client, false); !isSealed(newest) { // it has lost its disk meanwhile
+	if after, err := askNewest(ctx, client, false); !isSealed(after) { // it has lost its disk meanwhile
 		return cmp.Or(err, errStartOver)
 	}
-	if slices.Contains(slices.Collect(maps.Values(mark.unopened)), true) {
-		return nil // it counts once the key is found
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.sealed[mandate] == nil {
-		r.sealed[mandate] = map[wire.Identity]bool{}
-	}
-	r.sealed[mandate][k.Identity] = whole
+	r.noteEnd(k, newest, mark, mandate)
 	return nil
 }
 

@@ -81,7 +81,7 @@ func (l *Ledger) noteArrival(way route, deed uint64) bool {
 		l.chargeRecord(int(way.receiver), 8)
 	}
 	l.store.Set(way.key(), binary.BigEndian.AppendUint64(nil, deed))
-	if int(way.receiver) != l.self && int(way.giver) != l.self {
+	if int(way.receiver) != l.self && (int(way.giver) != l.self || l.hasLost(way, deed)) {
 		way.noteIfUnseen(l.store, deed)
 	}
 	return true

@@ -48,7 +48,7 @@ func (l *Ledger) takeFromAside(published []*escrow.Deed) {
 		}
 		_, aside := l.savedDeeds(l.store, own.Slot())
 		for _, d := range aside {
-			if slices.Contains(d.FundedBy, own.ID) {
+			if d.ID.Giver != l.self && slices.Contains(d.FundedBy, own.ID) {
 				_ = l.keepWhereItBelongs(d)
 			}
 		}

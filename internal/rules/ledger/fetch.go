@@ -147,6 +147,8 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 			if pending := len(l.unsigned); slices.ContainsFunc(l.unsigned, func(own *escrow.Deed) bool { return bytes.Equal(own.Signed.Body, d.Signed.Body) }) {
 				l.publishDeeds(&Publish{Signatures: []*Signature{{Deed: d.ID.Number, Signature: d.Signed.Signature, Countersignatures: d.Signed.Countersignatures}}})
 				applied += pending - len(l.unsigned)
+			} else if l.keepLost(d) {
+				applied++
 			}
 		case d.Hour < l.hour()-1 || l.restsOnUnpublished(d):
 			if saved := l.totals.Records; d.Receiver != l.self && l.keepWhereItBelongs(d) == nil {

@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
@@ -165,18 +165,25 @@ func TestAGrantInTheCopyOutlivesAnotherUnderItsSerial(t *testing.T) {
 }
 
 func TestANewLifeListsADeedThatItLost(t *testing.T) {
-	if knownbug.Open(t, 513, `only its receiver lists the deed`) {
-		return
-	}
 	w := newWorld(t)
 	backup := w.nations[0].store.Clone()
 	lost := w.collude(0, msg.Encode(&msg.Deed{Id: &msg.DeedID{Mandate: 1, Number: 1}, Receiver: 1, Hour: w.start/hourS + 2, EnergyJ: 1000}))
 	w.handDeeds(1, lost)
 	w.restoreMarked(0, backup)
 	w.newLife(0)
-	if w.handDeeds(0, lost); w.timesListed(1, lost) != w.timesListed(0, lost) {
-		t.Error("only its receiver lists the deed")
+	unseen := func() int { return len(w.archive(0).Unseen(1, escrow.Slot{}, 2)) }
+	if unseen() != 1 {
+		t.Error("it would not ask the receiver for the deed")
 	}
+	for range 2 {
+		if w.handDeeds(0, lost); w.timesListed(1, lost) != w.timesListed(0, lost) {
+			t.Error("only its receiver lists the deed")
+		}
+	}
+	if unseen() != 0 {
+		t.Error("it would go on asking")
+	}
+	w.compareTwins()
 }
 
 func TestAnIDThatWasUsedAgainAfterItsRetentionShowsItsLaterOrderInANewLife(t *testing.T) {

@@ -61,8 +61,11 @@ func firstFencedHour(by int64) int64 { return by/escrow.HourS + 2 }
 // Life says which life the ledger is. The caller must neither change nor keep it.
 func (l *Ledger) Life() *LifeState { return l.life }
 
-// AwaitsCopy reports whether the ledger has halted, and has yet to read what its keepers hold.
-func (l *Ledger) AwaitsCopy() bool { return l.halted() && !l.life.CopyRead }
+// AwaitsCopy reports whether the ledger has halted, and has yet to read the keepers within reach, and a quorum of its stations.
+// Until then it may lack a cancellation or a revocation that was confirmed. An administrator may accept that.
+func (l *Ledger) AwaitsCopy() bool {
+	return l.halted() && (!l.life.CopyRead || l.life.LacksQuorum && (l.life.Asked == 0 || l.life.Sealed != l.life.Asked))
+}
 
 // AwaitsCopy is the ledger's, as of this archive.
 func (a Archive) AwaitsCopy() bool {
@@ -169,6 +172,7 @@ func (l *Ledger) recover(r *Recover, by string) error {
 	case *Recover_Records:
 		l.takeRecords(step.Records)
 	case *Recover_ReadFrom:
+		l.life.LacksQuorum = r.LacksQuorum && (l.life.LacksQuorum || !l.life.CopyRead) // an earlier leader may have read one
 		l.life.CopyRead, l.life.ReadFrom = true, step.ReadFrom
 	case *Recover_Drained:
 		if !slices.Contains(l.life.Drained, step.Drained) {

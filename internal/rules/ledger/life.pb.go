@@ -423,8 +423,9 @@ type Recover struct {
 	//	*Recover_Drained
 	//	*Recover_Sealed
 	Step          isRecover_Step `protobuf_oneof:"step"`
-	AcceptLoss    bool           `protobuf:"varint,1321,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"` // with ask: an administrator's word that the life may begin without that majority
-	Whole         bool           `protobuf:"varint,1322,opt,name=whole,proto3" json:"whole,omitempty"`                             // with sealed: most of the stations had lost nothing, so all that was ever confirmed has been read
+	AcceptLoss    bool           `protobuf:"varint,1321,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`    // with ask: an administrator's word that the life may begin without that majority
+	LacksQuorum   bool           `protobuf:"varint,1323,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // with read_from: too few stations are among those
+	Whole         bool           `protobuf:"varint,1322,opt,name=whole,proto3" json:"whole,omitempty"`                                // with sealed: most of the stations had lost nothing, so all that was ever confirmed has been read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +519,13 @@ func (x *Recover) GetAcceptLoss() bool {
 	return false
 }
 
+func (x *Recover) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
+}
+
 func (x *Recover) GetWhole() bool {
 	if x != nil {
 		return x.Whole
@@ -569,9 +577,10 @@ type LifeState struct {
 	ReadFrom int32                  `protobuf:"varint,5,opt,name=read_from,json=readFrom,proto3" json:"read_from,omitempty"`
 	// By satellite: the first hour that nothing of a former life can reach. It is beyond all hours until the satellite has heard of this one.
 	FencedFromHour []int64 `protobuf:"varint,6,rep,packed,name=fenced_from_hour,json=fencedFromHour,proto3" json:"fenced_from_hour,omitempty"`
-	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"`                // as in Recover: a station's index, or -1 less a partner's
-	Sealed         uint64  `protobuf:"fixed64,1320,opt,name=sealed,proto3" json:"sealed,omitempty"`                       // as in Recover
-	ReadWhole      bool    `protobuf:"varint,1321,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"` // as Recover.whole
+	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"`                      // as in Recover: a station's index, or -1 less a partner's
+	Sealed         uint64  `protobuf:"fixed64,1320,opt,name=sealed,proto3" json:"sealed,omitempty"`                             // as in Recover
+	LacksQuorum    bool    `protobuf:"varint,1324,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // as in Recover
+	ReadWhole      bool    `protobuf:"varint,1321,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"`       // as Recover.whole
 	// The ended orders with serials in this range may be from before the nation kept a copy, and have yet to be added to it.
 	UncopiedFrom    uint64 `protobuf:"varint,1322,opt,name=uncopied_from,json=uncopiedFrom,proto3" json:"uncopied_from,omitempty"`
 	UncopiedThrough uint64 `protobuf:"varint,1323,opt,name=uncopied_through,json=uncopiedThrough,proto3" json:"uncopied_through,omitempty"`
@@ -664,6 +673,13 @@ func (x *LifeState) GetSealed() uint64 {
 		return x.Sealed
 	}
 	return 0
+}
+
+func (x *LifeState) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
 }
 
 func (x *LifeState) GetReadWhole() bool {
@@ -802,7 +818,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
 	"\x06unread\x18\x88\t \x01(\bR\x06unread\x12\x19\n" +
 	"\amissing\x18\x94\n" +
-	" \x03(\x05R\amissing\"\xe8\x01\n" +
+	" \x03(\x05R\amissing\"\x8c\x02\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
@@ -812,10 +828,12 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\x06H\x00R\x06sealed\x12 \n" +
 	"\vaccept_loss\x18\xa9\n" +
 	" \x01(\bR\n" +
-	"acceptLoss\x12\x15\n" +
+	"acceptLoss\x12\"\n" +
+	"\flacks_quorum\x18\xab\n" +
+	" \x01(\bR\vlacksQuorum\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\xf9\x02\n" +
+	"\x04step\"\x9d\x03\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -825,7 +843,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHour\x12\x18\n" +
 	"\adrained\x18\a \x03(\x11R\adrained\x12\x17\n" +
 	"\x06sealed\x18\xa8\n" +
-	" \x01(\x06R\x06sealed\x12\x1e\n" +
+	" \x01(\x06R\x06sealed\x12\"\n" +
+	"\flacks_quorum\x18\xac\n" +
+	" \x01(\bR\vlacksQuorum\x12\x1e\n" +
 	"\n" +
 	"read_whole\x18\xa9\n" +
 	" \x01(\bR\treadWhole\x12$\n" +

@@ -546,6 +546,18 @@ func (m *Recover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LacksQuorum {
+		i--
+		if m.LacksQuorum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Whole {
 		i--
 		if m.Whole {
@@ -677,6 +689,18 @@ func (m *LifeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksQuorum {
+		i--
+		if m.LacksQuorum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.UncopiedThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncopiedThrough))
@@ -1054,6 +1078,9 @@ func (m *Recover) SizeVT() (n int) {
 	if m.Whole {
 		n += 3
 	}
+	if m.LacksQuorum {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1157,6 +1184,9 @@ func (m *LifeState) SizeVT() (n int) {
 	}
 	if m.UncopiedThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncopiedThrough))
+	}
+	if m.LacksQuorum {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2598,6 +2628,26 @@ func (m *Recover) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Whole = bool(v != 0)
+		case 1323:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksQuorum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2977,6 +3027,26 @@ func (m *LifeState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1324:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksQuorum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
