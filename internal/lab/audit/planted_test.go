@@ -42,10 +42,7 @@ func retraces(sc *scene, from time.Duration) {
 // Each of these is one violation, planted in a blameless run.
 var planted = []violation{
 	{"saved_orders_survive", "an order vanishes", "not in its nation's final list", func(sc *scene) { sc.own(9000, sec).vanishes() }},
-	{"saved_orders_survive", "an order goes with its nation's disks", "not in its nation's final list", func(sc *scene) {
-		lostLedger(sc)
-		sc.own(9000, 19*sec).vanishes()
-	}},
+	{"saved_orders_survive", "an order goes with its nation's disks", "not in its nation's final list", func(sc *scene) { lostLedger(sc); sc.own(9000, 19*sec).vanishes() }},
 	{"saved_orders_survive", "a window moves", "grant changed", func(sc *scene) {
 		sc.own(9000, sec).with(func(a *actor) { a.Start++ }).submit(2 * sec)
 	}},

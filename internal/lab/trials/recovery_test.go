@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -75,6 +77,12 @@ func TestANationComesBackFromItsCopyAlone(t *testing.T) {
 	tr.awaitHeld(1, 1, given, plus(held, 1, gift))
 	tr.awaitCopy(0)
 	tr.awaitStatus(0, "that every keeper takes the copy", func(s client.Status) bool { return s.Copy.Reached == s.Copy.Keepers })
+	var files []string
+	tr.await(func(context.Context) error { // partners are sent it on a beat, after the stations
+		files, _ = filepath.Glob(filepath.Join(tr.dataDir(1, 1), "copies", "nation-0-*", "*"))
+		return unless(len(files) > 0, nil, "the next partner keeps no copy")
+	})
+	clock.Pause(t.Context(), time.Second) // two beats, so that the note is among what it has
 
 	restart := tr.fault(tr.accord.Wipe(tr.ctx(), launch.AllReplicas(0)))
 	if said, err := exec.Command(launchtest.Binary(t), "node", "found", "--data", tr.dataDir(0, 0)).CombinedOutput(); err != nil {
@@ -83,10 +91,6 @@ func TestANationComesBackFromItsCopyAlone(t *testing.T) {
 	restart()
 	tr.awaitStatus(0, "that it has read its copy", func(s client.Status) bool { return s.Ready && s.Halted != "" && !s.Life.ReadingCopy })
 	tr.checkSaved()
-	files, _ := filepath.Glob(filepath.Join(tr.dataDir(1, 1), "copies", "nation-0-*", "*"))
-	if len(files) == 0 {
-		t.Fatal("the next partner keeps no copy")
-	}
 	if kept, err := os.ReadFile(files[0]); err != nil || bytes.Contains(kept, []byte(secret)) {
 		t.Errorf("a partner can read the copy, or %v", err)
 	}
