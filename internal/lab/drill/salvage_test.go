@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -38,11 +39,17 @@ func TestARestoreFromAFolderHasTheOrdersInItsLog(t *testing.T) {
 					if !ledger.ReadTotals(state).Restored {
 						t.Error("the ledger is not halted")
 					}
+					archive, aside := ledger.Archive{Reader: state}, map[uint64]*ledger.Order{}
+					for _, unproven := range archive.Unproven() { // which a new life takes, unless it has the whole copy
+						for _, o := range unproven.Orders {
+							aside[o.Serial] = o
+						}
+					}
 					for i, x := range saved.Record.Exchanges {
 						if x.Order == nil {
 							continue
 						}
-						if o := (ledger.Archive{Reader: state}).Order(x.Order.Serial); o.GetRequest().GetId() == x.ID && o.GetStart() == x.Order.Start {
+						if o := cmp.Or(aside[x.Order.Serial], archive.Order(x.Order.Serial)); o.GetRequest().GetId() == x.ID && o.GetStart() == x.Order.Start {
 							copies[i]++
 						}
 					}

@@ -16,10 +16,15 @@ func SetAside(s store.Store, unproven *Records) {
 	s.Set(key(unprovenPrefix, unproven.Revision), msg.Encode(unproven))
 }
 
+// Unproven returns the records that are set aside.
+func (a Archive) Unproven() []*Records {
+	return slices.Collect(records[Records](scan(a.Reader, unprovenPrefix)))
+}
+
 // settleUnproven is the last step before a life begins.
 func (l *Ledger) settleUnproven() {
 	if !l.life.ReadWhole {
-		for _, piece := range slices.Collect(records[Records](scan(l.store, unprovenPrefix))) {
+		for _, piece := range l.archive().Unproven() {
 			l.takeRecords(piece)
 		}
 	}
