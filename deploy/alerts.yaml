@@ -54,8 +54,8 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Most of the nation's stations lack its newest records, so a loss of its disks would cost orders.
-          runbook: docs/runbook.md#being-cut-off
+          summary: Most of the nation's stations lack its newest records, so it confirms no order.
+          runbook: docs/runbook.md#too-few-stations
 
       - alert: BorealRevoked
         expr: max by (job) (boreal_revoked_satellites) > 0

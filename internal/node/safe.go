@@ -188,3 +188,6 @@ func (s siblingService) Safe(ctx context.Context, request *wire.SafeRequest) (*w
 	}
 	return &wire.Safety{StationClocks: n.time.stationClocks()}, nil
 }
+
+// Unconfirmed reports whether the ledger halted before its stations had an order as it stands. It takes no lock.
+func (n *Node) Unconfirmed(o *ledger.Order) bool { return n.machine.unconfirmed.Load().Has(o) }

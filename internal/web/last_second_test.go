@@ -133,3 +133,34 @@ func TestWithoutMostStationsNoReadShowsWhatTheyLackAndOneCanBeRemoved(t *testing
 		}
 	})
 }
+
+// A second site of the nation, on a copy of its disk, has meanwhile granted the same window.
+func TestALedgerThatHaltsVouchesForNothingThatItsStationsNeverTook(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		stopStations, dir, other := []func(){k.startStation(0), k.startStation(1)}, k.TempDir(), k.TempDir()
+		k.must(replica.Found(dir))
+		stop := k.startOn(dir)
+		k.expect(http.StatusCreated, "POST", "/v1/orders", k.farOrder("cancelled"))
+		kept := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("kept"))
+		stop()
+		k.must(os.CopyFS(other, os.DirFS(dir)))
+		stop = k.startOn(dir)
+		stopStations[0]()
+		stopStations[1]()
+		go k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders/cancelled/cancel", "")
+		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders", k.farOrder("granted"))
+		stop()
+		_, _, stop = k.startStation(0), k.startStation(1), k.startOn(other)
+		k.expect(http.StatusCreated, "POST", "/v1/orders", k.farOrder("rival"))
+		stop()
+
+		k.startOn(dir)
+		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders", k.farOrder("granted"))
+		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders/cancelled/cancel", "")
+		for id, want := range map[string]client.State{"granted": client.Unknown, "cancelled": client.Unknown, "kept": kept.State, "rival": kept.State} {
+			if o := k.answer("GET", "/v1/orders/"+id, ""); o.State != want {
+				k.Errorf("order %s is %q, not %s", id, o.State, want)
+			}
+		}
+	})
+}

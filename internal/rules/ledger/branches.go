@@ -74,6 +74,7 @@ func (l *Ledger) takeOrder(o *Order) {
 	if l.halted() { // a new life has added to the history
 		further = cmp.Or(further, cmp.Compare(len(o.History), len(mine.GetHistory())))
 	}
+	l.bearOut(mine, o, further > 0)
 	switch {
 	case mine == nil && o.Serial <= l.totals.SweptThrough:
 		return

@@ -50,6 +50,9 @@ func MarkRestored(s store.Store) error {
 // halt stops the nation from granting.
 func (l *Ledger) halt(why string) {
 	if l.totals.Halted == "" {
+		if !l.totals.Restored {
+			l.doubtLastChanges()
+		}
 		l.totals.Halted = why
 		l.touchAll() // so that the segments which are already signed go out no more
 		l.note("", "halt", "%s", why)

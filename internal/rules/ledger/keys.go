@@ -54,6 +54,7 @@ const (
 	rosterPrefix         = 'Y' // nation: its whole RosterChain. Alone: the fleet's
 	recorderPrefix       = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix           = 'C' // nothing: CopyProgress
+	unconfirmedPrefix    = '+' // filed number: nothing, for an order that a halted ledger can't vouch for
 	lifePrefix           = 'X' // nothing: LifeState
 	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
 	formerPrefix         = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them

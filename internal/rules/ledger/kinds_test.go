@@ -28,7 +28,7 @@ var fates = map[string]string{
 		.says_had .says_closed .leeway_s`,
 	"worked out again by the leader": `floor replan spoilage unseen shelved .notice_s .unreachable .doubted .stations_heard_at .last_starts
 		.backlogged .keys .missing_keys .old_stations .own_replans`,
-	"confirmed to nobody yet": `waiting lastTurn`,
+	"confirmed to nobody yet": `waiting lastTurn unconfirmed`,
 	"only about the ledger that is lost": `copy life former upgrade retried .version .charter .nation .now .revision .halted .restored .next_lane .next_queued
 		.swept_through .sweep_after .kept_from_hour .era .leapt_s .leapt_at .counted_from .gap .founded_alone .alone_since_gap .voice_shown`,
 	"history, which only a backup has": `act submitted sealing .acts`,

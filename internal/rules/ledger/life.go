@@ -306,6 +306,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 		l.inherit(l.order(serial))
 	}
 	t.Halted, t.Restored, t.SaysClosed = "", false, true
+	l.adoptUnconfirmed()
 	t.Orders = max(t.Orders, life.formerSerials())
 	for i := range l.lanes {
 		ln := &l.lanes[i]

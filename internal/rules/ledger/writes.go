@@ -43,6 +43,8 @@ func (l *Ledger) doOnce(c *Command) Result {
 		return Result{Err: ErrWriteRefused}
 	case c.GetGive().GetId() != "":
 		return l.do(c) // which finds the deed by the gift's own id
+	case c.GetCancel() != "" && l.unconfirmed.Has(l.archive().Find(c.GetCancel())):
+		return Result{Err: l.Ready()}
 	default:
 		return Result{Order: l.archive().Find(c.GetCancel()), Policy: l.Policy()}
 	}
