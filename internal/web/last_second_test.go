@@ -157,9 +157,15 @@ func TestALedgerThatHaltsVouchesForNothingThatItsStationsNeverTook(t *testing.T)
 		k.startOn(dir)
 		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders", k.farOrder("granted"))
 		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders/cancelled/cancel", "")
-		for id, want := range map[string]client.State{"granted": client.Unknown, "cancelled": client.Unknown, "kept": kept.State, "rival": kept.State} {
+		for id, want := range map[string]client.State{"granted": client.Unknown, "cancelled": client.Unknown, "kept": kept.State} {
 			if o := k.answer("GET", "/v1/orders/"+id, ""); o.State != want {
 				k.Errorf("order %s is %q, not %s", id, o.State, want)
+			}
+		}
+		k.newLife()
+		for _, id := range []string{"cancelled", "rival"} { // the other site may have sent either up
+			if o := k.answer("GET", "/v1/orders/"+id, ""); o.Ran != client.RanUnknown {
+				k.Errorf("in the new life, order %s is %q with ran: %s", id, o.State, o.Ran)
 			}
 		}
 	})

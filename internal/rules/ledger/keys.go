@@ -55,6 +55,7 @@ const (
 	recorderPrefix       = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix           = 'C' // nothing: CopyProgress
 	unconfirmedPrefix    = '+' // filed number: nothing, for an order that a halted ledger can't vouch for
+	unprovenPrefix       = ',' // revision, position in the log of changes: Records that a restore has set aside
 	lifePrefix           = 'X' // nothing: LifeState
 	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
 	formerPrefix         = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them

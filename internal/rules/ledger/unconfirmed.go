@@ -57,10 +57,18 @@ func (l *Ledger) bearOut(mine, copied *Order, later bool) {
 	}
 }
 
-// adoptUnconfirmed is for a new life, which tells of no order before the stations have all of them.
-func (l *Ledger) adoptUnconfirmed() {
-	for _, filed := range l.unconfirmed.filed.Keys() {
-		l.store.Delete(key(unconfirmedPrefix, filed))
-	}
+// settleUnconfirmed is for a life that is about to begin. That takes every open order for sealed, so those end truly.
+// But an ending may have been overtaken in the other ledger, whose order has then run.
+func (l *Ledger) settleUnconfirmed() {
+	all := l.unconfirmed
 	l.unconfirmed = Unconfirmed{}
+	for _, filed := range all.filed.Keys() {
+		l.store.Delete(key(unconfirmedPrefix, filed))
+		if o := l.archive().Order(filed); all.Has(o) && o.Start != 0 && o.State.Ended() && !o.Reason.MayHaveRun() {
+			l.unfile(o)
+			l.totals.Granted--
+			o.endUnsaved(msg.Reason_NO_RECORD, l.Now())
+			l.takeOrder(o)
+		}
+	}
 }
