@@ -134,7 +134,7 @@ func TestWithoutMostStationsNoReadShowsWhatTheyLackAndOneCanBeRemoved(t *testing
 	})
 }
 
-// A second site of the nation, on a copy of its disk, has meanwhile granted the same window.
+// A second site of the nation, on a copy of its disk, has meanwhile granted the same serial and window, at the same mission time.
 func TestALedgerThatHaltsVouchesForNothingThatItsStationsNeverTook(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
 		stopStations, dir, other := []func(){k.startStation(0), k.startStation(1)}, k.TempDir(), k.TempDir()
@@ -147,7 +147,7 @@ func TestALedgerThatHaltsVouchesForNothingThatItsStationsNeverTook(t *testing.T)
 		stop = k.startOn(dir)
 		stopStations[0]()
 		stopStations[1]()
-		go k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders/cancelled/cancel", "")
+		time.AfterFunc(time.Second, func() { k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders/cancelled/cancel", "") })
 		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders", k.farOrder("granted"))
 		stop()
 		_, _, stop = k.startStation(0), k.startStation(1), k.startOn(other)

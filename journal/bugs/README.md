@@ -160,6 +160,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [701](bug-701-a-fresh-orbit-closes-a-lane.md) | Fresh elements closed a lane up to an hour early |
 | [720](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | A fix of bug 680 deleted one branch's confirmed orders, and was undone |
 | [721](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | That fix also deleted the last orders of a folder that was found late |
+| [730](bug-730-two-branches-with-one-hash.md) | Two branches of a ledger could have the same hash |
+| [731](bug-731-a-halted-ledger-confirmed-a-retry.md) | A halted ledger confirmed what its stations never took |
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
 
 ## Not a bug

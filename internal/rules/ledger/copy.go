@@ -25,6 +25,7 @@ func ChangeLog(nation int) chain.Log { return logOf(nation, msg.Log_CHANGES) }
 type copier struct {
 	pending  *Changes // nil if there are none
 	progress *CopyProgress
+	nonce    uint64 // of the batch that is being applied
 }
 
 func loadCopier(r store.Reader) copier {
@@ -63,7 +64,7 @@ func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 	}
 	for len(serials) > 0 || c.pending != nil {
 		entry, n := c.changes(), min(len(serials), ordersPerChange)
-		entry.Revision, entry.At, entry.Orders = totals.Revision, totals.Now, serials[:n]
+		entry.Revision, entry.At, entry.Nonce, entry.Orders = totals.Revision, totals.Now, c.nonce, serials[:n]
 		ChangeLog(int(totals.Nation)).Append(s, msg.Encode(entry))
 		c.pending, serials = nil, serials[n:]
 	}

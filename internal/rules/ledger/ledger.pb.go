@@ -27,19 +27,21 @@ const (
 
 // A Batch is one entry of the Raft log.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Now           int64                  `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"` // the time that most replicas agree on; 0 if the proposer can't tell
-	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	DoubtS        int64                  `protobuf:"varint,3,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"`                 // how much later it may really be, if a minority of the clocks is wrong
-	DelayS        int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"`                 // how much more notice its grants need, because the log has been slow
-	Version       uint32                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                             // of the rules that it was proposed under; 0 means 40
-	Drain         *Drain                 `protobuf:"bytes,300,opt,name=drain,proto3" json:"drain,omitempty"`                                // in place of commands
-	Upgrade       *Upgrade               `protobuf:"bytes,301,opt,name=upgrade,proto3" json:"upgrade,omitempty"`                            // likewise
-	Era           uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
-	CountedFrom   int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
-	BridgedS      int64                  `protobuf:"varint,43,opt,name=bridged_s,json=bridgedS,proto3" json:"bridged_s,omitempty"`          // and the stations' uptimes for so long before that
-	Alone         bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
-	FreshS        int64                  `protobuf:"varint,244,opt,name=fresh_s,json=freshS,proto3" json:"fresh_s,omitempty"`               // news of the stations is old if the last batch came longer ago than this; 0 for never
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Now         int64                  `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"` // the time that most replicas agree on; 0 if the proposer can't tell
+	Commands    []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	DoubtS      int64                  `protobuf:"varint,3,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"`                 // how much later it may really be, if a minority of the clocks is wrong
+	DelayS      int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"`                 // how much more notice its grants need, because the log has been slow
+	Version     uint32                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                             // of the rules that it was proposed under; 0 means 40
+	Drain       *Drain                 `protobuf:"bytes,300,opt,name=drain,proto3" json:"drain,omitempty"`                                // in place of commands
+	Upgrade     *Upgrade               `protobuf:"bytes,301,opt,name=upgrade,proto3" json:"upgrade,omitempty"`                            // likewise
+	Era         uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
+	CountedFrom int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
+	BridgedS    int64                  `protobuf:"varint,43,opt,name=bridged_s,json=bridgedS,proto3" json:"bridged_s,omitempty"`          // and the stations' uptimes for so long before that
+	Alone       bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
+	FreshS      int64                  `protobuf:"varint,244,opt,name=fresh_s,json=freshS,proto3" json:"fresh_s,omitempty"`               // news of the stations is old if the last batch came longer ago than this; 0 for never
+	// A random number for the log of changes. Two ledgers that part then have different hashes, even if they decide alike.
+	Nonce         uint64 `protobuf:"fixed64,1300,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *Batch) GetAlone() bool {
 func (x *Batch) GetFreshS() int64 {
 	if x != nil {
 		return x.FreshS
+	}
+	return 0
+}
+
+func (x *Batch) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
 	}
 	return 0
 }
@@ -1335,7 +1344,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xfb\x02\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\x92\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1348,7 +1357,9 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\fcounted_from\x18) \x01(\x03R\vcountedFrom\x12\x1b\n" +
 	"\tbridged_s\x18+ \x01(\x03R\bbridgedS\x12\x14\n" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
-	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\"\xcf\x0f\n" +
+	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\x12\x15\n" +
+	"\x05nonce\x18\x94\n" +
+	" \x01(\x06R\x05nonce\"\xcf\x0f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12+\n" +
 	"\x05write\x18\xe0\b \x01(\v2\x14.boreal.ledger.WriteR\x05write\x12/\n" +

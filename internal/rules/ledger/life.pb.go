@@ -39,6 +39,7 @@ type Changes struct {
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,1300,opt,name=nonce,proto3" json:"nonce,omitempty"` // the batch's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +156,13 @@ func (x *Changes) GetBootstraps() *BootstrapRule {
 		return x.Bootstraps
 	}
 	return nil
+}
+
+func (x *Changes) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // Records are what a piece of the copy holds: all that some Changes name, as it stood when the piece was made.
@@ -759,7 +767,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xf1\x03\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\x88\x04\n" +
 	"\aChanges\x122\n" +
 	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x0e\n" +
@@ -776,7 +784,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x06policy\x18\x88\t \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12=\n" +
 	"\n" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
-	"bootstraps\"\x8b\x04\n" +
+	"bootstraps\x12\x15\n" +
+	"\x05nonce\x18\x94\n" +
+	" \x01(\x06R\x05nonce\"\x8b\x04\n" +
 	"\aRecords\x122\n" +
 	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12,\n" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
