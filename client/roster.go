@@ -46,6 +46,7 @@ type Heard struct {
 	Number  int    `json:"number"`
 	Answers bool   `json:"answers"`
 	Current bool   `json:"current"`
+	Rival   string `json:"rival,omitempty" doc:"What its roster of the nation has changed, and the nation's own has not"`
 }
 
 // SignedRosters is every nation's, as a charter's file keeps them.

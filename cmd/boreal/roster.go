@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -163,7 +164,7 @@ nation's newest roster. A satellite hears at its next contact with any of them.`
 		if err != nil {
 			return err
 		}
-		behind := 0
+		behind, rival := 0, ""
 		for _, h := range all {
 			if d.asJSON {
 				err = errors.Join(err, d.printJSON(h))
@@ -171,10 +172,12 @@ nation's newest roster. A satellite hears at its next contact with any of them.`
 				fmt.Fprintf(d.out, "%s %d of nation %d %s%s\n", printable(h.Role), h.Number, h.Nation, wordIf(h.Answers, "has another roster"), wordIf(!h.Answers, "does not answer"))
 			}
 			if !h.Current {
-				behind++
+				behind, rival = behind+1, cmp.Or(rival, h.Rival)
 			}
 		}
-		if behind > 0 {
+		if rival != "" {
+			return fmt.Errorf(`some have a rival roster, in which %s; make those changes again, unless they are a thief's, and then have a new charter key granted`, printable(rival))
+		} else if behind > 0 {
 			return fmt.Errorf("%d of %d replicas and stations may not have heard", behind, len(all))
 		} else if !d.asJSON {
 			fmt.Fprintf(d.out, "All %d replicas and stations have heard.\n", len(all))

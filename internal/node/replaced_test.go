@@ -3,11 +3,11 @@ package node
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"accord.example/boreal/internal/lab/rostertest"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
@@ -66,9 +66,6 @@ func TestAReplicaThatIsMovedGivesWayToItsNewProcessThoughItStillRuns(t *testing.
 
 // The replica has a change that was signed in an old file, and its partner has the true one.
 func TestNothingIsSignedOntoARosterThatRivalsAConfirmedOne(t *testing.T) {
-	if knownbug.Open(t, 653, `the removed station is back`) {
-		return
-	}
 	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
 		confirmed, rival := rostertest.New(a, a.charter, a.keys, 0), rostertest.New(a, a.charter, a.keys, 0)
 		own, partner := a.nodes[0][0], a.nodes[1][0]
@@ -83,6 +80,16 @@ func TestNothingIsSignedOntoARosterThatRivalsAConfirmedOne(t *testing.T) {
 		a.Log(own.ChangeRoster(a.Context(), grant, "")) // to refuse would be right too
 		if time.Sleep(10 * time.Second); !partner.endpoint.Charter().Stations[0].OutOfService {
 			a.Error("the removed station is back")
+		}
+		if !slices.ContainsFunc(own.RosterHeard(a.Context()), func(h Heard) bool {
+			return slices.Equal(h.Rival, []string{"station " + a.charter.Stations[0].Name + " is removed"})
+		}) {
+			a.Error("the administrator is not told what the roster lacks")
+		}
+		a.must(own.ChangeRoster(a.Context(), rostertest.Removal(0), ""))
+		a.must(own.ChangeRoster(a.Context(), grant, ""))
+		if time.Sleep(10 * time.Second); partner.endpoint.Rosters().Digest() != own.Rosters().Digest() {
+			a.Error("the change has been made again, and yet the new key has not ended the fork")
 		}
 	})
 }

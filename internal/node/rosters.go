@@ -26,6 +26,8 @@ const (
 	rostersEvery = 500 * time.Millisecond
 	// signRosterWithin is waited out only if too few siblings answer.
 	signRosterWithin = 2 * time.Second
+	// Each try at carrying the roster over to a new key calls every process, so the pauses between them double up to this.
+	longestCarryPause = 16 * time.Second
 )
 
 // ErrRosterUnsafe means that a change of the roster lacks a key, or could stop the nation.
@@ -87,14 +89,29 @@ func (k rosterKeeper) heard() (commands []*ledger.Command) {
 // lead commits what is heard, for one term. It also carries the nation's roster over to each new
 // charter key, since until then that key alone could reclaim the roster.
 func (k rosterKeeper) lead(ctx context.Context) {
+	var carrying sync.WaitGroup
+	defer carrying.Wait()
+	carrying.Go(func() { k.carryOver(ctx) })
+	clock.Every(ctx, rostersEvery, func() { _ = k.commitHeard(ctx) }) // if that fails, the next round tries again
+}
+
+func (k rosterKeeper) carryOver(ctx context.Context) {
 	n := k.node
+	var next time.Time
+	pause := rostersEvery
 	clock.Every(ctx, rostersEvery, func() {
-		_ = k.commitHeard(ctx) // if that or the rest fails, the next round tries again
+		if time.Now().Before(next) {
+			return
+		}
 		var grants []*escrow.Ruling
 		n.look(func(l *ledger.Ledger) { grants = l.Rosters().NewGrants(n.Nation(), l.Mandates()) })
 		for _, grant := range grants {
-			if _, err := n.keys.find(grant.Motion.Key); err == nil {
-				_ = n.ChangeRoster(ctx, &msg.RosterChange{Does: &msg.RosterChange_Grant{Grant: grant.Certificate}}, "")
+			if _, err := n.keys.find(grant.Motion.Key); err != nil {
+				continue
+			}
+			if err := n.ChangeRoster(ctx, &msg.RosterChange{Does: &msg.RosterChange_Grant{Grant: grant.Certificate}}, ""); errors.Is(err, ErrRosterUnsafe) {
+				n.log.Warn("the new charter key has yet to sign the roster", "error", err)
+				next, pause = time.Now().Add(pause), min(2*pause, longestCarryPause)
 			}
 		}
 	})
@@ -123,6 +140,13 @@ func (k rosterKeeper) change(ctx context.Context, change *msg.RosterChange, by s
 		return fmt.Errorf("%w: %w", ErrRosterUnsafe, err)
 	case len(newKey) > 0 && len(n.charter.Nations[n.Nation()].Replicas) == 1 && n.keys.findAfresh(newKey) == nil:
 		return fmt.Errorf("%w: a wrong key would lock the nation's only replica out, so put a copy of the new one in its --mandate-keys folder first", ErrRosterUnsafe)
+	case change.GetGrant() != nil:
+		if err := n.checkRivals(ctx); err != nil {
+			return err
+		}
+		if !rosters.Includes(n.Nation(), n.NewestRosters().Head(n.Nation())) {
+			return roster.ErrOutranked // those calls have brought a later version
+		}
 	}
 	signed, err := k.gatherSignatures(ctx, change, n.accord.Sign(key, change))
 	if err != nil && n.Barrier(ctx) == nil && n.Rosters().Head(n.Nation()).Version >= change.Version {

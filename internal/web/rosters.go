@@ -1,10 +1,8 @@
 package web
 
 import (
-	"bytes"
 	"context"
-	"sync"
-	"time"
+	"strings"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/rules/ledger"
@@ -109,30 +107,14 @@ func (s *server) signedRosters(ctx context.Context, _ *struct{}) (client.SignedR
 }
 
 func (s *server) rosterHeard(ctx context.Context, _ *struct{}) (page client.Page[client.Heard], err error) {
-	const callWithin = 4 * time.Second // less than answerWithin
 	if err := s.catchUp(ctx); err != nil {
 		return page, err
 	}
-	rosters := s.node.NewestRosters()
-	for nation, members := range s.charter.Nations {
-		for replica := range members.Replicas {
-			page.Items = append(page.Items, client.Heard{Nation: nation, Role: "replica", Number: replica})
-		}
-	}
-	for number, station := range rosters.Charter().StationsInService() {
-		page.Items = append(page.Items, client.Heard{Nation: station.Nation, Role: "station", Number: number})
-	}
-	ctx, cancel := context.WithTimeout(ctx, callWithin)
-	defer cancel()
-	roles := map[string]wire.Role{"replica": wire.Replica, "station": wire.Station}
-	var calling sync.WaitGroup
-	for i := range page.Items {
-		calling.Go(func() {
-			h := &page.Items[i]
-			heads, err := s.node.Endpoint().Tell(ctx, wire.Identity{Role: roles[h.Role], Nation: h.Nation, Index: h.Number})
-			h.Answers, h.Current = err == nil, err == nil && bytes.Equal(heads[s.nation].GetDigest(), rosters.Head(s.nation).Digest)
+	roles := map[wire.Role]string{wire.Replica: "replica", wire.Station: "station"}
+	for _, h := range s.node.RosterHeard(ctx) {
+		page.Items = append(page.Items, client.Heard{
+			Nation: h.Nation, Role: roles[h.Role], Number: h.Index, Answers: h.Answers, Current: h.Current, Rival: strings.Join(h.Rival, ", "),
 		})
 	}
-	calling.Wait()
 	return page, nil
 }

@@ -54,7 +54,10 @@ type exchange struct {
 	endpoint *Endpoint
 	conn     net.Conn
 	theirs   []*msg.RosterHead
-	err      error
+	// wantsRival has the caller ask for the server's roster of the caller's own nation, if that has changes which the caller's lacks.
+	wantsRival bool
+	received   []*msg.RosterChain // in the last message
+	err        error
 }
 
 func (x *exchange) send(withNews bool) {
@@ -65,6 +68,9 @@ func (x *exchange) send(withNews bool) {
 	rosters := &msg.Rosters{Heads: x.endpoint.confirmed().Heads()}
 	if withNews {
 		rosters.Chains = own.News(x.theirs, x.endpoint.self.Nation, newsBytes)
+		if nation := x.endpoint.self.Nation; x.wantsRival && !own.Includes(nation, x.theirs[nation]) {
+			rosters.Heads[nation] = new(msg.RosterHead) // a server of any release sends its whole chain to one that has none
+		}
 	}
 	body := msg.Encode(rosters)
 	_, x.err = x.conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
@@ -89,14 +95,14 @@ func (x *exchange) receive() {
 		x.err = errors.New("the peer has the rosters of another charter")
 	}
 	if x.err == nil {
-		x.theirs = rosters.Heads
+		x.theirs, x.received = rosters.Heads, rosters.Chains
 		_ = x.endpoint.Learn(rosters.Chains...) // it keeps what is good, and the peer's key is judged by that
 	}
 }
 
-// offerRosters is the caller's side. It returns the heads that the server ends with.
-func (e *Endpoint) offerRosters(conn net.Conn) ([]*msg.RosterHead, error) {
-	x := &exchange{endpoint: e, conn: conn}
+// offer is the caller's side. It returns the heads that the server ends with.
+func (x *exchange) offer(conn net.Conn) ([]*msg.RosterHead, error) {
+	x.conn = conn
 	x.send(false)
 	x.receive()
 	x.send(true)
@@ -116,10 +122,29 @@ func (e *Endpoint) answerRosters(conn net.Conn, key ed25519.PublicKey) error {
 
 // Tell makes a handshake with a process, and returns the heads that this leaves it with.
 func (e *Endpoint) Tell(ctx context.Context, to Identity) ([]*msg.RosterHead, error) {
-	return e.tell(ctx, e.Path(to), to)
+	return e.tell(ctx, e.Path(to), to, &exchange{endpoint: e})
 }
 
-func (e *Endpoint) tell(ctx context.Context, path Path, to Identity) ([]*msg.RosterHead, error) {
+// Compare is Tell, and also describes what the other's roster of this process's nation has that this one's lacks; see roster.Set.Lacks.
+// It fails if the other claims changes and doesn't show them, signed.
+func (e *Endpoint) Compare(ctx context.Context, to Identity) (head *msg.RosterHead, lacks []string, err error) {
+	x, nation := &exchange{endpoint: e, wantsRival: true}, e.self.Nation
+	heads, err := e.tell(ctx, e.Path(to), to, x)
+	if err != nil {
+		return nil, nil, err
+	}
+	own, head := e.Rosters(), heads[nation]
+	if own.Includes(nation, head) {
+		return head, nil, nil
+	}
+	rival, err := own.Without(nation).Merge(x.received...)
+	if !rival.Includes(nation, head) {
+		return head, nil, errors.Join(fmt.Errorf("%v has another roster, and doesn't show it", to), err)
+	}
+	return head, own.Lacks(nation, rival), nil
+}
+
+func (e *Endpoint) tell(ctx context.Context, path Path, to Identity, x *exchange) ([]*msg.RosterHead, error) {
 	ctx, cancel := context.WithTimeout(ctx, slowHandshakeTimeout)
 	defer cancel()
 	raw, err := path(ctx)
@@ -127,7 +152,7 @@ func (e *Endpoint) tell(ctx context.Context, path Path, to Identity) ([]*msg.Ros
 		return nil, err
 	}
 	defer raw.Close()
-	c, err := e.shakeHands(ctx, raw, to, nil)
+	c, err := e.shakeHands(ctx, raw, to, nil, x)
 	if err != nil {
 		return nil, err
 	}

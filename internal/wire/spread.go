@@ -31,7 +31,7 @@ func (e *Endpoint) spread(c *connection) {
 			select {
 			case <-c.closed.Done():
 			case <-time.After(wait):
-				if heads, err := e.tell(c.closed, c.path, peer); err == nil {
+				if heads, err := e.tell(c.closed, c.path, peer, &exchange{endpoint: e}); err == nil {
 					d.noteHeads(peer, heads)
 				}
 				wait = min(max(2*wait, firstRetell), lastRetell)

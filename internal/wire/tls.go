@@ -78,7 +78,7 @@ type pinned struct {
 
 func (p *pinned) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	e := p.endpoint
-	c, err := e.shakeHands(ctx, raw, p.peer, p.former)
+	c, err := e.shakeHands(ctx, raw, p.peer, p.former, &exchange{endpoint: e})
 	if p.former == nil && (e.Replaced() || errors.Is(err, errNotItsKey) && e.Rosters().Head(p.peer.Nation).Version > 0) {
 		e.directory.futile.Store(p.peer, time.Now())
 	}
@@ -108,7 +108,7 @@ func errWrongKey(peer Identity) error {
 }
 
 // shakeHands is the caller's side of a handshake. It accepts the peer's present key, or else a former one if that is given.
-func (e *Endpoint) shakeHands(ctx context.Context, raw net.Conn, to Identity, former ed25519.PublicKey) (*connection, error) {
+func (e *Endpoint) shakeHands(ctx context.Context, raw net.Conn, to Identity, former ed25519.PublicKey, x *exchange) (*connection, error) {
 	rosters := e.Rosters()
 	peer, err := lookUp(rosters.Charter(), to)
 	if err != nil {
@@ -139,7 +139,7 @@ func (e *Endpoint) shakeHands(ctx context.Context, raw net.Conn, to Identity, fo
 	c := &connection{Conn: conn, raw: raw, peer: peer.Identity, heads: rosters.Heads()}
 	inTime := context.AfterFunc(ctx, func() { raw.Close() })
 	if err = conn.Handshake(); err == nil && mustExchange(conn.ConnectionState()) {
-		if c.heads, err = e.offerRosters(conn); err == nil {
+		if c.heads, err = x.offer(conn); err == nil {
 			err = verify(conn.ConnectionState())
 		}
 	}

@@ -44,7 +44,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
 | [631](bug-631-own-orders-count-as-room.md) | A busy lender keeps no floor |
 | [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
-| [653](bug-653-relist-in-an-old-file.md) | `relist` in an old file, and a new charter key, undo confirmed changes |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
 | [680](bug-680-a-restore-keeps-what-never-committed.md) | A restore from a deposed leader's folder kept writes that were never committed |
@@ -143,6 +142,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [650](bug-650-set-time-after-a-roster.md) | Setting the time back, after any change of a roster, kills the nation |
 | [651](bug-651-set-time-doubles-a-satellite.md) | Setting the time back doubles each added satellite |
 | [652](bug-652-an-upgrade-without-the-stations.md) | `upgrade apply` stopped a nation whose stations were down |
+| [653](bug-653-relist-in-an-old-file.md) | `relist` in an old file, and a new charter key, undo confirmed changes |
 | [654](bug-654-the-steps-for-a-stolen-roster.md) | The steps for a stolen roster lead to a `boreal recover` that can't work |
 | [656](bug-656-rosters-that-were-not-saved.md) | A station that failed to save its rosters takes a replaced key again |
 | [657](bug-657-an-id-that-was-used-again.md) | A recovery dropped or hid an order whose id had been used before |

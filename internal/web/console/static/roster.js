@@ -29,6 +29,8 @@ export function open(root, _, signal) {
     show(outcome, 'Calling every replica and station…');
     show(outcome, await get('roster/heard').then(({ items }) => {
       const behind = items.filter(p => !p.current).map(p => `${p.role} ${p.number} of ${nationName(p.nation)}`);
+      const rival = items.find(p => p.rival)?.rival;
+      if (rival) return `Some have a rival roster, in which ${rival}.`;
       return behind.length ? `These may not have heard: ${together(behind)}.` : `All ${items.length} replicas and stations have heard.`;
     }, failure));
   }

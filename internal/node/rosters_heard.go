@@ -1,0 +1,72 @@
+package node
+
+// A nation's roster can have a rival: one that it signed after its disks went back, or in an old charter's file. A new
+// charter key makes the roster that it signs outrank the other everywhere, so it waits until that would undo nothing.
+//
+// The rival's changes are not repeated for the administrator, since it may be a thief's.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"accord.example/boreal/internal/wire"
+)
+
+// compareRostersWithin is less than the API has for an answer.
+const compareRostersWithin = 4 * time.Second
+
+// Heard says what one replica or station has of the nation's roster.
+type Heard struct {
+	wire.Identity
+	Answers, Current bool
+	// Rival describes what its roster has changed and the nation's has not.
+	Rival    []string
+	compared bool // Rival is known
+}
+
+// RosterHeard calls every replica and station of the Accord.
+func (n *Node) RosterHeard(ctx context.Context) (all []Heard) {
+	rosters := n.NewestRosters()
+	for nation, members := range rosters.Charter().Nations {
+		for replica := range members.Replicas {
+			all = append(all, Heard{Identity: wire.Identity{Role: wire.Replica, Nation: nation, Index: replica}})
+		}
+	}
+	for number, station := range rosters.Charter().StationsInService() {
+		all = append(all, Heard{Identity: wire.Identity{Role: wire.Station, Nation: station.Nation, Index: number}})
+	}
+	ctx, cancel := context.WithTimeout(ctx, compareRostersWithin)
+	defer cancel()
+	var calling sync.WaitGroup
+	for i := range all {
+		calling.Go(func() {
+			head, lacks, err := n.endpoint.Compare(ctx, all[i].Identity)
+			current := err == nil && bytes.Equal(head.GetDigest(), rosters.Head(n.Nation()).Digest)
+			all[i] = Heard{all[i].Identity, head != nil, current, lacks, err == nil}
+		})
+	}
+	calling.Wait()
+	return all
+}
+
+// checkRivals fails if a new charter key could undo a change. It needs processes of most nations to show their rosters.
+func (n *Node) checkRivals(ctx context.Context) error {
+	nations := map[int]bool{n.Nation(): true}
+	for _, h := range n.RosterHeard(ctx) {
+		if len(h.Rival) > 0 {
+			return fmt.Errorf("%w: %v has a rival roster, in which %s; make those changes again, or if they are a thief's, run `boreal roster reclaim`",
+				ErrRosterUnsafe, h.Identity, strings.Join(h.Rival, ", "))
+		}
+		if h.compared {
+			nations[h.Nation] = true
+		}
+	}
+	if len(nations) < n.charter.Majority() {
+		return fmt.Errorf("%w: too few nations have shown what they have of it; see `boreal roster heard`", ErrRosterUnsafe)
+	}
+	return nil
+}
