@@ -34,15 +34,12 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [526](bug-526-missed-forced-elements.md) | A partner missed forced elements, and a replan spoils an order too soon |
 | [537](bug-537-documents-that-disagreed.md) | The documents contradicted each other, or the program |
 | [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
-| [565](bug-565-a-floor-withholds-an-idle-loan.md) | A floor withholds an idle loan |
-| [569](bug-569-a-steady-desk-kept-loans.md) | Orders with no deadline kept every loan on their satellite |
 | [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [584](bug-584-a-grant-on-a-promise.md) | An order is granted on a loan that is only promised |
 | [627](bug-627-a-return-that-never-arrived.md) | A simulated return never reached its lender |
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
-| [631](bug-631-own-orders-count-as-room.md) | A busy lender keeps no floor |
 | [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
@@ -106,9 +103,11 @@ These have neither a whole fix nor a test that is expected to fail.
 | [562](bug-562-revoked-in-parts.md) | A nation that was revoked in parts commanded an added satellite |
 | [563](bug-563-a-change-of-key-lifted-a-revocation.md) | A change of key lifted a revocation on an added satellite |
 | [564](bug-564-a-queued-order-used-up-the-deeds.md) | A queued order borrowed and gave back until its nation had no deeds left |
+| [565](bug-565-a-floor-withholds-an-idle-loan.md) | A floor withholds an idle loan |
 | [566](bug-566-an-old-count-of-the-floor.md) | A lender judged loans by a floor that was two minutes old |
 | [567](bug-567-a-refusal-on-old-terms.md) | A final refusal rested on a policy that the lender had dropped |
 | [568](bug-568-a-gift-was-sent-back.md) | A gift was sent back to repay a loan |
+| [569](bug-569-a-steady-desk-kept-loans.md) | Orders with no deadline kept every loan on their satellite |
 | [570](bug-570-a-reserve-kept-seconds-away.md) | A lender with a reserve never got its seconds back |
 | [571](bug-571-a-reserve-counted-loans.md) | A reserve held back a loan, and let the nation's own share go |
 | [572](bug-572-a-floor-in-a-blackout.md) | A lender kept its floor on a closed satellite |
@@ -126,6 +125,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [615](bug-615-a-late-revocation-hit-a-namesake.md) | A revocation that was read late overwrote a new token of the same name |
 | [625](bug-625-a-lag-that-vanishes.md) | A restart ends the alert for a stale partner |
 | [626](bug-626-the-race-detector-crashed.md) | The race detector crashed in CI, and two tests were out of date |
+| [631](bug-631-own-orders-count-as-room.md) | A busy lender keeps no floor |
 | [632](bug-632-a-short-cut-closes-a-lane.md) | A cut of three seconds closes a lane for up to an hour |
 | [633](bug-633-a-missed-reinstatement.md) | A missed reinstatement caused false final refusals |
 | [635](bug-635-a-second-vote-is-dropped.md) | A vote that is cast again gets 200, and does nothing |

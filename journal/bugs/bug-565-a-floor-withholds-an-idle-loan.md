@@ -1,10 +1,14 @@
-# Bug 565: a floor withholds an idle loan (open)
+# Bug 565: a floor withheld an idle loan
 
-A model that tested quota found it on real processes. A borrower at its floor won't lend on a third nation's idle loan, so an order gets a final `no_energy` until that has gone back.
-The floor charges the deed to the lender's own share. `TestAFloorWithholdsNoIdleLoanFromAnOrderThatWaits` shows it, and is expected to fail.
+A model that tested quota found it on real processes. A borrower at its floor would not lend on a third nation's idle loan, so an order got a final `no_energy` until that had gone back.
+Deeds drew on the share first, and the floor charged each to the share.
 
 | idea | what came of it |
 |---|---|
-| give idle loans back before answering an ask that meets the floor | Tried. That test passed, but `TestWhateverPartnersCouldCoverIsFound` then found 9 orders in 120 refused that could have been covered before. Probably the loans went to lenders whose own floors kept them |
-| count the whole balance towards the floor | Not tried. A partner could then swap a false gift for the nation's share |
-| fund the deed from the loan, and charge the floor only with what leaves the share | Not tried, and the likeliest. Drafts draw on the share first, and quotes must foretell the funding exactly |
+| give idle loans back before answering an ask that meets the floor | Tried. `TestWhateverPartnersCouldCoverIsFound` then found 9 orders in 120 refused that could have been covered before. Probably the loans went to lenders whose own floors kept them |
+| count the whole balance towards the floor | Not tried. The loan would then go back, and leave the nation nothing |
+| fund the deed from the loan, and charge the floor only with what leaves the share | The fix. `Book.Net` follows what each deed passed on, and a quote includes all that partners have brought |
+
+**Cost.** A deed that is lent on has a longer proof, and falls if the first loan does. So it is funded that way only where the floor would otherwise bar it.
+
+**Tests.** `TestAFloorWithholdsNoIdleLoanFromAnOrderThatWaits` and `TestAPartnersGiftDoesNotStandInForTheFloor`.

@@ -1,11 +1,11 @@
-# Bug 631: a busy lender keeps no floor (open)
+# Bug 631: a busy lender kept no floor
 
-A model that tested the core found it on real processes. The floor counts the lender's own orders as room. So one that has used 30% of its share lends all the rest, and has nothing for new orders in a cut.
-`TestALenderKeepsItsFloorBesideItsOwnOrders` shows it, and is expected to fail.
+A model that tested the core found it on real processes. The floor counted the lender's own orders as room. So one that had used 30% of its share lent all the rest, and had nothing for new orders in a cut.
 
-We tried subtracting the bookings in `kept`, with the count made afresh. That test then passed. In `bench/lending`, fill moved by at most 0.1 points on `smoke:1`, `crisis:1`, `random:3` and `random:7`.
-It is not in the product, since three things are still to do:
+**Fix.** `holdingOf` works out once what a nation has free of its own share, and what it holds besides. The count, the check of a loan and the quote all use that.
+The fleet's count used to be saved for two minutes, and corrected for each deed, lane and contact. Orders would have needed one more correction, so the saved count is gone. Each slot's count is now cached beside its free seconds, and dropped with them.
+The auditor's model of the floor, and its twin, subtract claims too.
 
-- The saved count must follow every grant and cancellation, without a count of the whole fleet for each loan.
-- The auditor's model of the floor has the old rule, and would call the new refusals needless.
-- `TestAnOrderThatASurveyLeftOutIsNotRefused` rests on the old rule, and fails. We did not run the long tests or the drills with it.
+**Cost.** A nation that has used three quarters of an hour across the fleet (half, beyond six hours) lends no more of it. Each loan sums the fleet's cached counts.
+
+**Tests.** `TestALenderKeepsItsFloorBesideItsOwnOrders`, and `TestTheFloorsCachedCountsFollowOrdersCancellationsAndLoans`, which compares a ledger with one that has just started.

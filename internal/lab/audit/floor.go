@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/world/charter"
 )
 
 // A lender's floor is reckoned for each kind of satellite and hour, in typical orders. It counts
-// how many of each length would fit what the lender has left of its share and could still use alone, on all satellites of that kind.
+// how many of each length would fit what the lender has left of its share, unclaimed, and could still use alone, on all satellites of that kind.
 // No loan may bring a count below a quarter of that for the whole charter share, or below half if
 // the hour is more than farAheadS away. A loan that lowers no count is always allowed.
 const farAheadS = 6 * 3600
@@ -67,9 +68,11 @@ func (a account) fitting(model *charter.Satellite, from int64) (n counts) {
 	return n
 }
 
-// within returns what an account has left of a charter share. What partners have lent or given is no part of a floor.
-func (a account) within(share account) account {
-	left := account{held: lesser(a.held, share.held)}
+// kept returns what a nation has left of its charter share at some moment, and has not claimed. What partners have lent or given is no part of a floor.
+func (h *holdings) kept(nation int, key satelliteHour, at time.Duration) account {
+	s := h.slot(key)
+	a, share := s.accounts[nation].at(at), s.accounts[nation][0].value
+	left := account{held: plus(lesser(a.held, share.held), a.claimed, -1)}
 	for _, held := range a.runs {
 		for _, dealt := range share.runs {
 			if both := (run{max(held.start, dealt.start), min(held.end, dealt.end)}); both.start < both.end {
@@ -77,6 +80,14 @@ func (a account) within(share account) account {
 			}
 		}
 	}
+	var claimed []record.Seconds
+	for i := range s.claims {
+		if c := &s.claims[i]; c.nation == nation && c.from <= at && at < c.to {
+			r := h.claimed(c.Grant)
+			claimed = append(claimed, record.Seconds{Start: r.start, LengthS: r.end - r.start})
+		}
+	}
+	left.runs = moved(left.runs, claimed, false)
 	return left
 }
 
@@ -87,7 +98,7 @@ func (h *holdings) usableAlone(nation, satellite int, at time.Duration) int64 {
 }
 
 // replayFloor follows one floor's counts. A satellite's part of them changes only with the
-// nation's account there, with its lane, and as its own contacts go by.
+// nation's account and claims there, with its lane, and as its own contacts go by.
 func (h *holdings) replayFloor(key fleetHour) timeline[floorCounts] {
 	var differences []step[floorCounts]
 	for satellite := range h.Charter.Satellites {
@@ -99,6 +110,14 @@ func (h *holdings) replayFloor(key fleetHour) timeline[floorCounts] {
 		var moments []time.Duration
 		for _, s := range accounts {
 			moments = append(moments, s.from)
+		}
+		for _, c := range h.slot(satelliteHour{satellite, key.hour}).claims {
+			if c.nation != key.nation {
+				continue
+			}
+			if moments = append(moments, c.from); c.to < never {
+				moments = append(moments, c.to)
+			}
 		}
 		var was int64
 		for _, s := range h.laneEnds(satellite)[key.nation] {
@@ -115,7 +134,7 @@ func (h *holdings) replayFloor(key fleetHour) timeline[floorCounts] {
 		var before floorCounts
 		for _, at := range slices.Compact(moments) {
 			from := h.usableAlone(key.nation, satellite, max(at, -time.Minute))
-			if now := (floorCounts{accounts.at(at).within(accounts[0].value).fitting(model, from), accounts[0].value.fitting(model, 0)}); now != before {
+			if now := (floorCounts{h.kept(key.nation, satelliteHour{satellite, key.hour}, at).fitting(model, from), accounts[0].value.fitting(model, 0)}); now != before {
 				differences, before = append(differences, step[floorCounts]{at, now.plus(before, -1)}), now
 			}
 		}
@@ -141,9 +160,8 @@ type reserve struct {
 // reserve takes the lender's account as it was at the end of a span, and the least room that the
 // rest of the fleet gave it at any moment of that span.
 func (h *holdings) reserve(lender int, key satelliteHour, during span) reserve {
-	accounts := h.slot(key).accounts[lender]
 	r := reserve{
-		kind: h.Charter.Satellites[key.satellite].Kind, account: accounts.at(during.to).within(accounts[0].value),
+		kind: h.Charter.Satellites[key.satellite].Kind, account: h.kept(lender, key, during.to),
 		from: h.usableAlone(lender, key.satellite, during.to), slewS: h.slewS(key.satellite),
 	}
 	oneIn := int32(4)

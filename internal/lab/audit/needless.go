@@ -247,7 +247,7 @@ func (q *windowSearch) budget(key satelliteHour, side []bool, reserves []reserve
 		}
 		most := accounts[nation].unclaimed()
 		if reserves != nil {
-			most = lesser(most, plus(accounts[nation].held, reserves[nation].budget(), -1))
+			most = plus(most, reserves[nation].budget(), -1)
 		}
 		return charter.Budget{EnergyJ: max(0, most.EnergyJ), StorageMB: max(0, most.StorageMB)}
 	}

@@ -204,7 +204,7 @@ func (tw *twin) earliest(s *twinState, nation, satellite int, at time.Duration, 
 func (tw *twin) fit(s *twinState, nation, satellite int, hour, from int64, less run, energyJ, durationS int64) (n int64) {
 	length := int64(0)
 	for t := max(from, hour*3600); t < (hour+1)*3600; t++ {
-		if length++; int(s.holder[satellite][t]) != nation || int(tw.states[0].holder[satellite][t]) != nation || less.start <= t && t < less.end {
+		if length++; int(s.holder[satellite][t]) != nation || int(tw.states[0].holder[satellite][t]) != nation || s.claimed[satellite][t] || less.start <= t && t < less.end {
 			length = 0
 		}
 		if length == durationS {
@@ -212,7 +212,7 @@ func (tw *twin) fit(s *twinState, nation, satellite int, hour, from int64, less 
 		}
 	}
 	share := tw.Charter.Share(satellite, nation)
-	return min(n, min(energyJ, share.EnergyJ)/(200*durationS), share.StorageMB/(100*durationS))
+	return min(n, max(0, min(energyJ, share.EnergyJ)-s.used[satellite][hour][nation])/(200*durationS), share.StorageMB/(100*durationS))
 }
 
 // mayLend reports whether a lender's floor allows a loan of a window and some energy.
@@ -258,8 +258,8 @@ func (tw *twin) needless(x *record.Exchange, floors bool) bool {
 	var keptJ [2][3]int64
 	for hour := range int64(2) {
 		for _, n := range side {
-			if heldJ := last.held[satellite][hour][n]; floors && n != x.Nation {
-				keptJ[hour][n] = int64(sort.Search(int(heldJ), func(keptJ int) bool { return tw.mayLend(x, n, hour, run{}, heldJ-int64(keptJ)) }))
+			if freeJ := last.held[satellite][hour][n] - last.used[satellite][hour][n]; floors && n != x.Nation {
+				keptJ[hour][n] = int64(sort.Search(int(freeJ), func(keptJ int) bool { return tw.mayLend(x, n, hour, run{}, freeJ-int64(keptJ)) }))
 			}
 		}
 	}
@@ -268,7 +268,7 @@ func (tw *twin) needless(x *record.Exchange, floors bool) bool {
 		for _, s := range states {
 			var spareJ int64
 			for _, n := range side {
-				spareJ += max(0, s.held[satellite][hour][n]-max(s.used[satellite][hour][n], keptJ[hour][n]))
+				spareJ += max(0, s.held[satellite][hour][n]-s.used[satellite][hour][n]-keptJ[hour][n])
 			}
 			if spareJ < r.EnergyJ || window.start < tw.earliest(s, x.Nation, satellite, x.Answered, side) {
 				return false

@@ -244,9 +244,9 @@ func TestAnOrderThatASurveyLeftOutIsNotRefused(t *testing.T) {
 			}
 		}
 	}
-	// Nothing that nation 1 has of the other satellites' last hour is left to lend.
+	// Nation 1 has too little left of the other satellites' last hour for these orders, and enough for its floor.
 	for _, r := range orders[:len(orders)-1] {
-		own := a.Request(1, a.Charter.Share(int(r.Satellite), 1).EnergyJ)
+		own := a.Request(1, a.Charter.Share(int(r.Satellite), 1).EnergyJ*3/10)
 		own.Satellite, own.NotBefore, own.NotAfter = r.Satellite, r.NotAfter-escrow.HourS, r.NotAfter
 		a.Submit(1, own)
 	}

@@ -53,9 +53,6 @@ func TestALendersUnclearedHourIsNotCalledALackOfTime(t *testing.T) {
 }
 
 func TestOrdersThatFitTheOwnShareKeepNoLoanBeforeTheirDeadline(t *testing.T) {
-	if knownbug.Open(t, 569, `the unused loan has not gone back`) {
-		return
-	}
 	a := newAccordOf(t, 2)
 	expectLoanBackBesideSmallOrders(a, escrow.Hour(a.Slot.Hour).End)
 }

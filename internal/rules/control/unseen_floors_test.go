@@ -9,9 +9,6 @@ import (
 )
 
 func TestAFloorWithholdsNoIdleLoanFromAnOrderThatWaits(t *testing.T) {
-	if knownbug.Open(t, 565, `refused NO_ENERGY`) {
-		return
-	}
 	a := newAccordOf(t, 3)
 	shareJ := a.Charter.Share(0, 0).EnergyJ
 	a.setPolicy(1, &ledger.Policy{RefusedPartners: []int32{0}})
@@ -42,9 +39,6 @@ func TestAnOpportunityThatAFloorWithholdsIsNotOfferedAsALoan(t *testing.T) {
 }
 
 func TestALenderKeepsItsFloorBesideItsOwnOrders(t *testing.T) {
-	if knownbug.Open(t, 631, `lent all that it had left`) {
-		return
-	}
 	a := newAccordOf(t, 2)
 	for satellite := 1; satellite < len(a.Charter.Satellites); satellite++ {
 		r := a.Request(5, a.Charter.Share(satellite, 1).EnergyJ)

@@ -61,7 +61,7 @@ func (h *history) give(t *rapid.T, giver int) {
 	}
 	h.numbers[giver]++
 	receiver := (giver + rapid.IntRange(1, nations-1).Draw(t, "receiver")) % nations
-	d, err := book.draft(DeedID{giver, mandate, h.numbers[giver]}, receiver, h.slot, gift, charter.Budget{}, rapid.Bool().Draw(t, "loan"))
+	d, err := book.draft(DeedID{giver, mandate, h.numbers[giver]}, receiver, h.slot, gift, charter.Budget{}, rapid.Bool().Draw(t, "loan"), charter.Budget{})
 	if err == nil {
 		_, err = book.Add(d)
 	}

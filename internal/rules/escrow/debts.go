@@ -1,7 +1,7 @@
 package escrow
 
 // What a nation holds of a slot is its own share, or is borrowed, or was given to it by an administrator.
-// Reserves are kept from the first, and only the second goes back.
+// Reserves and floors are kept from the first, and only the second goes back.
 
 import (
 	"slices"
@@ -59,6 +59,28 @@ func (b *Book) Owed(slot Slot, nation, partner int) (owed Bundle) {
 		owed.Time = brought.Intersect(b.Owned(slot, partner).Time)
 	}
 	return owed
+}
+
+// Net returns, by partner, how much of a nation's share of a slot's budget is with that partner. It is negative where
+// the nation holds budget that came from the partner. What a deed passes on of such budget takes nothing of the share.
+func (b *Book) Net(slot Slot, nation int) []charter.Budget {
+	net := make([]charter.Budget, len(b.charter.Nations))
+	heldOf := func(partner int) charter.Budget { return Excess(charter.Budget{}, net[partner]) }
+	for _, d := range b.honoured(slot) {
+		switch nation {
+		case d.Receiver:
+			net[d.ID.Giver] = Minus(net[d.ID.Giver], d.Budget)
+		case d.ID.Giver:
+			onward := Excess(Least(d.PassedOn, d.Budget), heldOf(d.Receiver))
+			net[d.Receiver] = Plus(net[d.Receiver], d.Budget)
+			for source := 0; source < len(net) && onward != (charter.Budget{}); source++ {
+				part := Least(onward, heldOf(source))
+				net[source], onward = Plus(net[source], part), Minus(onward, part)
+				net[d.Receiver] = Minus(net[d.Receiver], part)
+			}
+		}
+	}
+	return net
 }
 
 func (b *Book) honoured(slot Slot) []*Deed {

@@ -20,15 +20,20 @@ func (b Bundle) Empty() bool { return len(b.Time) == 0 && b.Budget == charter.Bu
 // Draft writes the deed that gives a bundle away, unsigned and not yet added.
 // The giver must hold the bundle on top of what its orders have claimed.
 func (b *Book) Draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed charter.Budget) (*Deed, error) {
-	return b.draft(id, receiver, slot, gift, claimed, false)
+	return b.draft(id, receiver, slot, gift, claimed, false, charter.Budget{})
 }
 
 // DraftLoan is Draft for a loan: a deed whose receiver should give back what it doesn't use.
 func (b *Book) DraftLoan(id DeedID, receiver int, slot Slot, gift Bundle, claimed charter.Budget) (*Deed, error) {
-	return b.draft(id, receiver, slot, gift, claimed, true)
+	return b.draft(id, receiver, slot, gift, claimed, true, charter.Budget{})
 }
 
-func (b *Book) draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed charter.Budget, loan bool) (*Deed, error) {
+// DraftOnward is DraftLoan, but takes at least some of the budget from the giver's credits, and not from its share.
+func (b *Book) DraftOnward(id DeedID, receiver int, slot Slot, gift Bundle, claimed, onward charter.Budget) (*Deed, error) {
+	return b.draft(id, receiver, slot, gift, claimed, true, onward)
+}
+
+func (b *Book) draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed charter.Budget, loan bool, onward charter.Budget) (*Deed, error) {
 	record := &msg.Deed{
 		Id: id.record(), Receiver: int32(receiver), Satellite: int32(slot.Satellite), Hour: slot.Hour,
 		EnergyJ: gift.Budget.EnergyJ, StorageMb: gift.Budget.StorageMB, Loan: loan,
@@ -54,6 +59,7 @@ func (b *Book) draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed ch
 			funds.pickRepayment(receiver, gift.Budget)
 		}
 		funds.pickSeconds(gift.Time)
+		funds.pickBudget(p.applied, onward)
 		// The deed names enough credits to cover the giver's own orders as well as this gift. A
 		// satellite may hear of the deed from its receiver first. If it applied the debit
 		// without those credits, it would find the giver's orders over budget.

@@ -267,7 +267,6 @@ func (l *Ledger) heedBlackouts(ln *lane) {
 		return
 	}
 	ln.closed = closed
-	l.forgetCounts()
 	for hour := range ln.uses {
 		ln.forgetFree(hour)
 	}

@@ -75,7 +75,6 @@ func (l *Ledger) changeFleet(rulings ...*msg.Assents) error {
 		}
 	}
 	l.store.Set(key(rosterPrefix), msg.Encode(saved))
-	l.forgetCounts()
 	l.addLanes()
 	for i, satellite := range l.charter.Satellites {
 		if satellite.RetiredAt != 0 {

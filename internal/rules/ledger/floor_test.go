@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -146,18 +147,61 @@ func TestACrisisCanHaveAllOfOneSatelliteAndAPersonCanGiveTheFloor(t *testing.T) 
 	}
 }
 
-// The gift would go back, or fall with its giver, and leave the nation nothing.
+// The gift would go back, or fall with its giver, and leave the nation nothing. So only the gift itself may be lent on.
 func TestAPartnersGiftDoesNotStandInForTheFloor(t *testing.T) {
 	w := newWorld(t)
 	hour, share := w.now/hourS+3, w.charter.Share(0, 0)
+	lend := func(energyJ int64) ledger.Result {
+		return w.give(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: energyJ, KeepFloor: true})
+	}
 	w.must(w.give(1, &ledger.Give{Hour: hour, Seconds: hourS, EnergyJ: share.EnergyJ, StorageMb: share.StorageMB}).Err)
 	w.must(w.hear(0, 1, false))
-	if err := w.give(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: share.EnergyJ, KeepFloor: true}).Err; !errors.Is(err, ledger.ErrFloor) {
-		t.Errorf("a loan of all its own energy: %v", err)
+	if err := lend(2 * share.EnergyJ).Err; !errors.Is(err, ledger.ErrFloor) {
+		t.Errorf("a loan of the gift and all its own energy: %v", err)
 	}
-	w.must(w.give(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: share.EnergyJ / 2, KeepFloor: true}).Err)
+	w.must(lend(share.EnergyJ / 2).Err)
+	if r := lend(share.EnergyJ / 2); r.Err != nil || r.Deed.PassedOn.EnergyJ != share.EnergyJ/2 {
+		t.Fatalf("a loan beyond its floor must come wholly out of the gift: %+v, %v", r.Deed, r.Err)
+	}
 	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: share.EnergyJ, Back: true, KeepFloor: true}).Err)
+	if err, free := lend(share.EnergyJ/2).Err, w.nations[0].FreeBudget(0, hour); !errors.Is(err, ledger.ErrFloor) || free.EnergyJ != share.EnergyJ/2 {
+		t.Errorf("a loan of the rest of its own energy got %v, and left %d J", err, free.EnergyJ)
+	}
 	w.compareTwins()
+}
+
+// A replica that has just started has no counts cached, and must judge a loan as the others do.
+func TestTheFloorsCachedCountsFollowOrdersCancellationsAndLoans(t *testing.T) {
+	random, f, binding := rand.New(rand.NewPCG(1, 0)), newLender(t, 3), 0
+	for step := range 300 {
+		satellite := random.IntN(len(f.Charter().Satellites))
+		switch energyJ := random.Int64N(f.Charter().Share(satellite, 0).EnergyJ / 2); random.IntN(4) {
+		case 0:
+			_ = f.lend(satellite, &ledger.Give{Seconds: 20, EnergyJ: energyJ})
+		case 1:
+			f.Apply(f.store, &ledger.Batch{Now: f.now, Commands: []*ledger.Command{{Does: &ledger.Command_Cancel{Cancel: fmt.Sprint(random.IntN(step + 1))}}}})
+		default:
+			f.do(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{
+				Id: fmt.Sprint(step), Satellite: int32(satellite), NotBefore: f.hour.Start - 5 + random.Int64N(hourS), DurationS: 4, EnergyJ: energyJ,
+				Acknowledge: []ledger.Request_Acknowledge{ledger.Request_NOW, ledger.Request_IN_TURN}[min(random.IntN(8), 1)],
+			}}}})
+		}
+		f.now += 10
+		restarted, err := *f, error(nil)
+		restarted.store = f.store.Clone()
+		if restarted.Ledger, err = ledger.Load(f.Charter(), 0, restarted.store); err != nil {
+			t.Fatal(err)
+		}
+		got, want := f.lend(satellite, &ledger.Give{Trial: true}), restarted.lend(satellite, &ledger.Give{Trial: true})
+		if !reflect.DeepEqual(got, want) {
+			t.Fatalf("step %d: the headroom is %#v, and after a restart %#v", step, got, want)
+		} else if got != nil {
+			binding++
+		}
+	}
+	if binding < 50 {
+		t.Errorf("the floor bound only %d times", binding)
+	}
 }
 
 // Each ask is for too much of everything, and takes what the floor allows of it.

@@ -18,7 +18,7 @@ const (
 	doubtedPrefix        = 'G' // hour, nation: nothing; its timetable may be a thief's
 	rivalPrefix          = 'R' // hour, nation: its second Timetable for that hour, which was refused
 	newVoicePrefix       = 'K' // nation: nothing; its new key has not yet signed our copy of its log
-	floorPrefix          = 'F' // hour, kind of satellite: FloorCount
+	floorPrefix          = 'F' // hour, kind of satellite: a count that ledger 42 saved. It is never read, and goes with its hour
 	pastPrefix           = 'P' // hour, satellite, giver, mandate: how many of its deeds came after that hour, or were set aside
 	latePrefix           = 'L' // hour, satellite: the Settled time by which it is surely over; a deed to this nation may not have arrived
 	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day

@@ -75,6 +75,7 @@ type use struct {
 	// free is the nation's unclaimed seconds, if freeKnown.
 	free      escrow.Runs
 	freeKnown bool
+	count     *cachedCount // towards the floor, if known
 }
 
 func newLanes(satellites []charter.Satellite) []lane {
@@ -178,6 +179,7 @@ func (ln *lane) charge(b booking) {
 	for hour := range ln.claim(b.Run).Hours() {
 		if u := ln.uses[hour]; u != nil {
 			u.free.Remove(ln.claim(b.Run))
+			u.count = nil
 		}
 	}
 }
@@ -244,7 +246,7 @@ func (ln *lane) claimed(hour int64) (claimed escrow.Runs) {
 
 func (ln *lane) forgetFree(hour int64) {
 	if u := ln.uses[hour]; u != nil {
-		u.free, u.freeKnown = nil, false
+		u.free, u.freeKnown, u.count = nil, false, nil
 	}
 }
 

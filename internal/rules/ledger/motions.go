@@ -246,7 +246,6 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	l.yieldToLife(ruling)
 	l.changeVoices(voices)
 	l.findOpposition()
-	l.forgetCounts()
 	l.testify(int(ruling.Motion.Nation))
 
 	for i := range l.lanes {

@@ -212,75 +212,6 @@ func (x *Give) GetTrial() bool {
 	return false
 }
 
-// A FloorCount says how many orders of each typical length the nation has room for in one hour, on all satellites of one kind.
-type FloorCount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CountedAt     int64                  `protobuf:"varint,1,opt,name=counted_at,json=countedAt,proto3" json:"counted_at,omitempty"`
-	Kept          []int64                `protobuf:"varint,2,rep,packed,name=kept,proto3" json:"kept,omitempty"`                   // on what it has kept of its share
-	Dealt         []int64                `protobuf:"varint,3,rep,packed,name=dealt,proto3" json:"dealt,omitempty"`                 // on all of its share
-	FromS         []int64                `protobuf:"varint,1180,rep,packed,name=from_s,json=fromS,proto3" json:"from_s,omitempty"` // by satellite: the second of the hour from which kept was counted
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FloorCount) Reset() {
-	*x = FloorCount{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FloorCount) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FloorCount) ProtoMessage() {}
-
-func (x *FloorCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
-func (*FloorCount) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *FloorCount) GetCountedAt() int64 {
-	if x != nil {
-		return x.CountedAt
-	}
-	return 0
-}
-
-func (x *FloorCount) GetKept() []int64 {
-	if x != nil {
-		return x.Kept
-	}
-	return nil
-}
-
-func (x *FloorCount) GetDealt() []int64 {
-	if x != nil {
-		return x.Dealt
-	}
-	return nil
-}
-
-func (x *FloorCount) GetFromS() []int64 {
-	if x != nil {
-		return x.FromS
-	}
-	return nil
-}
-
 // Publish brings the signatures of deeds whose debits are committed.
 type Publish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -293,7 +224,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +236,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +249,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Publish) GetSignatures() []*Signature {
@@ -353,7 +284,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +296,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +309,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{4}
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Signature) GetDeed() uint64 {
@@ -415,7 +346,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +358,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +371,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{5}
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Witness) GetGiver() int32 {
@@ -487,7 +418,7 @@ type Pleaded struct {
 
 func (x *Pleaded) Reset() {
 	*x = Pleaded{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +430,7 @@ func (x *Pleaded) String() string {
 func (*Pleaded) ProtoMessage() {}
 
 func (x *Pleaded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +443,7 @@ func (x *Pleaded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pleaded.ProtoReflect.Descriptor instead.
 func (*Pleaded) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{6}
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pleaded) GetSatellite() int32 {
@@ -575,7 +506,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +518,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +531,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{7}
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fetched) GetDeeds() []*msg.Signed {
@@ -628,7 +559,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +571,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +584,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{8}
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -693,14 +624,7 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"keep_floor\x18\n" +
 	" \x01(\bR\tkeepFloor\x12)\n" +
 	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x14\n" +
-	"\x05trial\x18! \x01(\bR\x05trialJ\x04\b \x10!J\x04\b\"\x10#J\x04\b#\x10$\"m\n" +
-	"\n" +
-	"FloorCount\x12\x1d\n" +
-	"\n" +
-	"counted_at\x18\x01 \x01(\x03R\tcountedAt\x12\x12\n" +
-	"\x04kept\x18\x02 \x03(\x03R\x04kept\x12\x14\n" +
-	"\x05dealt\x18\x03 \x03(\x03R\x05dealt\x12\x16\n" +
-	"\x06from_s\x18\x9c\t \x03(\x03R\x05fromS\"x\n" +
+	"\x05trial\x18! \x01(\bR\x05trialJ\x04\b \x10!J\x04\b\"\x10#J\x04\b#\x10$\"x\n" +
 	"\aPublish\x128\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\v2\x18.boreal.ledger.SignatureR\n" +
@@ -743,30 +667,29 @@ func file_internal_rules_ledger_transfer_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_transfer_proto_rawDescData
 }
 
-var file_internal_rules_ledger_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_rules_ledger_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_rules_ledger_transfer_proto_goTypes = []any{
 	(*Asked)(nil),      // 0: boreal.ledger.Asked
 	(*Give)(nil),       // 1: boreal.ledger.Give
-	(*FloorCount)(nil), // 2: boreal.ledger.FloorCount
-	(*Publish)(nil),    // 3: boreal.ledger.Publish
-	(*Signature)(nil),  // 4: boreal.ledger.Signature
-	(*Witness)(nil),    // 5: boreal.ledger.Witness
-	(*Pleaded)(nil),    // 6: boreal.ledger.Pleaded
-	(*Fetched)(nil),    // 7: boreal.ledger.Fetched
-	(*Gift)(nil),       // 8: boreal.ledger.Gift
-	(*msg.Want)(nil),   // 9: boreal.Want
-	(*msg.Span)(nil),   // 10: boreal.Span
-	(*msg.Signed)(nil), // 11: boreal.Signed
+	(*Publish)(nil),    // 2: boreal.ledger.Publish
+	(*Signature)(nil),  // 3: boreal.ledger.Signature
+	(*Witness)(nil),    // 4: boreal.ledger.Witness
+	(*Pleaded)(nil),    // 5: boreal.ledger.Pleaded
+	(*Fetched)(nil),    // 6: boreal.ledger.Fetched
+	(*Gift)(nil),       // 7: boreal.ledger.Gift
+	(*msg.Want)(nil),   // 8: boreal.Want
+	(*msg.Span)(nil),   // 9: boreal.Span
+	(*msg.Signed)(nil), // 10: boreal.Signed
 }
 var file_internal_rules_ledger_transfer_proto_depIdxs = []int32{
-	9,  // 0: boreal.ledger.Asked.wants:type_name -> boreal.Want
-	10, // 1: boreal.ledger.Give.time:type_name -> boreal.Span
+	8,  // 0: boreal.ledger.Asked.wants:type_name -> boreal.Want
+	9,  // 1: boreal.ledger.Give.time:type_name -> boreal.Span
 	1,  // 2: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	4,  // 3: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	6,  // 4: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
-	11, // 5: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
+	3,  // 3: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	5,  // 4: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
+	10, // 5: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
 	1,  // 6: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	11, // 7: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	10, // 7: boreal.ledger.Gift.deed:type_name -> boreal.Signed
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -785,7 +708,7 @@ func file_internal_rules_ledger_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_transfer_proto_rawDesc), len(file_internal_rules_ledger_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

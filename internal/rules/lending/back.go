@@ -1,6 +1,8 @@
 package lending
 
 import (
+	"slices"
+
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
@@ -12,7 +14,7 @@ const (
 	// Top-ups stop once the nation has made this many deeds in a slot. Each deed is longer than the
 	// last, and a slot has limited room, which the deeds that orders wait for must still find.
 	mostTopUps = 48
-	// A loan goes back when no order could have used it for this long.
+	// A loan goes back when no order has needed it for this long.
 	idleS = 1800
 )
 
@@ -77,7 +79,7 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 	end := escrow.Hour(slot.Hour).End
 	// Budget behind the lane's end is of no use here, and another nation may be hungry for it.
 	stranded := end <= l.LaneEnd(slot.Satellite) && v.spareBudget(self, slot) != (charter.Budget{})
-	if end <= l.Earliest(slot.Satellite) || !stranded && v.Memory.wanted(slot, l.Now()-idleS) {
+	if end <= l.Earliest(slot.Satellite) || !stranded && (v.Memory.wanted(slot, l.Now()-idleS) || v.expectsToNeedLoans(slot)) {
 		return nil
 	}
 	free := l.Free(slot.Satellite, slot.Hour)
@@ -92,6 +94,33 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 		}
 	}
 	return gifts
+}
+
+// expectsToNeedLoans reports whether the expected orders that could run in a slot would not all fit once its loans had gone back.
+// It looks further ahead than a guess does, or the same quota would go to and fro.
+func (v View) expectsToNeedLoans(slot escrow.Slot) bool {
+	l := v.Ledger
+	expected := v.Memory.expect(l, slot.Satellite, idleS)
+	if len(expected) == 0 {
+		return false
+	}
+	left := l.Free(slot.Satellite, slot.Hour)
+	for lender := range l.Charter().Nations {
+		debt := l.Book().Owed(slot, l.Nation(), lender)
+		left = escrow.Bundle{Time: left.Time.Minus(debt.Time), Budget: escrow.Excess(left.Budget, debt.Budget)}
+	}
+	for _, d := range expected {
+		if d.Range.Clip(escrow.Hour(slot.Hour)).Len() == 0 {
+			continue
+		}
+		runs, claimS := left.Time.Within(l.ClaimOf(slot.Satellite, d.Range)), d.SlewS+d.DurationS
+		i := slices.IndexFunc(runs, func(r escrow.Run) bool { return r.Len() >= claimS })
+		if i < 0 || !escrow.Covers(left.Budget, d.Budget) {
+			return true
+		}
+		left = escrow.Bundle{Time: left.Time.Minus(runs[i:].First(claimS)), Budget: escrow.Minus(left.Budget, d.Budget)}
+	}
+	return false
 }
 
 // canRepay reports whether a loan can go back now. The nation's policy bars only its own lending.
