@@ -53,7 +53,7 @@ var pure = []string{"rules/fleet", "rules/roster", "rules/pilot", "rules/sequenc
 var harmless = map[string][]string{
 	"bytes": nil, "cmp": nil, "container/heap": nil, "crypto/ecdh": {"PrivateKey"}, "crypto/sha256": nil,
 	"crypto/ed25519":  {"PublicKey", "PrivateKey", "PublicKeySize", "SignatureSize", "Sign", "Verify"},
-	"encoding/binary": nil, "encoding/hex": nil, "encoding/json": nil, "errors": nil, "iter": nil, "maps": nil, "math": nil, "math/bits": nil,
+	"encoding/base64": nil, "encoding/binary": nil, "encoding/hex": nil, "encoding/json": nil, "errors": nil, "iter": nil, "maps": nil, "math": nil, "math/bits": nil,
 	"slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
 	"fmt":                      {"Errorf", "Sprint", "Sprintf"},
 	"sync":                     {"Mutex", "RWMutex"},

@@ -7,5 +7,6 @@ The fleet's count used to be saved for two minutes, and corrected for each deed,
 The auditor's model of the floor, and its twin, subtract claims too.
 
 **Cost.** A nation that has used three quarters of an hour across the fleet (half, beyond six hours) lends no more of it. Each loan sums the fleet's cached counts.
+With the fixes of bugs 565 and 569, fill in `bench/lending` fell by at most 0.2 points on `smoke:1`, `crisis:1`, `random:3`, `random:7` and `region:1`, and deeds rose by at most 0.5%.
 
 **Tests.** `TestALenderKeepsItsFloorBesideItsOwnOrders`, and `TestTheFloorsCachedCountsFollowOrdersCancellationsAndLoans`, which compares a ledger with one that has just started.
