@@ -164,6 +164,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [731](bug-731-a-halted-ledger-confirmed-a-retry.md) | A halted ledger confirmed what its stations never took |
 | [760](bug-760-a-pause-was-taken-for-silence.md) | A pause at a start hid a rollback |
 | [761](bug-760-a-pause-was-taken-for-silence.md) | A pause ended a halted nation's wait for its copy |
+| [786](bug-786-a-watch-missed-a-halt.md) | A watch stayed open across a halt |
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
 
 ## Not a bug
