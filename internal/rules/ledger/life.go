@@ -304,6 +304,7 @@ func (l *Ledger) tendLife() {
 func (l *Ledger) beginLife(mandate uint32) {
 	life, t := l.life, l.totals
 	l.settleUnproven()
+	l.settleUnconfirmed()
 	*life = LifeState{Displaced: life.Displaced, UncopiedFrom: life.UncopiedFrom, UncopiedThrough: life.UncopiedThrough}
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
