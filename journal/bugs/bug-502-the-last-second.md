@@ -30,7 +30,7 @@ A position in the log of changes is **safe** once a majority of the nation's sta
 The seal is an ordinary piece, so the last release's stations take it. It comes after the vote, so that a rehearsed restore stops no running site, and newer disks can still be put back.
 Once every station is heard there is no more to learn, so that counts as a quorum even if most were empty. A ledger that was never copied counts empty stations, or no nation could be founded with one down.
 
-Pieces are now smaller and more. So a station holds 1 GiB, where it held 256 MiB, and a recovery commits many pieces at once.
+Pieces are now smaller and more. So a station holds 1 GiB, where it held 256 MiB, and a recovery commits many pieces at once. Open orders are sent again every day, so that none outlives its pieces (`TestOpenOrdersOutliveThePiecesThatFirstHeldThem`).
 
 ## What no majority bears
 - A station whose disk goes back at the same time as all the replicas' can't know that. The model fails then, unless every station is heard. So a start still waits for all within reach.

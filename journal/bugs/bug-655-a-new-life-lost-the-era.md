@@ -15,4 +15,4 @@ We did not restore the era itself. Replicas take a change of that for an adminis
 
 ## Left
 Records of ledger 42 name no life. If the setting of the time, the first recovery and the change were all under that release, a second recovery still takes the older list, until that list is changed again. `TestTheLaterOfTwoLivesOfLedger42CountsThoughItHadLostTheEra` is expected to fail.
-Marking them in the migration [caused a likelier loss](bug-682-an-old-backup-outranked-the-copy.md). The key that sealed a piece could tell its life; that has not been tried.
+Marking them in the migration [caused a likelier loss](bug-682-an-old-backup-outranked-the-copy.md). The key that sealed a piece would not tell a list's life, since a new life sends the former's lists again under its own key.

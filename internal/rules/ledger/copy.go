@@ -112,37 +112,6 @@ func beginCopy(l *Ledger) {
 	c.flush(l.store, l.totals, open)
 }
 
-// planRecopy is the migration that has recopyEnded go through all the orders so far. No record says which of them beginCopy left out.
-func planRecopy(l *Ledger) {
-	life := loadLife(l.store)
-	life.UncopiedThrough = l.totals.Orders
-	life.save(l.store)
-}
-
-// recopyEnded adds a few of those to the copy, unless the stations are behind. All at once would hold up every answer for minutes.
-func (l *Ledger) recopyEnded() {
-	const behindBy = 16
-	life := l.life
-	if life.UncopiedThrough == 0 || l.halted() {
-		return
-	}
-	if end, _ := ChangeLog(l.self).End(l.store); end > l.copier.progress.Position+behindBy {
-		return
-	}
-	var next []*Order
-	for k := range l.store.Scan(key(endedPrefix, life.UncopiedFrom), key(endedPrefix, life.UncopiedThrough+1)) {
-		if next = append(next, &Order{Serial: keyNumber(k, 0)}); len(next) == ordersPerChange {
-			break
-		}
-	}
-	if l.copier.flush(l.store, l.totals, next); len(next) == ordersPerChange {
-		life.UncopiedFrom = next[len(next)-1].Serial + 1
-	} else {
-		life.UncopiedFrom, life.UncopiedThrough = 0, 0
-	}
-	life.save(l.store)
-}
-
 // CopyLag says how many keepers answer, how many entries of the log of changes most stations lack, and when the first of those was made.
 func (a Archive) CopyLag(nation int) (reached int, unsent uint64, since int64) {
 	progress := loadCopier(a.Reader).progress

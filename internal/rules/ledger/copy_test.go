@@ -53,3 +53,25 @@ func TestAQueuedOrderInTheCopyEndsIfItsSatelliteIsNotInTheFleet(t *testing.T) {
 	w.newLife(0)
 	w.compareTwins()
 }
+
+func TestOpenOrdersOutliveThePiecesThatFirstHeldThem(t *testing.T) {
+	w := newWorld(t)
+	var ids []string
+	for i := range int64(40) {
+		ids = append(ids, w.order(0, w.inHour(30+i/2, 1)).Request.Id)
+	}
+	w.wait(w.now + 25*hourS)
+	elsewhere := w.copyOf(0)
+	elsewhere.pieces = nil // dropped for room
+	for range 2 {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Copy: &ledger.CopyProgress{Position: elsewhere.head.Position}}}})
+	}
+	elsewhere.catchUp(0, w.nations[0].store)
+	w.restore(0, store.NewMemory())
+	w.readBack(0, elsewhere)
+	for _, id := range ids {
+		if w.findOrder(0, id) == nil {
+			t.Fatalf("%s is gone", id)
+		}
+	}
+}

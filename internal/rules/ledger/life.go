@@ -305,7 +305,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	life, t := l.life, l.totals
 	l.settleUnproven()
 	l.settleUnconfirmed()
-	*life = LifeState{Displaced: life.Displaced, UncopiedFrom: life.UncopiedFrom, UncopiedThrough: life.UncopiedThrough}
+	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended}
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
 	for _, serial := range l.queue.Keys() {

@@ -589,12 +589,11 @@ type LifeState struct {
 	Sealed         uint64  `protobuf:"fixed64,1320,opt,name=sealed,proto3" json:"sealed,omitempty"`                             // as in Recover
 	LacksQuorum    bool    `protobuf:"varint,1324,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // as in Recover
 	ReadWhole      bool    `protobuf:"varint,1321,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"`       // as Recover.whole
-	// The ended orders with serials in this range may be from before the nation kept a copy, and have yet to be added to it.
-	UncopiedFrom    uint64 `protobuf:"varint,1322,opt,name=uncopied_from,json=uncopiedFrom,proto3" json:"uncopied_from,omitempty"`
-	UncopiedThrough uint64 `protobuf:"varint,1323,opt,name=uncopied_through,json=uncopiedThrough,proto3" json:"uncopied_through,omitempty"`
-	Displaced       uint64 `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"` // how many spare numbers all its lives have given to orders whose serials were taken
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Ended          *Recopy `protobuf:"bytes,1322,opt,name=ended,proto3" json:"ended,omitempty"`                                 // orders that may be from before the nation kept a copy
+	Open           *Recopy `protobuf:"bytes,1323,opt,name=open,proto3" json:"open,omitempty"`                                   // orders that the keepers would in time drop for room
+	Displaced      uint64  `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`                         // how many spare numbers all its lives have given to orders whose serials were taken
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LifeState) Reset() {
@@ -697,23 +696,76 @@ func (x *LifeState) GetReadWhole() bool {
 	return false
 }
 
-func (x *LifeState) GetUncopiedFrom() uint64 {
+func (x *LifeState) GetEnded() *Recopy {
 	if x != nil {
-		return x.UncopiedFrom
+		return x.Ended
 	}
-	return 0
+	return nil
 }
 
-func (x *LifeState) GetUncopiedThrough() uint64 {
+func (x *LifeState) GetOpen() *Recopy {
 	if x != nil {
-		return x.UncopiedThrough
+		return x.Open
 	}
-	return 0
+	return nil
 }
 
 func (x *LifeState) GetDisplaced() uint64 {
 	if x != nil {
 		return x.Displaced
+	}
+	return 0
+}
+
+// A Recopy is the serials of the orders that have yet to be added to the copy again.
+type Recopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recopy) Reset() {
+	*x = Recopy{}
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recopy) ProtoMessage() {}
+
+func (x *Recopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recopy.ProtoReflect.Descriptor instead.
+func (*Recopy) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Recopy) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Recopy) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
 	}
 	return 0
 }
@@ -730,7 +782,7 @@ type EndedWrite struct {
 
 func (x *EndedWrite) Reset() {
 	*x = EndedWrite{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +794,7 @@ func (x *EndedWrite) String() string {
 func (*EndedWrite) ProtoMessage() {}
 
 func (x *EndedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +807,7 @@ func (x *EndedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedWrite.ProtoReflect.Descriptor instead.
 func (*EndedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{6}
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EndedWrite) GetId() []byte {
@@ -843,7 +895,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\x9d\x03\n" +
+	"\x04step\"\xa5\x03\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -858,12 +910,15 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x1e\n" +
 	"\n" +
 	"read_whole\x18\xa9\n" +
-	" \x01(\bR\treadWhole\x12$\n" +
-	"\runcopied_from\x18\xaa\n" +
-	" \x01(\x04R\funcopiedFrom\x12*\n" +
-	"\x10uncopied_through\x18\xab\n" +
-	" \x01(\x04R\x0funcopiedThrough\x12\x1d\n" +
-	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"N\n" +
+	" \x01(\bR\treadWhole\x12,\n" +
+	"\x05ended\x18\xaa\n" +
+	" \x01(\v2\x15.boreal.ledger.RecopyR\x05ended\x12*\n" +
+	"\x04open\x18\xab\n" +
+	" \x01(\v2\x15.boreal.ledger.RecopyR\x04open\x12\x1d\n" +
+	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"6\n" +
+	"\x06Recopy\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"N\n" +
 	"\n" +
 	"EndedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
@@ -882,7 +937,7 @@ func file_internal_rules_ledger_life_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_life_proto_rawDescData
 }
 
-var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*Changes)(nil),       // 0: boreal.ledger.Changes
 	(*Records)(nil),       // 1: boreal.ledger.Records
@@ -890,41 +945,44 @@ var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*CopyProgress)(nil),  // 3: boreal.ledger.CopyProgress
 	(*Recover)(nil),       // 4: boreal.ledger.Recover
 	(*LifeState)(nil),     // 5: boreal.ledger.LifeState
-	(*EndedWrite)(nil),    // 6: boreal.ledger.EndedWrite
-	(*msg.Signed)(nil),    // 7: boreal.Signed
-	(*Token)(nil),         // 8: boreal.ledger.Token
-	(*msg.Closures)(nil),  // 9: boreal.Closures
-	(*OrbitInUse)(nil),    // 10: boreal.ledger.OrbitInUse
-	(*msg.Assents)(nil),   // 11: boreal.Assents
-	(*Policy)(nil),        // 12: boreal.ledger.Policy
-	(*Order)(nil),         // 13: boreal.ledger.Order
-	(*msg.Timetable)(nil), // 14: boreal.Timetable
+	(*Recopy)(nil),        // 6: boreal.ledger.Recopy
+	(*EndedWrite)(nil),    // 7: boreal.ledger.EndedWrite
+	(*msg.Signed)(nil),    // 8: boreal.Signed
+	(*Token)(nil),         // 9: boreal.ledger.Token
+	(*msg.Closures)(nil),  // 10: boreal.Closures
+	(*OrbitInUse)(nil),    // 11: boreal.ledger.OrbitInUse
+	(*msg.Assents)(nil),   // 12: boreal.Assents
+	(*Policy)(nil),        // 13: boreal.ledger.Policy
+	(*Order)(nil),         // 14: boreal.ledger.Order
+	(*msg.Timetable)(nil), // 15: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
-	6,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
-	7,  // 1: boreal.ledger.Changes.votes:type_name -> boreal.Signed
-	8,  // 2: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
-	9,  // 3: boreal.ledger.Changes.closures:type_name -> boreal.Closures
-	10, // 4: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
-	11, // 5: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
-	12, // 6: boreal.ledger.Changes.policy:type_name -> boreal.ledger.Policy
+	7,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
+	8,  // 1: boreal.ledger.Changes.votes:type_name -> boreal.Signed
+	9,  // 2: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
+	10, // 3: boreal.ledger.Changes.closures:type_name -> boreal.Closures
+	11, // 4: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
+	12, // 5: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
+	13, // 6: boreal.ledger.Changes.policy:type_name -> boreal.ledger.Policy
 	2,  // 7: boreal.ledger.Changes.bootstraps:type_name -> boreal.ledger.BootstrapRule
-	6,  // 8: boreal.ledger.Records.writes:type_name -> boreal.ledger.EndedWrite
-	13, // 9: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
-	14, // 10: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
-	7,  // 11: boreal.ledger.Records.votes:type_name -> boreal.Signed
-	8,  // 12: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
-	9,  // 13: boreal.ledger.Records.closures:type_name -> boreal.Closures
-	10, // 14: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
-	11, // 15: boreal.ledger.Records.fleet:type_name -> boreal.Assents
-	12, // 16: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
+	7,  // 8: boreal.ledger.Records.writes:type_name -> boreal.ledger.EndedWrite
+	14, // 9: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
+	15, // 10: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
+	8,  // 11: boreal.ledger.Records.votes:type_name -> boreal.Signed
+	9,  // 12: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
+	10, // 13: boreal.ledger.Records.closures:type_name -> boreal.Closures
+	11, // 14: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
+	12, // 15: boreal.ledger.Records.fleet:type_name -> boreal.Assents
+	13, // 16: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
 	2,  // 17: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
 	1,  // 18: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 19: boreal.ledger.LifeState.ended:type_name -> boreal.ledger.Recopy
+	6,  // 20: boreal.ledger.LifeState.open:type_name -> boreal.ledger.Recopy
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }
@@ -948,7 +1006,7 @@ func file_internal_rules_ledger_life_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_life_proto_rawDesc), len(file_internal_rules_ledger_life_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,7 +37,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	l.totals.Backlogged = t.Backlogged
 	l.copier.noteProgress(l.store, t.Copy)
 	l.tendLife()
-	l.recopyEnded()
+	l.recopySome()
 	l.showVoice()
 	if t.Surveyed {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
@@ -253,6 +253,7 @@ func (l *Ledger) turnHour(was int64) {
 		l.republishTerms()
 		l.republishFlight()
 		l.recopySettings()
+		l.planRecopyOfOpen()
 		l.testifyAgain()
 		l.republishLastDeed()
 		sayWire(l.store, l.self)
