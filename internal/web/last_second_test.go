@@ -185,3 +185,45 @@ func TestAWatchEndsAsItsNationHalts(t *testing.T) {
 		}
 	})
 }
+
+func TestACancellationThatAnUncheckedLedgerWasSentTakesNoEffect(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		stops, dir := []func(){k.startStation(0), k.startStation(1)}, k.TempDir()
+		k.must(replica.Found(dir))
+		stops = append(stops, k.startOn(dir))
+		k.expect(http.StatusCreated, "POST", "/v1/orders", k.farOrder("a"))
+		for _, stop := range stops {
+			stop()
+		}
+		k.launchOn(dir) // the leader has yet to say that its stations are missing
+		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders/a/cancel", "")
+		k.startStation(0)
+		k.startStation(1)
+		if time.Sleep(15 * time.Second); k.answer("GET", "/v1/orders/a", "").State != client.Accepted {
+			k.Errorf("the order is %+v", k.answer("GET", "/v1/orders/a", ""))
+		}
+	})
+}
+
+func TestTheOldProcessesOfMovedStationsVouchForNoOldDisk(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, _, dir, old := k.startStation(0), k.startStation(1), k.TempDir(), k.TempDir()
+		k.must(replica.Found(dir))
+		stop := k.startOn(dir)
+		stop()
+		k.must(os.CopyFS(old, os.DirFS(dir)))
+		stop = k.startOn(dir)
+		k.stations = k.TempDir()
+		for i := range 2 {
+			address := k.network.Address()
+			k.startStationAt(i, address)
+			k.expect(http.StatusOK, "PUT", fmt.Sprint("/v1/roster/stations/", i), fmt.Sprintf(`{"address":%q}`, address))
+		}
+		time.Sleep(15 * time.Second)
+		saved := k.answer("POST", "/v1/orders", k.farOrder("a"))
+		stop()
+		if k.startOn(old); saved.Serial == 0 || k.answer("GET", "/v1/orders/a", "").Serial != saved.Serial {
+			k.Errorf("order %d is gone", saved.Serial)
+		}
+	})
+}

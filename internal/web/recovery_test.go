@@ -57,10 +57,12 @@ func (k *keptNation) run(process func(context.Context) error) (stop func()) {
 	return func() { cancel(); running.Wait() }
 }
 
-func (k *keptNation) startStation(i int) (stop func()) {
+func (k *keptNation) startStation(i int) (stop func()) { return k.startStationAt(i, "") }
+
+func (k *keptNation) startStationAt(i int, address string) (stop func()) {
 	s, err := station.Open(station.Config{Charter: k.charter, Station: i, Key: k.keys.Stations[i], Clock: k.clock, DataDir: k.stations, Network: &k.network})
 	k.must(err)
-	listener, err := s.Listen("")
+	listener, err := s.Listen(address)
 	k.must(err)
 	return k.run(func(ctx context.Context) error { return s.Run(ctx, listener) })
 }
@@ -73,6 +75,11 @@ func (k *keptNation) found() (stop func()) {
 }
 
 func (k *keptNation) startOn(dir string) (stop func()) {
+	defer time.Sleep(15 * time.Second)
+	return k.launchOn(dir)
+}
+
+func (k *keptNation) launchOn(dir string) (stop func()) {
 	var err error
 	quiet := slog.New(slog.DiscardHandler)
 	k.node, err = node.Open(node.Config{
@@ -83,7 +90,6 @@ func (k *keptNation) startOn(dir string) (stop func()) {
 	stop = k.run(k.node.Run)
 	k.handler, err = newServer(k.node, Config{AdminToken: testToken, Log: quiet}, true).newHandler()
 	k.must(err)
-	time.Sleep(15 * time.Second)
 	return stop
 }
 

@@ -21,6 +21,7 @@ import (
 	"strings"
 
 	"accord.example/boreal/internal/rules/roster"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -142,6 +143,16 @@ func (e *Endpoint) Compare(ctx context.Context, to Identity) (head *msg.RosterHe
 		return head, nil, errors.Join(fmt.Errorf("%v has another roster, and doesn't show it", to), err)
 	}
 	return head, own.Lacks(nation, rival), nil
+}
+
+// TellFormer is Tell for a process at the address that an earlier edition of the charter gave it.
+func (e *Endpoint) TellFormer(ctx context.Context, to Identity, edition *charter.Charter) error {
+	former, err := lookUp(edition, to)
+	if err == nil {
+		path := func(ctx context.Context) (net.Conn, error) { return e.connect(ctx, former) }
+		_, err = e.tell(ctx, path, former.Identity, &exchange{endpoint: e})
+	}
+	return err
 }
 
 func (e *Endpoint) tell(ctx context.Context, path Path, to Identity, x *exchange) ([]*msg.RosterHead, error) {

@@ -78,6 +78,7 @@ type pinned struct {
 
 func (p *pinned) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	e := p.endpoint
+	before := e.Rosters()
 	c, err := e.shakeHands(ctx, raw, p.peer, p.former, &exchange{endpoint: e})
 	if p.former == nil && (e.Replaced() || errors.Is(err, errNotItsKey) && e.Rosters().Head(p.peer.Nation).Version > 0) {
 		e.directory.futile.Store(p.peer, time.Now())
@@ -87,6 +88,9 @@ func (p *pinned) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (n
 	}
 	if p.former != nil {
 		return c.Conn, nil, nil
+	}
+	if p.peer.Role == Station && hasMoved(p.peer, before, e.Rosters()) { // its old process has the same key, and an old copy
+		return nil, nil, fmt.Errorf("%v has moved to another address", p.peer)
 	}
 	if c.path = p.path; !e.track(c) {
 		return nil, nil, errWrongKey(p.peer)

@@ -986,8 +986,9 @@ func (x *SetTime) GetWhy() string {
 // A Tick lets the ledger seal, acknowledge and expire, and says what the leader sees of the stations.
 type Tick struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	NoticeS     int64                  `protobuf:"varint,1,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"` // how long a segment may need to reach a station
-	Surveyed    bool                   `protobuf:"varint,2,opt,name=surveyed,proto3" json:"surveyed,omitempty"`              // whether unreachable is known
+	MayBeOld    bool                   `protobuf:"varint,1320,opt,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"` // the leader has yet to compare the ledger with a quorum of the stations
+	NoticeS     int64                  `protobuf:"varint,1,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`         // how long a segment may need to reach a station
+	Surveyed    bool                   `protobuf:"varint,2,opt,name=surveyed,proto3" json:"surveyed,omitempty"`                      // whether unreachable is known
 	Unreachable []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Sealings    []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
 	Passes      []*PassOutcome         `protobuf:"bytes,400,rep,name=passes,proto3" json:"passes,omitempty"`   // likewise
@@ -1034,6 +1035,13 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
 	return file_internal_rules_ledger_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tick) GetMayBeOld() bool {
+	if x != nil {
+		return x.MayBeOld
+	}
+	return false
 }
 
 func (x *Tick) GetNoticeS() int64 {
@@ -1413,8 +1421,11 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xb0\x03\n" +
-	"\x04Tick\x12\x19\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xcf\x03\n" +
+	"\x04Tick\x12\x1d\n" +
+	"\n" +
+	"may_be_old\x18\xa8\n" +
+	" \x01(\bR\bmayBeOld\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +

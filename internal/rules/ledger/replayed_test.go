@@ -44,3 +44,21 @@ func TestALifeThatCannotReadTheWholeCopyTakesTheLastOrdersOfItsFolder(t *testing
 		t.Error("the order is gone")
 	}
 }
+
+// The ledger goes back to before the order was sealed, and its window passes before the stations are heard.
+func TestALedgerThatMayBeOldSaysOfNoOrderThatItDidNotRun(t *testing.T) {
+	w := newWorld(t)
+	o := w.order(0, w.inHour(30, 1))
+	old := w.nations[0].store.Clone()
+	w.order(0, w.inHour(31, 1))
+	elsewhere := w.copyOf(0)
+	w.restore(0, old)
+	w.now = o.Start + 60
+	for _, stage := range []string{"unchecked", "halted"} {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{MayBeOld: true}}})
+		if now := w.findOrder(0, o.Request.Id); now.State.Ended() && !now.Reason.MayHaveRun() {
+			t.Errorf("%s, it ends the order as %v", stage, now.Reason)
+		}
+		w.readBack(0, elsewhere)
+	}
+}

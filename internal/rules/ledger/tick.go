@@ -56,6 +56,10 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	}
 	l.notePasses(t.Passes)
 	l.noteReaders()
+	if t.MayBeOld && !l.halted() { // it would expire orders that its lost entries had sent up
+		l.outcome.Ticked = true
+		return false
+	}
 	moreSpoiled := l.tendSpoilage()
 	l.tendQueue()
 	work, pressing, first := tickOrders, pressingOrders, int(l.totals.NextLane)
