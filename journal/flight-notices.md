@@ -37,4 +37,4 @@ the commit on, and lifting the outage restores them exactly. A station used to d
 
 ## What we overlooked
 A lift reaches partners at once, but the satellite only at the pilot's next contact. In between, they grant orders that it refuses. We had thought only about the opposite direction.
-An owner's bare word can't lift a blackout, or any nation could image during a burn. The cure is a lift that the pilot signs and anyone carries, or a report that says which list is on board. Neither is built.
+An owner's bare word can't lift a blackout, or any nation could image during a burn. The cure is a lift that the pilot signs and anyone carries, or a report that says which list is on board. [Bug 510](bugs/bug-510-a-lift-that-stays-on-the-ground.md) built the second.

@@ -22,10 +22,13 @@ func checkNamesMissing(f *Facts, v *Finding) {
 		}
 		o, m, from, to := t.Order, t.Order.Missing, l.sent()-10+grace, t.Call.Got
 		named, mustName := map[string][]int{"station_unreachable": m.Stations, "partner_unreachable": m.Partners,
-			"witnesses_unreachable": m.Unwitnessed, "timetable_pending": m.Timetables}[o.Reason]
-		waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && (m.Witnesses != nil || m.Satellites != nil)
+			"witnesses_unreachable": m.Unwitnessed, "timetable_pending": m.Timetables, "safe_mode": m.Satellites}[o.Reason]
+		waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && (m.Witnesses != nil || m.Satellites != nil) ||
+			o.Reason == "blackout" && m.Satellites != nil
 		v.expect(mustName == (named != nil) && o.Retryable == (waits && o.State == "refused"), "%v has retryable %v, and names %+v", l, o.Retryable, m)
 		v.expect(o.Reason != "cutoff_too_close" || f.apart(l.Nation, l.Nation, from, to), "%v blames slow commits, with no fault or load", l)
+		v.expect(o.Reason != "safe_mode" || slices.ContainsFunc(m.Satellites, func(s int) bool { return f.lastSeenInSafeMode(l.Nation, s, l.sent(), to) }),
+			"%v blames a safe mode that had not begun, or whose end its nation must have heard of", l)
 		for _, s := range m.Stations {
 			v.expect(f.fault(from, to, func(x *Fault) bool { return x.Proc == station(s) }) != nil || f.apart(l.Nation, owners[s], from, to),
 				"%v names station %d, which could answer", l, s)
@@ -50,6 +53,24 @@ func checkNamesMissing(f *Facts, v *Finding) {
 			v.expect(!near || from < 15 || f.awaitsReplans(l, t) || f.apart(l.Nation, n, from-15, to), "%v names the timetable of nation %d, which had time to come", l, n)
 		}
 	}
+}
+
+// lastSeenInSafeMode says whether a satellite had started by the end of a span, and the nation had had no contact between
+// the end of that safe mode and the span.
+func (f *Facts) lastSeenInSafeMode(nation, sat int, from, to float64) bool {
+	booted, resumed := -forever, forever
+	for _, e := range f.Board {
+		if e.Satellite == sat && e.Event == "booted" && e.At <= to {
+			booted, resumed = e.At, forever
+		} else if e.Satellite == sat && e.Event == "owner_resumed" && e.Nation == nation {
+			resumed = min(resumed, e.At)
+		}
+	}
+	return booted > -forever && resumed > 0 && !slices.ContainsFunc(f.Passes[sat], func(p Pass) bool {
+		begins, ends := f.wall(p.Cutoff)-5, f.wall(p.End)+grace
+		return p.Nation == nation && begins > resumed && ends < from && f.shaken(nation, begins, ends) == 0 &&
+			f.fault(begins, ends, func(x *Fault) bool { return x.Proc == station(p.Station) || x.Proc == satellite(sat) }) == nil
+	})
 }
 
 // awaitsReplans says whether an order came within an hour of fresh elements for a satellite that it could go on.
@@ -165,6 +186,12 @@ var missingPlants = []Plant{
 		l := f.plain()
 		f.refuse(l, "witnesses_unreachable")
 		rewrite(l, func(o *Order) { o.Retryable, o.Missing.Unwitnessed = true, []int{5} })
+	}},
+	{"names_missing", "a refusal blames the safe mode of a satellite that never started", func(f *Facts) {
+		l := f.plain()
+		f.refuse(l, "safe_mode")
+		f.Board = slices.DeleteFunc(f.Board, func(e *BoardEvent) bool { return e.Event == "booted" })
+		rewrite(l, func(o *Order) { o.Retryable, o.Missing.Satellites = true, []int{0} })
 	}},
 	{"names_missing", "a silence is final", func(f *Facts) { f.refuse(f.plain(), "station_unreachable") }},
 	{"final_refusals", "no_pass, though a station had a contact", func(f *Facts) {

@@ -14,12 +14,13 @@ import (
 
 // viewMissing is nil if no station or nation is named.
 func viewMissing(m *ledger.Missing) *client.Missing {
-	if m == nil || len(slices.Concat(m.Stations, m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses, m.Satellites, m.Holders)) == 0 {
+	satellites := m.AwaitedSatellites()
+	if m == nil || len(slices.Concat(m.Stations, m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses, satellites, m.Holders)) == 0 {
 		return nil
 	}
 	return &client.Missing{
 		Stations: ints(m.Stations), Partners: ints(m.Partners), Unwitnessed: ints(m.Unwitnessed),
-		Timetables: ints(m.Timetables), Witnesses: ints(m.Witnesses), Satellites: ints(m.Satellites), Holders: ints(m.Holders),
+		Timetables: ints(m.Timetables), Witnesses: ints(m.Witnesses), Satellites: ints(satellites), Holders: ints(m.Holders),
 	}
 }
 

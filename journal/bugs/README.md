@@ -23,7 +23,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
 | [502](bug-502-the-last-second.md) | A nation answers before its stations have the answer |
 | [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
-| [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
 | [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
 | [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
@@ -78,6 +77,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [507](bug-507-closures-that-were-read-late.md) | A new life dropped the closures and orbits that it read late |
 | [508](bug-508-the-mark-of-a-crash-is-erased-too-soon.md) | The mark of a store's crash was erased before the scrub |
 | [509](bug-509-up-drains-with-an-old-secret.md) | After a restore, `up` stopped without draining |
+| [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [514](bug-514-a-flush-on-board-cost-windows.md) | A slow disk on board cost windows and receipts |
 | [517](bug-517-direct-too-soon.md) | The status said `direct` just before an order was refused for that partner |
 | [519](bug-519-old-stations-are-not-named.md) | A refusal didn't say that the stations were too old |

@@ -16,5 +16,8 @@ The pilot is cut off, and brings a blackout on board. The satellite loses its di
 No whole fix is possible. Take two runs, in both of which the pilot is cut off and the satellite comes back empty. In one the pilot had closed it, and in the other not.
 Unless another nation had a contact between the closing and the loss, the satellite and the other nations see the same in both. In the second they are promised their shares, so the order must run. Then it runs in the first too.
 
-A nation that has heard of the blackout withdraws its own orders, so only one that hasn't is affected. Not built: the satellite could hand the pilot's signed list to every owner, to be brought back after a restart.
-That would narrow the gap to the time until any other nation's contact. `TestABlackoutOutlivesTheSatellitesDisk` is expected to fail.
+A nation that has heard of the blackout withdraws its own orders. Since the fix of [bug 510](bug-510-a-lift-that-stays-on-the-ground.md) it also hears from the satellite, in any contact, and keeps that list
+when a later boot reports none (`TestABlackoutThatTheSatelliteHasReportedOutlivesItsDisk`). It costs that nation its orders in the blackout, even if that is lifted later.
+
+So only a nation that has heard neither the pilot nor the satellite is affected. A third nation that knows could bring the list back on board, if the pilot signed it. That is not built.
+`TestABlackoutOutlivesTheSatellitesDisk` is the first of the two runs above, and is expected to fail.

@@ -102,6 +102,8 @@ func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses
 		return 0, false
 	case o != nil && o.Reason == "timetable_pending" && *r.Satellite >= e.Charter.Founders() && s.sent < e.AdditionHeard[s.nation]+noticed:
 		return 0, false // the nation was still fitting the satellite into its timetables
+	case o != nil && o.Reason == "safe_mode" && e.lastSeenInSafeMode(s.nation, *r.Satellite, s.sent, answer.Answered):
+		return 0, false
 	case o != nil && o.Reason == "uncleared" && e.awaitsTestimony(s.nation, *r.Satellite, s.sent, answer.Answered):
 		return 0, false
 	}

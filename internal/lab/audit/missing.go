@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 // refusalsNameTheMissing looks at each first answer that refuses or queues. Its reason, whom it names and whether
@@ -21,6 +22,10 @@ func refusalsNameTheMissing(e *evidence, f *Finding) {
 		f.Judged++
 		if wrong := misnamed(x.Order); wrong != "" {
 			f.violate("%v %s", e.tell(s), wrong)
+		} else if x.Order.Reason == "safe_mode" && !slices.ContainsFunc(x.Order.Missing.Satellites, func(satellite int) bool {
+			return e.lastSeenInSafeMode(s.nation, satellite, s.sent, x.Answered)
+		}) {
+			f.violate("%v blames a safe mode that had not begun, or whose end its nation must have heard of", e.tell(s))
 		} else if partner, held := e.heldByTheSilent(s, x, lanes); held {
 			f.violate("%v is final, though nation %d held its seconds and could not be asked", e.tell(s), partner)
 		} else if from := s.sent - promised; from > 0 && !e.Run.Shared && !stalls.touch(from, x.Answered) {
@@ -31,13 +36,30 @@ func refusalsNameTheMissing(e *evidence, f *Finding) {
 	}
 }
 
+// lastSeenInSafeMode reports whether a satellite had been in safe mode for a nation by one time, and the nation had had no contact
+// between the end of that and another time.
+func (e *evidence) lastSeenInSafeMode(nation, satellite int, from, to time.Duration) bool {
+	seenTo := -never
+	for _, entry := range e.logs[satellite] {
+		switch at := e.logged(entry); {
+		case entry.Event == onboard.Booted && at <= to && !e.resumedBy(entry, nation, 0):
+			seenTo = never
+		case entry.Event == onboard.OwnerResumed && entry.Nation == nation && seenTo == never:
+			seenTo = e.heardFrom(nation, satellite, at)
+		}
+	}
+	return from <= seenTo
+}
+
 func misnamed(o *record.Order) string {
 	m := o.Missing
 	lists := map[string][]int{
 		"station_unreachable": m.Stations, "partner_unreachable": m.Partners, "witnesses_unreachable": m.Unwitnessed, "timetable_pending": m.Timetables,
+		"safe_mode": m.Satellites,
 	}
 	named, mustName := lists[o.Reason]
-	waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && len(m.Witnesses)+len(m.Satellites) > 0
+	waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && len(m.Witnesses)+len(m.Satellites) > 0 ||
+		o.Reason == "blackout" && len(m.Satellites) > 0
 	switch {
 	case mustName && len(named) == 0:
 		return "names nobody for its reason, " + o.Reason

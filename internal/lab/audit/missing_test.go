@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/rules/onboard"
 )
 
 const namesTheMissing = "refusals_name_the_missing"
@@ -23,6 +24,12 @@ var plantedMissing = []violation{
 	{namesTheMissing, "a station that was up", "names station 1", refusedFor("station_unreachable", true, record.Missing{Stations: []int{1}})},
 	{namesTheMissing, "witnesses that were up", "names the witnesses", refusedFor("witnesses_unreachable", true, record.Missing{Unwitnessed: []int{1}})},
 	{namesTheMissing, "a timetable that had come", "names the timetable", refusedFor("timetable_pending", true, record.Missing{Timetables: []int{1}})},
+	{namesTheMissing, "a satellite that never restarted", "blames a safe mode", refusedFor("safe_mode", true, record.Missing{Satellites: []int{0}})},
+	{namesTheMissing, "a safe mode that ended contacts ago", "blames a safe mode", func(sc *scene) {
+		sc.log(0, sec, onboard.Entry{Event: onboard.Booted, Disk: "kept", Boot: 7})
+		sc.log(0, 2*sec, onboard.Entry{Event: onboard.OwnerResumed, Boot: 7})
+		refusedFor("safe_mode", true, record.Missing{Satellites: []int{0}})(sc)
+	}},
 	{namesTheMissing, "nobody", "names nobody", refusedFor("partner_unreachable", true, record.Missing{})},
 	{namesTheMissing, "a silence that is final", "retryable false", refusedFor("partner_unreachable", false, record.Missing{Partners: []int{1}})},
 	{namesTheMissing, "a lack that is retryable", "retryable true", refusedFor("no_time", true, record.Missing{})},

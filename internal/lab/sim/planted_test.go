@@ -115,7 +115,7 @@ var bugs = []bug{{
 	foundBy: []string{"lost_ledger_halts"},
 }, {
 	name: "a partner's blackouts are ignored", file: "ledger/closures.go",
-	old: "l.setClosures(nation, bareClosures(list))", new: "_ = bareClosures(list)",
+	old: "l.setClosures(nation, kept)", new: "_ = kept",
 	foundBy: []string{"blackouts_hold", "outages_hold"},
 }, {
 	name: "a restart forgets the lane's count", file: "ledger/ledger.go",

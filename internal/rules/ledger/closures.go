@@ -101,7 +101,7 @@ func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
 // Pilot returns the nation that speaks for a satellite now.
 func (l *Ledger) Pilot(satellite int) int { return pilot.Of(l.charter, l.mandates, satellite) }
 
-// Closed returns the seconds of a satellite's blackouts. The caller must not change them.
+// Closed returns the seconds of all the blackouts that a satellite may heed. The caller must not change them.
 func (l *Ledger) Closed(satellite int) escrow.Runs { return l.lanes[satellite].closed }
 
 // speaker returns the key of the list that counts for a satellite or a station.
@@ -226,13 +226,17 @@ func (l *Ledger) takeClosures(nation int, list *msg.Closures) error {
 	if err := l.checkClosures(nation, list); err != nil {
 		return err
 	}
-	l.setClosures(nation, bareClosures(list))
+	kept := bareClosures(list)
+	if lifted := unliftedAboard(l.closures.lists[closureKey{list.Kind, int(list.Subject), nation}], kept); lifted != nil && l.lanes[list.Subject].mayLack(nation, kept) {
+		kept.Lifted = lifted
+	}
+	l.setClosures(nation, kept)
 	return nil
 }
 
 // bareClosures returns as much of a list as partners use.
 func bareClosures(list *msg.Closures) *msg.Closures {
-	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject}
+	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version}
 	for _, c := range list.Closures {
 		bare.Closures = append(bare.Closures, &msg.Closure{Start: c.Start, End: c.End, Reason: c.Reason, SparesBefore: c.SparesBefore})
 	}
@@ -252,21 +256,19 @@ func (l *Ledger) setClosures(nation int, list *msg.Closures) {
 	}
 }
 
-// pilotsBlackouts works out what a lane keeps as closed.
-func (l *Ledger) pilotsBlackouts(satellite int) escrow.Runs {
-	if len(l.closures.lists) == 0 {
-		return nil
-	}
-	return pilot.Seconds(l.closures.lists[l.speaker(msg.Closures_BLACKOUTS, satellite)].GetClosures())
+// indexBlackouts works out what a lane keeps as closed, and reports whether that has changed.
+func (l *Ledger) indexBlackouts(ln *lane) (changed bool) {
+	announced, _, heeded := l.blackoutsOf(ln)
+	wasAnnounced, wasClosed := ln.announced, ln.closed
+	ln.announced, ln.closed = pilot.Seconds(announced), pilot.Seconds(heeded)
+	return !slices.Equal(ln.announced, wasAnnounced) || !slices.Equal(ln.closed, wasClosed)
 }
 
 // heedBlackouts follows a change of a satellite's blackouts, or of its pilot.
 func (l *Ledger) heedBlackouts(ln *lane) {
-	closed := l.pilotsBlackouts(ln.satellite)
-	if slices.Equal(closed, ln.closed) {
+	if !l.indexBlackouts(ln) {
 		return
 	}
-	ln.closed = closed
 	for hour := range ln.uses {
 		ln.forgetFree(hour)
 	}
@@ -289,12 +291,12 @@ func (l *Ledger) ownBlackouts(satellite int) *msg.Closures {
 
 // openPart trims a range so that it begins and ends with stretches that have room for an order between blackouts.
 // It is empty if there is no such stretch.
-func (ln *lane) openPart(within escrow.Run, durationS int64) escrow.Run {
-	if len(ln.closed) == 0 {
+func (ln *lane) openPart(closed escrow.Runs, within escrow.Run, durationS int64) escrow.Run {
+	if len(closed) == 0 {
 		return within
 	}
 	open := escrow.Runs{within}
-	for _, run := range ln.closed {
+	for _, run := range closed {
 		open.Remove(escrow.Run{Start: run.Start, End: run.End + ln.slewS})
 	}
 	if open = slices.DeleteFunc(open, func(run escrow.Run) bool { return run.Len() < durationS }); len(open) == 0 {

@@ -23,7 +23,7 @@ var ErrOldPartner = errors.New("blackouts, outages and fresh orbits wait until e
 func (l *Ledger) loadFlight(r store.Reader) {
 	l.closures, l.orbits, l.spoilage = loadClosures(r, l.charter.StationNumbers()), loadOrbits(r), loadSpoilage(r)
 	for i := range l.lanes {
-		l.lanes[i].closed = l.pilotsBlackouts(i)
+		l.indexBlackouts(&l.lanes[i])
 	}
 	for k, value := range scan(r, unseenPrefix) {
 		l.lanes[keyNumber(k, 0)].unseen = contactsOf(decode(value, new(Recheck)).Unseen)

@@ -16,6 +16,7 @@ const (
 	hopeCommits                      // the log is as fast as usual
 	hopeDoubted                      // the stations that are not known to be lost answer
 	hopeStations                     // every station answers
+	hopeSatellite                    // the satellite reports that it is out of safe mode, and heeds only the announced blackouts
 	hopeWitnesses                    // witnesses and satellites that have yet to clear an hour do so
 	hopeKey                          // the leader gets the key of its mandate
 	hopeRestart                      // a station of the nation's own that is briefly silent is back for contacts that are hours off
@@ -59,7 +60,7 @@ func (l *Ledger) hoping(h hopes) *Ledger {
 // hopesFor returns the hopes that could change a search for a window that starts within a run.
 func (l *Ledger) hopesFor(ln *lane, starts escrow.Run) (h hopes) {
 	m := l.missingFor(ln, l.toNextContact(ln, starts), ^hopes(0))
-	for i, missing := range [...]bool{m.Timetables != nil, m.SlowCommits, false, m.Stations != nil, m.Witnesses != nil || m.Satellites != nil, m.Key} {
+	for i, missing := range [...]bool{m.Timetables != nil, m.SlowCommits, false, m.Stations != nil, m.InSafeMode != nil || m.ClosedAboard != nil, m.Witnesses != nil || m.Satellites != nil, m.Key} {
 		if missing {
 			h |= 1 << i
 		}
@@ -99,6 +100,12 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 		if h.has(hopeTimetables) && l.unpublishedEnd(ln, nation) < starts.End {
 			m.Timetables = including(m.Timetables, nation)
 		}
+	}
+	if h.has(hopeSatellite) && starts.Start < ln.SafeModeTo {
+		m.InSafeMode = []int32{int32(ln.satellite)}
+	}
+	if h.has(hopeSatellite) && ln.closedOnlyAboard(escrow.Run{Start: starts.Start - ln.slewS, End: maxTime}) {
+		m.ClosedAboard = []int32{int32(ln.satellite)}
 	}
 	if h.has(hopeWitnesses) && l.life.unaware(ln.satellite) {
 		m.Satellites = []int32{int32(ln.satellite)}

@@ -29,7 +29,8 @@ type lane struct {
 	aboard      map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
 	enquiries   []booking               // the oldest, by start
 	testimonies map[int]*msg.Testimony  // by witness
-	closed      escrow.Runs             // by its pilot's blackouts
+	announced   escrow.Runs             // the blackouts in its pilot's log
+	closed      escrow.Runs             // those, and any others that the satellite may heed
 	unseen      []Contact               // those that its orbit rules out, by start
 	doubts      uint64                  // see Ledger.DoubtsOn
 
@@ -302,14 +303,15 @@ func (l *Ledger) freeTime(ln *lane, hour int64) escrow.Runs {
 	if l.barred(ln, hour) {
 		return nil
 	}
-	if u := ln.uses[hour]; u != nil && u.freeKnown {
+	usual := !l.hopes.has(hopeSatellite)
+	if u := ln.uses[hour]; u != nil && u.freeKnown && usual {
 		return u.free
 	}
 	free := l.book.Held(ln.satellite, hour, l.self).Minus(ln.claimed(hour))
-	for _, blackout := range ln.closed {
+	for _, blackout := range l.closedFor(ln) {
 		free.Remove(blackout)
 	}
-	if applying := l.store != nil; applying {
+	if applying := l.store != nil; applying && usual {
 		u := ln.use(hour)
 		u.free, u.freeKnown = free, true
 	}

@@ -852,16 +852,18 @@ func (x *Order) GetDisplacedTo() uint64 {
 type Missing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stations      []int32                `protobuf:"varint,1,rep,packed,name=stations,proto3" json:"stations,omitempty"`
-	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`                             // that may hold quota which would do
-	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // lenders that hear too few of their witnesses
-	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`                         // nations that have yet to publish contacts for the order's range
-	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                        // the search met a limit before its end
-	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                         // the nation's own, that have yet to clear the order's hours
-	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                            // the leader lacks the key of its mandate
-	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                       // that have yet to report the nation's new life
-	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"`         // the log is so slow that the order's last cutoff is too close
-	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                             // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
-	OldStations   []int32                `protobuf:"varint,1140,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"` // that must be upgraded to fly an added satellite. Their nations are in timetables
+	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`                                // that may hold quota which would do
+	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                          // lenders that hear too few of their witnesses
+	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`                            // nations that have yet to publish contacts for the order's range
+	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                           // the search met a limit before its end
+	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                            // the nation's own, that have yet to clear the order's hours
+	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                               // the leader lacks the key of its mandate
+	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                          // that have yet to report the nation's new life
+	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"`            // the log is so slow that the order's last cutoff is too close
+	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
+	OldStations   []int32                `protobuf:"varint,1140,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`    // that must be upgraded to fly an added satellite. Their nations are in timetables
+	InSafeMode    []int32                `protobuf:"varint,1360,rep,packed,name=in_safe_mode,json=inSafeMode,proto3" json:"in_safe_mode,omitempty"`     // satellites that await other nations after a restart
+	ClosedAboard  []int32                `protobuf:"varint,1361,rep,packed,name=closed_aboard,json=closedAboard,proto3" json:"closed_aboard,omitempty"` // satellites that may heed a blackout which is not in their pilot's list
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +971,20 @@ func (x *Missing) GetHolders() []int32 {
 func (x *Missing) GetOldStations() []int32 {
 	if x != nil {
 		return x.OldStations
+	}
+	return nil
+}
+
+func (x *Missing) GetInSafeMode() []int32 {
+	if x != nil {
+		return x.InSafeMode
+	}
+	return nil
+}
+
+func (x *Missing) GetClosedAboard() []int32 {
+	if x != nil {
+		return x.ClosedAboard
 	}
 	return nil
 }
@@ -1330,7 +1346,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\x10\n" +
 	"\x0e_off_nadir_degB\f\n" +
 	"\n" +
-	"_queued_on\"\xd1\x02\n" +
+	"_queued_on\"\x9a\x03\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1346,7 +1362,12 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"satellites\x12\"\n" +
 	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\x12\x19\n" +
 	"\aholders\x18\xf4\x03 \x03(\x05R\aholders\x12\"\n" +
-	"\fold_stations\x18\xf4\b \x03(\x05R\voldStations\"<\n" +
+	"\fold_stations\x18\xf4\b \x03(\x05R\voldStations\x12!\n" +
+	"\fin_safe_mode\x18\xd0\n" +
+	" \x03(\x05R\n" +
+	"inSafeMode\x12$\n" +
+	"\rclosed_aboard\x18\xd1\n" +
+	" \x03(\x05R\fclosedAboard\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\x8b\x01\n" +

@@ -66,6 +66,10 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		if l.timed && (ln.ReportedBy == 0 || report.WatchS > ln.ReportedWatchS) {
 			ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = report.WatchS, l.latest(), l.doubtS
 		}
+		if report.WatchS >= ln.ReportedWatchS {
+			l.noteBlackoutsAboard(ln, report.Blackouts)
+			l.noteSafeMode(ln, report.SafeMode)
+		}
 		l.noteLead(ln, report)
 		if !retry {
 			ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)

@@ -12,6 +12,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -66,6 +67,8 @@ func (l *Ledger) tendSpoilage() (more bool) {
 // spoilSome returns how many of a lane's orders it spoiled.
 func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
 	next, calledOff := l.nextChance(ln)
+	_, known, _ := l.blackoutsOf(ln)
+	closed := pilot.Seconds(known)
 	var serials []uint64
 	var reasons []msg.Reason
 	for b := range ln.from(l.Now() + 1) {
@@ -75,7 +78,7 @@ func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
 			continue
 		case b.End > l.charter.Satellites[ln.satellite].ServesUntil():
 			reasons = append(reasons, msg.Reason_RETIRED)
-		case len(ln.closed.Within(ln.claim(b.Run))) > 0:
+		case len(closed.Within(ln.claim(b.Run))) > 0:
 			reasons = append(reasons, msg.Reason_BLACKOUT)
 		case stranded && calledOff < b.Start:
 			reasons = append(reasons, msg.Reason_STATION_OUTAGE)

@@ -9,6 +9,7 @@
 package ledger
 
 import (
+	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -452,8 +453,13 @@ type LaneState struct {
 	ReinstatedAs   uint32 `protobuf:"varint,49,opt,name=reinstated_as,json=reinstatedAs,proto3" json:"reinstated_as,omitempty"`
 	SuspectToHour  int64  `protobuf:"varint,50,opt,name=suspect_to_hour,json=suspectToHour,proto3" json:"suspect_to_hour,omitempty"`
 	FittedBy       int64  `protobuf:"varint,620,opt,name=fitted_by,json=fittedBy,proto3" json:"fitted_by,omitempty"` // if the satellite was added: see Ledger.fitting
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See readiness.go for these.
+	BlackoutsAboard *msg.BlackoutsAboard `protobuf:"bytes,1360,opt,name=blackouts_aboard,json=blackoutsAboard,proto3" json:"blackouts_aboard,omitempty"` // as in the last report
+	NewestAboard    *msg.BlackoutsAboard `protobuf:"bytes,1361,opt,name=newest_aboard,json=newestAboard,proto3" json:"newest_aboard,omitempty"`          // the newest that any boot has reported
+	SafeModeTo      int64                `protobuf:"varint,1362,opt,name=safe_mode_to,json=safeModeTo,proto3" json:"safe_mode_to,omitempty"`             // no window is granted before this; 0 unless the last report said safe mode
+	SafeModeDue     int64                `protobuf:"varint,1363,opt,name=safe_mode_due,json=safeModeDue,proto3" json:"safe_mode_due,omitempty"`          // when enough partners will have had a contact to end it
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
@@ -619,11 +625,39 @@ func (x *LaneState) GetFittedBy() int64 {
 	return 0
 }
 
+func (x *LaneState) GetBlackoutsAboard() *msg.BlackoutsAboard {
+	if x != nil {
+		return x.BlackoutsAboard
+	}
+	return nil
+}
+
+func (x *LaneState) GetNewestAboard() *msg.BlackoutsAboard {
+	if x != nil {
+		return x.NewestAboard
+	}
+	return nil
+}
+
+func (x *LaneState) GetSafeModeTo() int64 {
+	if x != nil {
+		return x.SafeModeTo
+	}
+	return 0
+}
+
+func (x *LaneState) GetSafeModeDue() int64 {
+	if x != nil {
+		return x.SafeModeDue
+	}
+	return 0
+}
+
 var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\"\x9f\v\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\x9f\v\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -679,7 +713,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlight\x12 \n" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
 	"ownReplans\x12\"\n" +
-	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\x81\x05\n" +
+	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xcd\x06\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -704,7 +738,16 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x0freinstated_from\x180 \x01(\rR\x0ereinstatedFrom\x12#\n" +
 	"\rreinstated_as\x181 \x01(\rR\freinstatedAs\x12&\n" +
 	"\x0fsuspect_to_hour\x182 \x01(\x03R\rsuspectToHour\x12\x1c\n" +
-	"\tfitted_by\x18\xec\x04 \x01(\x03R\bfittedByJ\x04\b3\x104J\x04\b4\x105B-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\tfitted_by\x18\xec\x04 \x01(\x03R\bfittedBy\x12C\n" +
+	"\x10blackouts_aboard\x18\xd0\n" +
+	" \x01(\v2\x17.boreal.BlackoutsAboardR\x0fblackoutsAboard\x12=\n" +
+	"\rnewest_aboard\x18\xd1\n" +
+	" \x01(\v2\x17.boreal.BlackoutsAboardR\fnewestAboard\x12!\n" +
+	"\fsafe_mode_to\x18\xd2\n" +
+	" \x01(\x03R\n" +
+	"safeModeTo\x12#\n" +
+	"\rsafe_mode_due\x18\xd3\n" +
+	" \x01(\x03R\vsafeModeDueJ\x04\b3\x104J\x04\b4\x105B-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_state_proto_rawDescOnce sync.Once
@@ -720,17 +763,20 @@ func file_internal_rules_ledger_state_proto_rawDescGZIP() []byte {
 
 var file_internal_rules_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_rules_ledger_state_proto_goTypes = []any{
-	(*Totals)(nil),    // 0: boreal.ledger.Totals
-	(*LaneState)(nil), // 1: boreal.ledger.LaneState
-	(*Policy)(nil),    // 2: boreal.ledger.Policy
+	(*Totals)(nil),              // 0: boreal.ledger.Totals
+	(*LaneState)(nil),           // 1: boreal.ledger.LaneState
+	(*Policy)(nil),              // 2: boreal.ledger.Policy
+	(*msg.BlackoutsAboard)(nil), // 3: boreal.BlackoutsAboard
 }
 var file_internal_rules_ledger_state_proto_depIdxs = []int32{
 	2, // 0: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: boreal.ledger.LaneState.blackouts_aboard:type_name -> boreal.BlackoutsAboard
+	3, // 2: boreal.ledger.LaneState.newest_aboard:type_name -> boreal.BlackoutsAboard
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_state_proto_init() }

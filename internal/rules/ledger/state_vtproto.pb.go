@@ -5,6 +5,7 @@
 package ledger
 
 import (
+	msg "accord.example/boreal/internal/world/msg"
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -563,6 +564,44 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SafeModeDue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafeModeDue))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.SafeModeTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafeModeTo))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.NewestAboard != nil {
+		size, err := m.NewestAboard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.BlackoutsAboard != nil {
+		size, err := m.BlackoutsAboard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.FittedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FittedBy))
 		i--
@@ -952,6 +991,20 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.FittedBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FittedBy))
+	}
+	if m.BlackoutsAboard != nil {
+		l = m.BlackoutsAboard.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NewestAboard != nil {
+		l = m.NewestAboard.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SafeModeTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafeModeTo))
+	}
+	if m.SafeModeDue != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafeModeDue))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2893,6 +2946,116 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FittedBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1360:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlackoutsAboard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BlackoutsAboard == nil {
+				m.BlackoutsAboard = &msg.BlackoutsAboard{}
+			}
+			if err := m.BlackoutsAboard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1361:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestAboard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NewestAboard == nil {
+				m.NewestAboard = &msg.BlackoutsAboard{}
+			}
+			if err := m.NewestAboard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1362:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafeModeTo", wireType)
+			}
+			m.SafeModeTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafeModeTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1363:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafeModeDue", wireType)
+			}
+			m.SafeModeDue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafeModeDue |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

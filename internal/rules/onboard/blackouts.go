@@ -39,6 +39,14 @@ func (c *Computer) takeBlackouts(s *msg.Segment) {
 	c.saveJSON(fmt.Sprint(blackoutsPrefix, fresh.Nation), fresh)
 }
 
+func (c *Computer) pilot() int { return pilot.Of(c.config.Charter, c.mandates, c.config.Satellite) }
+
+func (c *Computer) reportedBlackouts() *msg.BlackoutsAboard {
+	nation := c.pilot()
+	heeded := c.owners[nation].blackouts
+	return &msg.BlackoutsAboard{Pilot: int32(nation), Mandate: heeded.Mandate, Version: heeded.Version, Closures: pilot.Spans(heeded.Closed)}
+}
+
 func (c *Computer) restoreBlackouts(value []byte) error {
 	var saved blackouts
 	if err := json.Unmarshal(value, &saved); err != nil {
@@ -68,7 +76,7 @@ func (c *Computer) stopsAt() (at int64, ok bool) {
 
 // firstClosed returns the first second between two times that lies in a blackout.
 func (c *Computer) firstClosed(from, to int64) (at int64, ok bool) {
-	for _, run := range c.owners[pilot.Of(c.config.Charter, c.mandates, c.config.Satellite)].blackouts.Closed {
+	for _, run := range c.owners[c.pilot()].blackouts.Closed {
 		if at := max(from, run.Start); at < min(to, run.End) {
 			return at, true
 		}

@@ -185,9 +185,11 @@ func (c *Computer) Issued() []uint64 {
 func (c *Computer) HailThrough(m Moment, saved []uint64) Output {
 	c.advance(m)
 	for nation := range c.owners {
-		if len(c.owners[nation].receipts) > 0 || !c.heard(nation) || c.wantsTime(nation) {
+		owner := &c.owners[nation]
+		owner.hailedSinceHeard = owner.hailedSinceHeard || c.heard(nation)
+		if len(owner.receipts) > 0 || !c.heard(nation) || c.wantsTime(nation) || owner.keptInSafeMode() || c.misinformed(nation) {
 			most := maxReportReceipts
-			if confirmed := c.owners[nation].confirmed; saved != nil {
+			if confirmed := owner.confirmed; saved != nil {
 				most = min(most, int(max(saved[nation], confirmed)-confirmed))
 			}
 			c.reportFirst(nation, most)

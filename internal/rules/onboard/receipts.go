@@ -20,6 +20,11 @@ type owner struct {
 	stands       bool // no certificate that a lost disk held can have ended its mandate, or a later one
 	// putOff says that commands came while the time might go back, and may have had no answer.
 	putOff bool
+	// hailedSinceHeard says that a contact has begun or ended since the owner was heard.
+	hailedSinceHeard bool
+	// What the owner may believe of the satellite; see msg.Segment.
+	blackoutsSeen uint64
+	safeModeSeen  bool
 
 	// Unconfirmed receipts, oldest first; the first has number confirmed+1. An
 	// order has at most three here: that it is on board, how it ended, and where its data went.
@@ -123,6 +128,12 @@ func (o *order) isToldBy(r *msg.Receipt) bool {
 	return o.State.Ended() == r.State.Ended() && (o.Data == nil || o.Data.Fate == r.Data.GetFate())
 }
 
+// misinformed reports whether an owner may be granting or refusing orders on old news of the satellite.
+func (c *Computer) misinformed(nation int) bool {
+	owner := &c.owners[nation]
+	return owner.safeModeSeen != owner.keptInSafeMode() || owner.blackoutsSeen != c.owners[c.pilot()].blackouts.Version
+}
+
 func (c *Computer) report(nation int) { c.reportFirst(nation, maxReportReceipts) }
 
 // reportFirst writes a report with at most so many receipts.
@@ -139,8 +150,9 @@ func (c *Computer) reportFirst(nation, most int) {
 		UptimeS: atLeast(c.watch.uptimeS), WatchS: c.watch.uptimeS, WantsTime: c.wantsTime(nation), Gap: lead.gap, LeadS: lead.seconds,
 		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)), AnsweredWatchS: owner.lane(mandate).answeredS,
 		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
-		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS),
+		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS), Blackouts: c.reportedBlackouts(), SafeMode: owner.keptInSafeMode(),
 	}
+	owner.safeModeSeen = owner.safeModeSeen || report.SafeMode
 	if era := owner.lane(mandate).era; era > 0 {
 		report.Era, report.EraMandate = era, mandate
 	}

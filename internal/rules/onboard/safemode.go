@@ -97,3 +97,7 @@ func mostVotesToEnd(mandate uint32, votes []*msg.OpenVote) (most int) {
 
 // outOfSafeMode reports whether an order's mandate is known to stand. Its lenders' need not be, since no ruling bears on a deed.
 func (c *Computer) outOfSafeMode(o *order) bool { return c.senderLane(o).resumed }
+
+// keptInSafeMode reports whether an owner should be told that it waits for other nations. It is not told during the contact in which
+// it is first heard, since the others' answers are then usually on their way.
+func (o *owner) keptInSafeMode() bool { return o.hailedSinceHeard && !o.stands }

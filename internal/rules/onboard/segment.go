@@ -74,7 +74,7 @@ func (c *Computer) receive(signed *msg.Signed) error {
 		}
 	}
 	if len(c.owners[nation].receipts) > 0 || s.Boot != c.boot || !c.live(nation, s.Mandate) || len(s.Certificates) > 0 ||
-		c.wantsTime(nation) || c.lead(nation) != lead || s.Era < c.currentLane(nation).era {
+		c.wantsTime(nation) || c.lead(nation) != lead || s.Era < c.currentLane(nation).era || c.misinformed(nation) {
 		c.report(nation)
 	}
 	for other := range c.owners {
@@ -127,6 +127,7 @@ func (c *Computer) listen(s *msg.Segment) {
 	owner.knowsRulings = live && !superseded
 	if owner.knowsRulings {
 		c.takeBlackouts(s)
+		owner.blackoutsSeen, owner.safeModeSeen = s.BlackoutsSeen, s.SafeModeSeen
 		c.lastWritten = max(c.lastWritten, min(s.Written, c.notBefore()))
 	}
 	if s.Boot != c.boot {

@@ -69,6 +69,14 @@ func Seconds(blackouts []*msg.Closure) (closed escrow.Runs) {
 	return closed
 }
 
+// Spans returns blackouts that close just some seconds.
+func Spans(closed escrow.Runs) (blackouts []*msg.Closure) {
+	for _, run := range closed {
+		blackouts = append(blackouts, &msg.Closure{Start: run.Start, End: run.End})
+	}
+	return blackouts
+}
+
 // CallsOff reports whether any of a station's outages calls off its contact from start to end.
 func CallsOff(outages []*msg.Closure, start, end int64) bool {
 	return slices.ContainsFunc(outages, func(o *msg.Closure) bool { return o.Start < end && start < o.End && start >= o.SparesBefore })

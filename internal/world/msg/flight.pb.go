@@ -78,6 +78,7 @@ type Closures struct {
 	Closures      []*Closure             `protobuf:"bytes,4,rep,name=closures,proto3" json:"closures,omitempty"`           // by start
 	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`               // the mandate of the nation's life, when they last changed
 	Earlier       []uint64               `protobuf:"fixed64,1240,rep,packed,name=earlier,proto3" json:"earlier,omitempty"` // the last versions of that life's that they came from, rising. It is not published
+	Lifted        []*Closure             `protobuf:"bytes,1360,rep,name=lifted,proto3" json:"lifted,omitempty"`            // only in a partner's ledger: what earlier versions closed, until the satellite has this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +155,82 @@ func (x *Closures) GetEarlier() []uint64 {
 	return nil
 }
 
+func (x *Closures) GetLifted() []*Closure {
+	if x != nil {
+		return x.Lifted
+	}
+	return nil
+}
+
+// BlackoutsAboard are those that a satellite heeds, without their reasons.
+type BlackoutsAboard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pilot         int32                  `protobuf:"varint,1,opt,name=pilot,proto3" json:"pilot,omitempty"`
+	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"` // under which they came, or 0 if none have
+	Version       uint64                 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"`
+	Closures      []*Closure             `protobuf:"bytes,4,rep,name=closures,proto3" json:"closures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlackoutsAboard) Reset() {
+	*x = BlackoutsAboard{}
+	mi := &file_internal_world_msg_flight_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlackoutsAboard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlackoutsAboard) ProtoMessage() {}
+
+func (x *BlackoutsAboard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_flight_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlackoutsAboard.ProtoReflect.Descriptor instead.
+func (*BlackoutsAboard) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BlackoutsAboard) GetPilot() int32 {
+	if x != nil {
+		return x.Pilot
+	}
+	return 0
+}
+
+func (x *BlackoutsAboard) GetMandate() uint32 {
+	if x != nil {
+		return x.Mandate
+	}
+	return 0
+}
+
+func (x *BlackoutsAboard) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *BlackoutsAboard) GetClosures() []*Closure {
+	if x != nil {
+		return x.Closures
+	}
+	return nil
+}
+
 // A Closure lasts from start up to, but without, end.
 type Closure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -168,7 +245,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[1]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +257,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[1]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +270,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{1}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Closure) GetStart() int64 {
@@ -241,7 +318,7 @@ type Orbits struct {
 
 func (x *Orbits) Reset() {
 	*x = Orbits{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[2]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +330,7 @@ func (x *Orbits) String() string {
 func (*Orbits) ProtoMessage() {}
 
 func (x *Orbits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[2]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +343,7 @@ func (x *Orbits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orbits.ProtoReflect.Descriptor instead.
 func (*Orbits) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{2}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Orbits) GetOrbits() []*Orbit {
@@ -287,7 +364,7 @@ type Orbit struct {
 
 func (x *Orbit) Reset() {
 	*x = Orbit{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +376,7 @@ func (x *Orbit) String() string {
 func (*Orbit) ProtoMessage() {}
 
 func (x *Orbit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +389,7 @@ func (x *Orbit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orbit.ProtoReflect.Descriptor instead.
 func (*Orbit) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{3}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Orbit) GetSatellite() int32 {
@@ -353,7 +430,7 @@ type Elements struct {
 
 func (x *Elements) Reset() {
 	*x = Elements{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +442,7 @@ func (x *Elements) String() string {
 func (*Elements) ProtoMessage() {}
 
 func (x *Elements) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +455,7 @@ func (x *Elements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Elements.ProtoReflect.Descriptor instead.
 func (*Elements) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{4}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Elements) GetEpochUs() int64 {
@@ -441,17 +518,24 @@ var File_internal_world_msg_flight_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_flight_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\xea\x01\n" +
+	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\x94\x02\n" +
 	"\bClosures\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.boreal.Closures.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x05R\asubject\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x06R\aversion\x12+\n" +
 	"\bclosures\x18\x04 \x03(\v2\x0f.boreal.ClosureR\bclosures\x12\x13\n" +
 	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x19\n" +
-	"\aearlier\x18\xd8\t \x03(\x06R\aearlier\"\"\n" +
+	"\aearlier\x18\xd8\t \x03(\x06R\aearlier\x12(\n" +
+	"\x06lifted\x18\xd0\n" +
+	" \x03(\v2\x0f.boreal.ClosureR\x06lifted\"\"\n" +
 	"\x04Kind\x12\r\n" +
 	"\tBLACKOUTS\x10\x00\x12\v\n" +
-	"\aOUTAGES\x10\x01\"\x8a\x01\n" +
+	"\aOUTAGES\x10\x01\"\x88\x01\n" +
+	"\x0fBlackoutsAboard\x12\x14\n" +
+	"\x05pilot\x18\x01 \x01(\x05R\x05pilot\x12\x18\n" +
+	"\amandate\x18\x02 \x01(\rR\amandate\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x06R\aversion\x12+\n" +
+	"\bclosures\x18\x04 \x03(\v2\x0f.boreal.ClosureR\bclosures\"\x8a\x01\n" +
 	"\aClosure\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x16\n" +
@@ -489,25 +573,28 @@ func file_internal_world_msg_flight_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_world_msg_flight_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_world_msg_flight_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_world_msg_flight_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_world_msg_flight_proto_goTypes = []any{
-	(Closures_Kind)(0), // 0: boreal.Closures.Kind
-	(*Closures)(nil),   // 1: boreal.Closures
-	(*Closure)(nil),    // 2: boreal.Closure
-	(*Orbits)(nil),     // 3: boreal.Orbits
-	(*Orbit)(nil),      // 4: boreal.Orbit
-	(*Elements)(nil),   // 5: boreal.Elements
+	(Closures_Kind)(0),      // 0: boreal.Closures.Kind
+	(*Closures)(nil),        // 1: boreal.Closures
+	(*BlackoutsAboard)(nil), // 2: boreal.BlackoutsAboard
+	(*Closure)(nil),         // 3: boreal.Closure
+	(*Orbits)(nil),          // 4: boreal.Orbits
+	(*Orbit)(nil),           // 5: boreal.Orbit
+	(*Elements)(nil),        // 6: boreal.Elements
 }
 var file_internal_world_msg_flight_proto_depIdxs = []int32{
 	0, // 0: boreal.Closures.kind:type_name -> boreal.Closures.Kind
-	2, // 1: boreal.Closures.closures:type_name -> boreal.Closure
-	4, // 2: boreal.Orbits.orbits:type_name -> boreal.Orbit
-	5, // 3: boreal.Orbit.elements:type_name -> boreal.Elements
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: boreal.Closures.closures:type_name -> boreal.Closure
+	3, // 2: boreal.Closures.lifted:type_name -> boreal.Closure
+	3, // 3: boreal.BlackoutsAboard.closures:type_name -> boreal.Closure
+	5, // 4: boreal.Orbits.orbits:type_name -> boreal.Orbit
+	6, // 5: boreal.Orbit.elements:type_name -> boreal.Elements
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_flight_proto_init() }
@@ -521,7 +608,7 @@ func file_internal_world_msg_flight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_flight_proto_rawDesc), len(file_internal_world_msg_flight_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,7 +45,8 @@ const (
 	Reason_WITNESSES_UNREACHABLE Reason = 26
 	Reason_TIMETABLE_PENDING     Reason = 27
 	Reason_SEARCH_INCOMPLETE     Reason = 28
-	Reason_CUTOFF_TOO_CLOSE      Reason = 340 // there is a pass, but commits are too slow just now to make it
+	Reason_CUTOFF_TOO_CLOSE      Reason = 340  // there is a pass, but commits are too slow just now to make it
+	Reason_SAFE_MODE             Reason = 1360 // the satellite has restarted, and too few nations have reached it since
 	// From either.
 	Reason_REVOKED    Reason = 8
 	Reason_SUPERSEDED Reason = 23 // a later mandate was granted, and the order's own is not known to be revoked
@@ -80,47 +81,48 @@ const (
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0:   "NO_REASON",
-		1:   "NO_TIME",
-		2:   "NO_ENERGY",
-		3:   "NO_STORAGE",
-		4:   "NO_PASS",
-		5:   "BEHIND_LANE",
-		6:   "NOT_VISIBLE",
-		600: "NO_LIGHT",
-		19:  "NO_KEY",
-		21:  "LANE_FULL",
-		22:  "UNCLEARED",
-		24:  "STATION_UNREACHABLE",
-		25:  "PARTNER_UNREACHABLE",
-		26:  "WITNESSES_UNREACHABLE",
-		27:  "TIMETABLE_PENDING",
-		28:  "SEARCH_INCOMPLETE",
-		340: "CUTOFF_TOO_CLOSE",
-		8:   "REVOKED",
-		23:  "SUPERSEDED",
-		16:  "MISSED",
-		620: "BLACKOUT",
-		621: "STATION_OUTAGE",
-		622: "NEW_ORBIT",
-		520: "LOAN_UNCONFIRMED",
-		640: "RETIRED",
-		9:   "STALE_EPOCH",
-		10:  "NOT_HOLDER",
-		11:  "OVER_BUDGET",
-		12:  "OUT_OF_ORDER",
-		13:  "OVERLAP",
-		14:  "BATTERY_LOW",
-		15:  "RECORDER_FULL",
-		17:  "NO_RECORD",
-		18:  "MALFORMED",
-		601: "NO_TIME_TO_SLEW",
-		602: "UNDER_COST",
-		603: "OUT_OF_VIEW",
-		604: "TOO_DARK",
-		20:  "CUT_SHORT",
-		350: "OFF_TIME",
-		351: "TIME_UNSURE",
+		0:    "NO_REASON",
+		1:    "NO_TIME",
+		2:    "NO_ENERGY",
+		3:    "NO_STORAGE",
+		4:    "NO_PASS",
+		5:    "BEHIND_LANE",
+		6:    "NOT_VISIBLE",
+		600:  "NO_LIGHT",
+		19:   "NO_KEY",
+		21:   "LANE_FULL",
+		22:   "UNCLEARED",
+		24:   "STATION_UNREACHABLE",
+		25:   "PARTNER_UNREACHABLE",
+		26:   "WITNESSES_UNREACHABLE",
+		27:   "TIMETABLE_PENDING",
+		28:   "SEARCH_INCOMPLETE",
+		340:  "CUTOFF_TOO_CLOSE",
+		1360: "SAFE_MODE",
+		8:    "REVOKED",
+		23:   "SUPERSEDED",
+		16:   "MISSED",
+		620:  "BLACKOUT",
+		621:  "STATION_OUTAGE",
+		622:  "NEW_ORBIT",
+		520:  "LOAN_UNCONFIRMED",
+		640:  "RETIRED",
+		9:    "STALE_EPOCH",
+		10:   "NOT_HOLDER",
+		11:   "OVER_BUDGET",
+		12:   "OUT_OF_ORDER",
+		13:   "OVERLAP",
+		14:   "BATTERY_LOW",
+		15:   "RECORDER_FULL",
+		17:   "NO_RECORD",
+		18:   "MALFORMED",
+		601:  "NO_TIME_TO_SLEW",
+		602:  "UNDER_COST",
+		603:  "OUT_OF_VIEW",
+		604:  "TOO_DARK",
+		20:   "CUT_SHORT",
+		350:  "OFF_TIME",
+		351:  "TIME_UNSURE",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":             0,
@@ -140,6 +142,7 @@ var (
 		"TIMETABLE_PENDING":     27,
 		"SEARCH_INCOMPLETE":     28,
 		"CUTOFF_TOO_CLOSE":      340,
+		"SAFE_MODE":             1360,
 		"REVOKED":               8,
 		"SUPERSEDED":            23,
 		"MISSED":                16,
@@ -289,8 +292,11 @@ type Segment struct {
 	UndoubtedBootsTo int64    `protobuf:"varint,43,opt,name=undoubted_boots_to,json=undoubtedBootsTo,proto3" json:"undoubted_boots_to,omitempty"` // what earlier_boots_to would be without that doubt, if there is any
 	Given            []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                                  // for the hours in which its commands need more than the owner's share
 	Partial          bool     `protobuf:"varint,360,opt,name=partial,proto3" json:"partial,omitempty"`                                            // it may lack commands that an earlier mandate has loaded; never set under the first
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// What the last report that the owner took in said. The satellite reports again while that is out of date.
+	BlackoutsSeen uint64 `protobuf:"fixed64,1360,opt,name=blackouts_seen,json=blackoutsSeen,proto3" json:"blackouts_seen,omitempty"` // their version
+	SafeModeSeen  bool   `protobuf:"varint,1361,opt,name=safe_mode_seen,json=safeModeSeen,proto3" json:"safe_mode_seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -480,6 +486,20 @@ func (x *Segment) GetGiven() []*Given {
 func (x *Segment) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *Segment) GetBlackoutsSeen() uint64 {
+	if x != nil {
+		return x.BlackoutsSeen
+	}
+	return 0
+}
+
+func (x *Segment) GetSafeModeSeen() bool {
+	if x != nil {
+		return x.SafeModeSeen
 	}
 	return false
 }
@@ -1008,8 +1028,10 @@ type Report struct {
 	Gap   uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
 	LeadS int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
 	// The latest era under the owner's newest mandate, during this boot. Commands from an earlier one are not taken.
-	Era           uint64 `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`
-	EraMandate    uint32 `protobuf:"varint,44,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"`
+	Era           uint64           `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`
+	EraMandate    uint32           `protobuf:"varint,44,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"`
+	Blackouts     *BlackoutsAboard `protobuf:"bytes,1360,opt,name=blackouts,proto3" json:"blackouts,omitempty"`                // in every report since wire 13
+	SafeMode      bool             `protobuf:"varint,1361,opt,name=safe_mode,json=safeMode,proto3" json:"safe_mode,omitempty"` // a contact has gone by since it heard the owner, and it still awaits other nations
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1204,20 @@ func (x *Report) GetEraMandate() uint32 {
 		return x.EraMandate
 	}
 	return 0
+}
+
+func (x *Report) GetBlackouts() *BlackoutsAboard {
+	if x != nil {
+		return x.Blackouts
+	}
+	return nil
+}
+
+func (x *Report) GetSafeMode() bool {
+	if x != nil {
+		return x.SafeMode
+	}
+	return false
 }
 
 // DeedsHeld says which of an hour's deeds are on board, whoever brought them.
@@ -1516,7 +1552,7 @@ var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xa6\x06\n" +
+	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xf5\x06\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1545,7 +1581,11 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x10reported_doubt_s\x18* \x01(\x03R\x0ereportedDoubtS\x12,\n" +
 	"\x12undoubted_boots_to\x18+ \x01(\x03R\x10undoubtedBootsTo\x12#\n" +
 	"\x05given\x18\x11 \x03(\v2\r.boreal.GivenR\x05given\x12\x19\n" +
-	"\apartial\x18\xe8\x02 \x01(\bR\apartial\"m\n" +
+	"\apartial\x18\xe8\x02 \x01(\bR\apartial\x12&\n" +
+	"\x0eblackouts_seen\x18\xd0\n" +
+	" \x01(\x06R\rblackoutsSeen\x12%\n" +
+	"\x0esafe_mode_seen\x18\xd1\n" +
+	" \x01(\bR\fsafeModeSeen\"m\n" +
 	"\x05Given\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x05R\x06source\x12\x19\n" +
@@ -1587,7 +1627,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\f_min_sun_deg\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xab\x05\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\x81\x06\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -1614,7 +1654,11 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x06lead_s\x18* \x01(\x03R\x05leadS\x12\x10\n" +
 	"\x03era\x18+ \x01(\x04R\x03era\x12\x1f\n" +
 	"\vera_mandate\x18, \x01(\rR\n" +
-	"eraMandate\"G\n" +
+	"eraMandate\x126\n" +
+	"\tblackouts\x18\xd0\n" +
+	" \x01(\v2\x17.boreal.BlackoutsAboardR\tblackouts\x12\x1c\n" +
+	"\tsafe_mode\x18\xd1\n" +
+	" \x01(\bR\bsafeMode\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
 	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xb4\x03\n" +
@@ -1653,7 +1697,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
 	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
-	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xca\x05\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xda\x05\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1673,7 +1717,9 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x15WITNESSES_UNREACHABLE\x10\x1a\x12\x15\n" +
 	"\x11TIMETABLE_PENDING\x10\x1b\x12\x15\n" +
 	"\x11SEARCH_INCOMPLETE\x10\x1c\x12\x15\n" +
-	"\x10CUTOFF_TOO_CLOSE\x10\xd4\x02\x12\v\n" +
+	"\x10CUTOFF_TOO_CLOSE\x10\xd4\x02\x12\x0e\n" +
+	"\tSAFE_MODE\x10\xd0\n" +
+	"\x12\v\n" +
 	"\aREVOKED\x10\b\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x17\x12\n" +
@@ -1719,26 +1765,27 @@ func file_internal_world_msg_uplink_proto_rawDescGZIP() []byte {
 var file_internal_world_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_world_msg_uplink_proto_goTypes = []any{
-	(Reason)(0),         // 0: boreal.Reason
-	(Data_Fate)(0),      // 1: boreal.Data.Fate
-	(*Segment)(nil),     // 2: boreal.Segment
-	(*Given)(nil),       // 3: boreal.Given
-	(*OpenVote)(nil),    // 4: boreal.OpenVote
-	(*Command)(nil),     // 5: boreal.Command
-	(*Stretch)(nil),     // 6: boreal.Stretch
-	(*Targets)(nil),     // 7: boreal.Targets
-	(*Target)(nil),      // 8: boreal.Target
-	(*Point)(nil),       // 9: boreal.Point
-	(*Report)(nil),      // 10: boreal.Report
-	(*DeedsHeld)(nil),   // 11: boreal.DeedsHeld
-	(*Receipt)(nil),     // 12: boreal.Receipt
-	(*Data)(nil),        // 13: boreal.Data
-	(*Run)(nil),         // 14: boreal.Run
-	(*Certificate)(nil), // 15: boreal.Certificate
-	(*Signed)(nil),      // 16: boreal.Signed
-	(*Closures)(nil),    // 17: boreal.Closures
-	(*DeedID)(nil),      // 18: boreal.DeedID
-	(State)(0),          // 19: boreal.State
+	(Reason)(0),             // 0: boreal.Reason
+	(Data_Fate)(0),          // 1: boreal.Data.Fate
+	(*Segment)(nil),         // 2: boreal.Segment
+	(*Given)(nil),           // 3: boreal.Given
+	(*OpenVote)(nil),        // 4: boreal.OpenVote
+	(*Command)(nil),         // 5: boreal.Command
+	(*Stretch)(nil),         // 6: boreal.Stretch
+	(*Targets)(nil),         // 7: boreal.Targets
+	(*Target)(nil),          // 8: boreal.Target
+	(*Point)(nil),           // 9: boreal.Point
+	(*Report)(nil),          // 10: boreal.Report
+	(*DeedsHeld)(nil),       // 11: boreal.DeedsHeld
+	(*Receipt)(nil),         // 12: boreal.Receipt
+	(*Data)(nil),            // 13: boreal.Data
+	(*Run)(nil),             // 14: boreal.Run
+	(*Certificate)(nil),     // 15: boreal.Certificate
+	(*Signed)(nil),          // 16: boreal.Signed
+	(*Closures)(nil),        // 17: boreal.Closures
+	(*BlackoutsAboard)(nil), // 18: boreal.BlackoutsAboard
+	(*DeedID)(nil),          // 19: boreal.DeedID
+	(State)(0),              // 20: boreal.State
 }
 var file_internal_world_msg_uplink_proto_depIdxs = []int32{
 	15, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
@@ -1753,17 +1800,18 @@ var file_internal_world_msg_uplink_proto_depIdxs = []int32{
 	12, // 9: boreal.Report.receipts:type_name -> boreal.Receipt
 	15, // 10: boreal.Report.certificates:type_name -> boreal.Certificate
 	11, // 11: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
-	18, // 12: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
-	19, // 13: boreal.Receipt.state:type_name -> boreal.State
-	0,  // 14: boreal.Receipt.reason:type_name -> boreal.Reason
-	14, // 15: boreal.Receipt.run:type_name -> boreal.Run
-	13, // 16: boreal.Receipt.data:type_name -> boreal.Data
-	1,  // 17: boreal.Data.fate:type_name -> boreal.Data.Fate
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 12: boreal.Report.blackouts:type_name -> boreal.BlackoutsAboard
+	19, // 13: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	20, // 14: boreal.Receipt.state:type_name -> boreal.State
+	0,  // 15: boreal.Receipt.reason:type_name -> boreal.Reason
+	14, // 16: boreal.Receipt.run:type_name -> boreal.Run
+	13, // 17: boreal.Receipt.data:type_name -> boreal.Data
+	1,  // 18: boreal.Data.fate:type_name -> boreal.Data.Fate
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_uplink_proto_init() }

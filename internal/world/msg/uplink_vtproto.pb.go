@@ -50,6 +50,26 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SafeModeSeen {
+		i--
+		if m.SafeModeSeen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.BlackoutsSeen != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BlackoutsSeen))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.Blackouts != nil {
 		size, err := m.Blackouts.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -673,6 +693,30 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SafeMode {
+		i--
+		if m.SafeMode {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Blackouts != nil {
+		size, err := m.Blackouts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.AnsweredWatchS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredWatchS))
 		i--
@@ -1184,6 +1228,12 @@ func (m *Segment) SizeVT() (n int) {
 		l = m.Blackouts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BlackoutsSeen != 0 {
+		n += 10
+	}
+	if m.SafeModeSeen {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1430,6 +1480,13 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.AnsweredWatchS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnsweredWatchS))
+	}
+	if m.Blackouts != nil {
+		l = m.Blackouts.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SafeMode {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2111,6 +2168,36 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1360:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlackoutsSeen", wireType)
+			}
+			m.BlackoutsSeen = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BlackoutsSeen = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 1361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafeModeSeen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SafeModeSeen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3534,6 +3621,62 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1360:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blackouts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Blackouts == nil {
+				m.Blackouts = &BlackoutsAboard{}
+			}
+			if err := m.Blackouts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafeMode", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SafeMode = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,72 @@
+package ledger_test
+
+import (
+	"bytes"
+	"maps"
+	"testing"
+
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// restartedAlone returns a world whose satellite has restarted, and has told nation 0 that it awaits others.
+func restartedAlone(t *testing.T) *world {
+	w := acquainted(t)
+	w.reboot(w.disk)
+	w.passes(0, 0)
+	return w
+}
+
+// Nation 0's contact ends at :10, and the first partner's starts at :25.
+func TestNoWindowIsGrantedBeforeAPartnerCanEndSafeMode(t *testing.T) {
+	w := restartedAlone(t)
+	w.expectRetryable(w.order(0, &ledger.Request{NotAfter: w.start + 25*60, DurationS: 1}), msg.Reason_SAFE_MODE)
+	later := w.tryHour(0, 2, false)
+	w.pass(1)
+	w.expectExecution(0, later)
+}
+
+func TestNothingIsGrantedOnceSafeModeOutlastsThePartnersContacts(t *testing.T) {
+	w := restartedAlone(t)
+	w.wait(w.start + hourS)
+	w.pass(0)
+	w.expectRetryable(w.tryHour(0, 9, false), msg.Reason_SAFE_MODE)
+	queued := w.tryHour(0, 2, true)
+	w.pass(1)
+	w.record(w.satellite.Hail(w.moment(w.now))) // the first word of its end is lost
+	w.pass(0)
+	w.expectExecution(0, queued)
+}
+
+func TestARestartThatAllNationsAnswerRefusesNothing(t *testing.T) {
+	w := acquainted(t)
+	w.reboot(w.disk)
+	w.passes(0, 1, 2)
+	w.expectExecution(0, w.order(0, &ledger.Request{NotAfter: w.start + 25*60, DurationS: 1}))
+}
+
+// Two runs give a restarted satellite the same disk and the same segment of nation 0's. In one that nation is only cut off, and in the
+// other the satellite has known it to be revoked. So no rule on board can run the first's order and refuse the second's.
+func TestARestartedSatelliteCannotTellACutFromALostRevocation(t *testing.T) {
+	run := func(revoked bool) (onboard.Disk, []byte) {
+		w := newWorld(t)
+		logged := w.logged(0)
+		disk := maps.Clone(w.disk)
+		if revoked {
+			w.revokeUnseen(msg.Motion_REVOKE, logged)
+		}
+		w.reboot(disk)
+		w.tryHour(0, 2, false)
+		w.pass(0)
+		segment := msg.Encode(w.nations[0].Draft(0, w.contact()).Segment)
+		if w.wait(w.start + 3*hourS); logged[onboard.Loaded] == 0 || revoked && logged[onboard.Executed] > 0 {
+			t.Errorf("revoked is %v, and the satellite logged %v", revoked, logged)
+		}
+		return disk, segment
+	}
+	disk, segment := run(false)
+	if otherDisk, otherSegment := run(true); !maps.EqualFunc(disk, otherDisk, bytes.Equal) || !bytes.Equal(segment, otherSegment) {
+		t.Error("the satellite could tell the two runs apart")
+	}
+}
