@@ -269,6 +269,6 @@ func missingOf(m *ledger.Missing) record.Missing {
 	}
 	return record.Missing{
 		Stations: ints(m.GetStations()), Partners: ints(m.GetPartners()), Unwitnessed: ints(m.GetUnwitnessed()),
-		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()), Holders: ints(m.GetHolders()),
+		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()), Holders: ints(m.GetHolders()), Satellites: ints(m.AwaitedSatellites()),
 	}
 }
