@@ -25,6 +25,10 @@ const (
 	quickCommit = 100 * time.Millisecond
 	slowFor     = 2 * time.Second
 	mostDelay   = 3 * time.Second
+	// A stall is taken for a lone one, such as an election, if there was no other for loneAfter. It is
+	// forgotten as soon as commits have been quick for forgetAfter.
+	loneAfter   = time.Minute
+	forgetAfter = time.Second
 )
 
 // A ration shares out the replica's time among desks' orders.
@@ -33,10 +37,12 @@ type ration struct {
 	bulk      turns        // for the parts of desks' own batches that are in the log
 	orderNs   atomic.Int64 // what an order has lately cost the ledger
 
-	mu      sync.Mutex
-	slowest time.Duration // of the recent commits
-	slowAt  time.Time
-	usual   time.Duration // a moving mean of them
+	mu        sync.Mutex
+	slowest   time.Duration // of the recent commits
+	slowAt    time.Time
+	usual     time.Duration // a moving mean of them
+	stalledTo time.Time     // when the last slow commit ended
+	lone      bool          // no other stall came shortly before that one
 }
 
 func newRation() *ration {
@@ -63,7 +69,16 @@ func (r *ration) committed(began, ended time.Time) {
 	defer r.mu.Unlock()
 	const memory = 64 // commits
 	r.usual += (min(ended.Sub(began), 4*quickCommit) - r.usual) / memory
-	switch took := min(ended.Sub(began), mostDelay); {
+	took := min(ended.Sub(began), mostDelay)
+	if took > quickCommit {
+		if began.After(r.stalledTo) { // or it waited out the same stall
+			r.lone = began.Sub(r.stalledTo) > loneAfter
+		}
+		r.stalledTo = ended
+	}
+	switch {
+	case r.lone && ended.Sub(r.stalledTo) >= forgetAfter:
+		r.slowest, r.slowAt = took, ended
 	case took >= r.slowest || ended.Sub(r.slowAt) > 2*slowFor:
 		r.slowest, r.slowAt = took, ended
 	case ended.Sub(r.slowAt) > slowFor:

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 )
 
@@ -59,9 +58,6 @@ func TestOnlyCommitsThatStaySlowShowASwampedReplica(t *testing.T) {
 
 // An order that needs the further notice is refused cutoff_too_close, which says that commits are too slow "just now".
 func TestOneSlowCommitIsNotBlamedAfterASecondOfQuickOnes(t *testing.T) {
-	if knownbug.Open(t, 518, `grants still need 1.5s more notice`) {
-		return
-	}
 	r, now := newRation(), time.Now()
 	r.committed(now.Add(-600*time.Millisecond), now)
 	for range 200 {
@@ -70,5 +66,20 @@ func TestOneSlowCommitIsNotBlamedAfterASecondOfQuickOnes(t *testing.T) {
 	}
 	if delay := r.delay(now); delay != 0 {
 		t.Errorf("grants still need %v more notice", delay)
+	}
+}
+
+func TestADiskThatStallsAgainIsNotTrustedAfterASecond(t *testing.T) {
+	r, now := newRation(), time.Now()
+	for range 2 {
+		now = now.Add(10 * time.Second)
+		r.committed(now.Add(-600*time.Millisecond), now)
+		for range 300 {
+			now = now.Add(5 * time.Millisecond)
+			r.committed(now.Add(-5*time.Millisecond), now)
+		}
+	}
+	if delay := r.delay(now); delay != 1500*time.Millisecond {
+		t.Errorf("grants need %v more notice", delay)
 	}
 }
