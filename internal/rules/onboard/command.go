@@ -80,6 +80,8 @@ type lane struct {
 	undoubted  undoubted
 	heardS     int64 // the uptime at which its last segment came
 	answeredS  int64 // the uptime of the newest report that a segment has answered
+	// answeredWholeS is the same for reports that had every receipt. The owner takes that answer as a retry of them all.
+	answeredWholeS int64
 }
 
 // counted is how many orders count towards maxOrders. The recorder has a bound of its own, and must not crowd out commands.

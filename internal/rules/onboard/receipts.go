@@ -22,6 +22,8 @@ type owner struct {
 	putOff bool
 	// hailedSinceHeard says that a contact has begun or ended since the owner was heard.
 	hailedSinceHeard bool
+	// wholeFromS is the uptime since which no report has left out a receipt that was not saved yet.
+	wholeFromS int64
 	// What the owner may believe of the satellite; see msg.Segment.
 	blackoutsSeen uint64
 	safeModeSeen  bool
@@ -140,6 +142,9 @@ func (c *Computer) report(nation int) { c.reportFirst(nation, maxReportReceipts)
 func (c *Computer) reportFirst(nation, most int) {
 	owner := &c.owners[nation]
 	receipts := owner.receipts[:min(len(owner.receipts), most)]
+	if most < min(len(owner.receipts), maxReportReceipts) {
+		owner.wholeFromS = c.watch.uptimeS + 1
+	}
 	wantsCommands := c.wantsCommands(nation)
 	owner.putOff = owner.putOff && !wantsCommands
 	lead := c.lead(nation)
@@ -148,7 +153,7 @@ func (c *Computer) reportFirst(nation, most int) {
 		Satellite: int32(c.config.Satellite), Nation: int32(nation),
 		Boot: c.boot, Generation: owner.generation, Heard: c.heard(nation) && !wantsCommands,
 		UptimeS: atLeast(c.watch.uptimeS), WatchS: c.watch.uptimeS, WantsTime: c.wantsTime(nation), Gap: lead.gap, LeadS: lead.seconds,
-		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)), AnsweredWatchS: owner.lane(mandate).answeredS,
+		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)), AnsweredWatchS: owner.lane(mandate).answeredWholeS,
 		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
 		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS), Blackouts: c.reportedBlackouts(), SafeMode: owner.keptInSafeMode(),
 	}

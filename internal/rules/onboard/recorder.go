@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -13,9 +14,9 @@ const bitsPerMB = 8_000_000
 // A recorder holds the data of the orders that have started, until it comes down or grows too old. It is
 // not saved: a boot fills it from the outcomes whose data has not left.
 type recorder struct {
-	linkedTo int64    // when the last link ended. There is one transmitter, so links that overlap count once
-	orders   []*order // oldest first
-	usedMB   int64
+	linked escrow.Runs // the seconds of recent links. There is one transmitter, so links that overlap count once
+	orders []*order    // oldest first
+	usedMB int64
 	// sentBits is how much of the oldest has come down. After a restart it is all sent again.
 	sentBits int64
 }
@@ -60,21 +61,34 @@ func (c *Computer) keepData(o *order) {
 func (c *Computer) SignOff(m Moment, station int, linkS int64) Output {
 	c.advance(m)
 	c.eraseOldData(c.past())
+	r, link := &c.recorder, escrow.Run{Start: c.now - linkS, End: c.now}
+	lastEnd := int64(0)
+	if n := len(r.linked); n > 0 {
+		lastEnd = r.linked[n-1].End
+	}
+	for _, unused := range (escrow.Runs{link}).Minus(r.linked) {
+		c.transmit(station, unused, lastEnd)
+	}
+	r.linked.Add(link)
+	r.linked.Remove(escrow.Run{End: c.now - escrow.HourS}) // no pass is so long
+	return c.Hail(m)
+}
+
+// transmit sends the oldest data for some seconds. Those may come before another link's, which has ended and taken
+// older data. So none is dated before that link's end.
+func (c *Computer) transmit(station int, seconds escrow.Run, lastEnd int64) {
 	r, bitS := &c.recorder, c.config.Charter.DownlinkBitS
-	from := max(c.now-linkS, r.linkedTo)
-	r.linkedTo = c.now
-	for sentToMs := from * 1000; len(r.orders) > 0 && r.orders[0] != c.running; {
+	for sentToMs := seconds.Start * 1000; len(r.orders) > 0 && r.orders[0] != c.running; {
 		o := r.orders[0]
 		sentToMs = max(sentToMs, (o.Data.At+o.DurationS)*1000)
 		needMs := float64(o.Budget.StorageMB*bitsPerMB-r.sentBits) * 1000 / float64(bitS)
-		if leftMs := c.now*1000 - sentToMs; needMs > float64(leftMs) {
+		if leftMs := seconds.End*1000 - sentToMs; needMs > float64(leftMs) {
 			r.sentBits += max(0, leftMs) / 1000 * bitS
 			break
 		}
 		sentToMs += int64(math.Ceil(needMs))
-		c.dropOldestData(Downlinked, &whereabouts{Fate: msg.Data_DOWN, At: (sentToMs + 999) / 1000, Station: int32(station)})
+		c.dropOldestData(Downlinked, &whereabouts{Fate: msg.Data_DOWN, At: max((sentToMs+999)/1000, lastEnd), Station: int32(station)})
 	}
-	return c.Hail(m)
 }
 
 func (c *Computer) eraseOldData(now int64) {
@@ -112,7 +126,7 @@ func (c *Computer) checkRecorder(o *order) msg.Reason {
 
 // setBack redates the data that was recorded by a time which has proved wrong. It would otherwise stay until then.
 func (r *recorder) setBack(now int64) {
-	r.linkedTo = min(r.linkedTo, now)
+	r.linked.Remove(escrow.Run{Start: now, End: lastTime})
 	for _, o := range r.orders {
 		o.Data.At = min(o.Data.At, now)
 	}

@@ -128,6 +128,9 @@ func (c *Computer) takeCeiling(l *lane, s *msg.Segment) {
 		return
 	}
 	l.answeredS, l.undoubted = s.ReportedWatchS, undoubtedIn(s)
+	if s.ReportedWatchS >= c.owners[s.Nation].wholeFromS {
+		l.answeredWholeS = s.ReportedWatchS
+	}
 	reported := ceiling{min(s.ReportedBy, lastTime), s.ReportedWatchS}
 	if s.ReportedDoubtS > 0 && c.hasKeptPace(l, ceiling{s.ReportedBy - s.ReportedDoubtS, s.ReportedWatchS}) {
 		reported.time = min(s.ReportedBy-s.ReportedDoubtS, lastTime)

@@ -1021,7 +1021,7 @@ type Report struct {
 	UptimeS             int64        `protobuf:"varint,12,opt,name=uptime_s,json=uptimeS,proto3" json:"uptime_s,omitempty"`                         // this boot has lasted at least so long
 	WantsTime           bool         `protobuf:"varint,13,opt,name=wants_time,json=wantsTime,proto3" json:"wants_time,omitempty"`                   // its clock is well off what the owner has vouched for
 	WatchS              int64        `protobuf:"varint,14,opt,name=watch_s,json=watchS,proto3" json:"watch_s,omitempty"`                            // how long this boot has lasted, as measured on board
-	AnsweredWatchS      int64        `protobuf:"varint,350,opt,name=answered_watch_s,json=answeredWatchS,proto3" json:"answered_watch_s,omitempty"` // the highest of this boot's that a segment of the owner's has answered
+	AnsweredWatchS      int64        `protobuf:"varint,350,opt,name=answered_watch_s,json=answeredWatchS,proto3" json:"answered_watch_s,omitempty"` // the highest of this boot's that a segment of the owner's has answered, among reports that kept no unsaved receipt back
 	DeedsHeld           []*DeedsHeld `protobuf:"bytes,20,rep,name=deeds_held,json=deedsHeld,proto3" json:"deeds_held,omitempty"`                    // for each hour that has any, rising
 	// The highest gap in the owner's segments, during this boot. The time that was vouched for
 	// before it is at most lead_s ahead of the owner's time since.
