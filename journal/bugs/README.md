@@ -27,11 +27,8 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
 | [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
 | [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
-| [518](bug-518-slow-commits-are-blamed.md) | `cutoff_too_close` with no fault, and a slow refusal |
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
-| [526](bug-526-missed-forced-elements.md) | A partner missed forced elements, and a replan spoils an order too soon |
-| [537](bug-537-documents-that-disagreed.md) | The documents contradicted each other, or the program |
 | [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
 | [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
@@ -80,11 +77,13 @@ These have neither a whole fix nor a test that is expected to fail.
 | [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [514](bug-514-a-flush-on-board-cost-windows.md) | A slow disk on board cost windows and receipts |
 | [517](bug-517-direct-too-soon.md) | The status said `direct` just before an order was refused for that partner |
+| [518](bug-518-slow-commits-are-blamed.md) | `cutoff_too_close` with no fault, and a slow refusal |
 | [519](bug-519-old-stations-are-not-named.md) | A refusal didn't say that the stations were too old |
 | [522](bug-522-a-promised-loan-blocked-own-quota.md) | An order that awaited a loan blocked the nation's own quota |
 | [523](bug-523-a-bar-kept-loans.md) | A borrower whose policy barred a partner kept its loans |
 | [524](bug-524-a-batch-out-of-turn.md) | A copy of a waiting order let the rest of its batch overtake |
 | [525](bug-525-data-that-nobody-received.md) | Data counted as down too soon |
+| [526](bug-526-missed-forced-elements.md) | A partner missed forced elements, and a replan spoils an order too soon |
 | [530](bug-530-a-retry-after-the-fleet-grew.md) | After a costlier imager was added, a retry got `id_reused` |
 | [531](bug-531-a-link-drops-the-filter.md) | A STAPI link drops the filter's limits |
 | [532](bug-532-a-watch-of-data-never-ended.md) | `order watch --data` never ended once the data was `unknown` |
@@ -92,6 +91,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [534](bug-534-joined-orbit-files.md) | Joined files of orbits, an empty OMM, and a raw control character |
 | [535](bug-535-a-dropped-deadline-passed-for-a-retry.md) | A command that dropped `--not-after` passed for a retry |
 | [536](bug-536-a-slow-upload-of-orbits.md) | A file of orbits that took over 5 s to send was never loaded |
+| [537](bug-537-documents-that-disagreed.md) | The documents contradicted each other, or the program |
 | [538](bug-538-the-console-orders-twice.md) | The console orders an image twice |
 | [539](bug-539-untrue-screens.md) | The console states what it can't know |
 | [541](bug-541-carried-to-any-address.md) | A partner is carried to an address of its choice |
@@ -160,6 +160,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [701](bug-701-a-fresh-orbit-closes-a-lane.md) | Fresh elements closed a lane up to an hour early |
 | [720](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | A fix of bug 680 deleted one branch's confirmed orders, and was undone |
 | [721](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | That fix also deleted the last orders of a folder that was found late |
+| [745](bug-745-an-answer-to-a-short-hail.md) | An order that ran on time ended `time_unsure`, after a slow commit on board |
+| [746](bug-746-a-contact-within-another.md) | A contact within another cost that one its earlier seconds of downlink |
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
 
 ## Not a bug
@@ -168,3 +170,4 @@ These have neither a whole fix nor a test that is expected to fail.
 |---|---|
 | [410](bug-551-what-the-held-back-work-showed.md#bug-410) | The copy lacked lane numbers that only unreleased work changes |
 | [660](bug-551-what-the-held-back-work-showed.md#bug-660) | A list of deeds drops `pending` before the giver has published the deed |
+| [747](bug-747-a-retirement-and-a-running-order.md) | A retirement doesn't stop a running order |

@@ -6,5 +6,8 @@ The pilot now stores that mark and repeats it, with later elements too, since th
 One of an earlier release rechecks that satellite at each repeat. Elements that an earlier release forced have no mark until they are forced again.
 Test: `TestANationThatMissedForcedOlderElementsTakesThemOnItsReturn`.
 
-The same reading suspected that one nation's replan can spoil an order before a partner's replan brings it a contact. **That half is open.** `TestNoOrderIsSpoiledWhileAPartnersReplanIsAwaited` is expected to fail, and passes if no tick falls between the two replans.
-Refusals wait for replans (`replanning`), but `spoilSome` goes by the contacts that it has, and is final. It could wait likewise. No fix has been tried.
+The same reading found that one nation's replan could spoil an order just before a partner's replan brought it a contact. Refusals waited for replans, but `spoilSome` went by the contacts that it had, and is final.
+It now waits for the same replans, while one could still come in time, and looks again each minute. The cost is that a desk hears of such a spoiled order later, at worst at its last cutoff.
+Tests: `TestNoOrderIsSpoiledWhileAPartnersReplanIsAwaited`, `TestAnOrderIsSpoiledOnceNoReplanCanComeInTime`.
+
+A nation that hears a replan and no fresh elements awaits no others. The partner may have loaded those for its own use, and then nobody else replans.

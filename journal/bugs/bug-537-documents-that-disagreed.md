@@ -15,7 +15,7 @@ Each was settled by what the code does. Where the code breaks the promise, the p
 | `--json`, and "a firm no" | Not every command has the flag, and not every refusal is final. |
 | Debits in a cut | They stop within a second on ordinary links. The outside check judges 3 s. |
 | A silent lender | An order is told within 2 s, or 5 s around an election or a start. |
-| A silent station | It counts for 1.2 s. The nation's own counts for five minutes, for contacts two hours off, if there is no other window. **That is open** (`TestNoGrantCountsOnASilentStation`): it keeps a station's restart from refusing orders, and breaks the guarantee. |
+| A silent station | It counts for 1.2 s. The nation's own counted for five minutes, for contacts two hours off, and the order expired if it stayed away. That rule is deleted (`TestNoGrantCountsOnASilentStation`). The cost: while the only station that could carry an order restarts, that is refused `station_unreachable`, or queued. |
 | An earmark that lasts | A halt or a liar causes that, as a cut does. |
 | Bug 201 | It is open. Each limit that is an open bug now names it. |
 | The help of `recover` and `restore` | The steps are under "A new life". |

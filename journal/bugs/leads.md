@@ -11,11 +11,10 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 - One damaged file of the Raft log blocks a restore from a folder whose state is sound.
 - A lone replica was moved with no new key, both sites were started, and both halted.
 - With slow disks and 19 kills on board, 338 of 1,146 grants ended `no_record`. Nobody compared that with ledger 42.
+- On busy cores, a `partner_unreachable` took 6.4 s where 2 are promised ([bug 518](bug-518-slow-commits-are-blamed.md)).
 
 ## Only read
 - A moved station's old process may never hear of its move, and could vouch for an old disk.
-- A contact that lies within another drops the outer one's earlier seconds of downlink.
-- A retirement doesn't stop a running order.
 - An outage that is announced and lifted may close lanes, as in bug 701. A nation that missed a lifting may refuse falsely, as in bug 633.
 - Many refused writes with ids might push older pieces out of the keepers, since the fix of bug 690.
 - A restore doesn't scrub a folder that bears the mark of a crash.

@@ -111,8 +111,7 @@ func (l *Ledger) countsOn(ln *lane, c Contact) bool {
 
 // reaches reports whether the nation can expect to get a segment to a contact's station in time.
 func (l *Ledger) reaches(c Contact) bool {
-	return !l.unreachable[c.Station] || l.hopes.has(hopeStations) || l.hopes.has(hopeDoubted) && !l.Lost(c.Station) ||
-		l.hopes.has(hopeRestart) && c.Start >= l.Now()+restartLeadS && l.brieflySilent(int32(c.Station))
+	return !l.unreachable[c.Station] || l.hopes.has(hopeStations) || l.hopes.has(hopeDoubted) && !l.Lost(c.Station)
 }
 
 // stationKnows reports whether a contact's station has been told of it by its own nation, and needs no replan for it.

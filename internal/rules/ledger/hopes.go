@@ -7,7 +7,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 )
 
-// hopes is a set of things that a search may assume to go well. A grant rests on none but hopeRestart.
+// hopes is a set of things that a search may assume to go well. A grant rests on none.
 type hopes uint8
 
 // They are in the order in which a refusal would rather not name them.
@@ -19,39 +19,14 @@ const (
 	hopeSatellite                    // the satellite reports that it is out of safe mode, and heeds only the announced blackouts
 	hopeWitnesses                    // witnesses and satellites that have yet to clear an hour do so
 	hopeKey                          // the leader gets the key of its mandate
-	hopeRestart                      // a station of the nation's own that is briefly silent is back for contacts that are hours off
 )
-
-const (
-	// briefSilenceS outlasts the restart of a station's machine.
-	briefSilenceS = 5 * 60
-	// restartLeadS leaves the nation's operators time to repair a station that doesn't come back by itself.
-	restartLeadS = 2 * escrow.HourS
-)
-
-// noteHeardStations follows a survey.
-func (l *Ledger) noteHeardStations() {
-	heard := &l.totals.StationsHeardAt
-	for i, station := range l.charter.StationsInService() {
-		if station.Nation == l.self && !l.unreachable[i] {
-			*heard = append(*heard, make([]int64, max(i+1-len(*heard), 0))...)
-			(*heard)[i] = l.Now()
-		}
-	}
-}
-
-// brieflySilent reports whether an unreachable station is the nation's own, and answered a few minutes ago.
-func (l *Ledger) brieflySilent(station int32) bool {
-	heard := l.totals.StationsHeardAt
-	return int(station) < len(heard) && heard[station] <= l.Now() && l.Now() < heard[station]+briefSilenceS
-}
 
 func (h hopes) has(hope hopes) bool { return h&hope != 0 }
 
-// hoping returns a view of the ledger that is good only for searches, with hopeRestart and some other hopes. It is a copy, since readers share the ledger.
+// hoping returns a view of the ledger that is good only for searches, with some hopes. It is a copy, since readers share the ledger.
 func (l *Ledger) hoping(h hopes) *Ledger {
 	view := *l
-	if view.hopes = h | hopeRestart; h.has(hopeCommits) {
+	if view.hopes = h; h.has(hopeCommits) {
 		view.delayS = 0
 	}
 	return &view

@@ -67,9 +67,6 @@ func TestARulingTakesNoGrantedOrdersRoomInTheLastContact(t *testing.T) {
 
 // Fresh elements put nation 0's contact after the order's window, and bring nation 2's forward to before it.
 func TestNoOrderIsSpoiledWhileAPartnersReplanIsAwaited(t *testing.T) {
-	if knownbug.Open(t, 526, `had a contact in time, and is EXPIRED NEW_ORBIT`) {
-		return
-	}
 	w := acquainted(t)
 	w.wait(w.start + 55*60)
 	o := w.order(1, &ledger.Request{NotAfter: w.start + hourS + 1200, DurationS: 5})
@@ -83,5 +80,21 @@ func TestNoOrderIsSpoiledWhileAPartnersReplanIsAwaited(t *testing.T) {
 	w.pass(1)
 	if o = w.archive(1).Order(o.Serial); o.State != msg.State_ON_BOARD {
 		t.Errorf("the order had a contact in time, and is %v %v", o.State, o.Reason)
+	}
+}
+
+func TestAnOrderIsSpoiledOnceNoReplanCanComeInTime(t *testing.T) {
+	w := acquainted(t)
+	w.wait(w.start + 55*60)
+	o := w.order(1, &ledger.Request{NotAfter: w.start + hourS + 1200, DurationS: 5})
+	w.loadOrbit(0, 60, false)
+	w.replan(0, 1, 1400)
+	w.must(w.hear(1, 0, false))
+	w.tick(1)
+	w.wait(o.Start - w.charter.CutoffS)
+	w.wait(w.start + hourS + 1400)
+	w.pass(1)
+	if o = w.archive(1).Order(o.Serial); o.State != msg.State_EXPIRED || o.Reason != msg.Reason_NEW_ORBIT {
+		t.Errorf("the order that lost its contact is %v %v", o.State, o.Reason)
 	}
 }

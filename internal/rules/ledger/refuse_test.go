@@ -127,19 +127,19 @@ func TestAQueuedOrderIsServedWhenTheMissingReturn(t *testing.T) {
 	}
 }
 
-func TestAnOwnStationThatIsBrieflySilentCountsOnlyForContactsHoursOff(t *testing.T) {
+func TestAnOrderThatIsQueuedWhileAnOwnStationRestartsRuns(t *testing.T) {
 	w := newWorld(t)
 	w.spreadNews()
 	w.silence(0, 0, 1, 2)
 	if o := w.order(0, &ledger.Request{NotAfter: w.start + 2*hourS, DurationS: 1}); o.Reason != msg.Reason_STATION_UNREACHABLE {
 		t.Errorf("an order for the next two hours is %v", o)
 	}
-	far := w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 1})
+	far := w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 1, Queue: true})
 	w.wait(w.now + 300)
-	if o := w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 1}); far.Start == 0 || o.Reason != msg.Reason_STATION_UNREACHABLE {
+	if o := w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 1}); far.State != msg.State_QUEUED || o.Reason != msg.Reason_STATION_UNREACHABLE {
 		t.Fatalf("a far order is %v at first, and %v after five minutes", far, o)
 	}
-	for w.silence(0); w.now < far.Start+hourS; w.wait(w.now + hourS) {
+	for w.silence(0); w.now < w.start+10*hourS; w.wait(w.now + hourS) {
 		w.pass(0)
 	}
 	if o := w.archive(0).Order(far.Serial); o.State != msg.State_EXECUTED {

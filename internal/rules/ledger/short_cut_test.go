@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -46,9 +45,6 @@ func TestContactsThatAreStillToBePublishedCloseNoLane(t *testing.T) {
 }
 
 func TestNoGrantCountsOnASilentStation(t *testing.T) {
-	if knownbug.Open(t, 537, `was granted`) {
-		return
-	}
 	w := newWorld(t)
 	w.silence(0)
 	w.silence(0, 0, 1, 2)

@@ -5,6 +5,7 @@ package ledger
 // final, so a pilot that keeps changing its mind changes each order only once.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -18,6 +19,9 @@ import (
 
 // One tick looks at about so many bookings, and spoils at most so many orders, since new orders wait behind it.
 const spoilageLooks, spoilageOrders = 8192, 256
+
+// replansEveryS is how often the orders that await replans are looked at.
+const replansEveryS = 60
 
 // spoilage has the lanes that may have spoiled orders, each with the start of the first contact that a replan took from it, or maxTime.
 type spoilage struct{ lanes btree.Map[int, int64] }
@@ -52,6 +56,13 @@ func (l *Ledger) tendSpoilage() (more bool) {
 	if l.halted() || !l.timed {
 		return false
 	}
+	for i := range l.lanes {
+		if ln := &l.lanes[i]; ln.ReplansDue != 0 && ln.ReplansDue <= l.Now() {
+			l.spoilage.suspect(l.store, ln, ln.LostAt)
+			ln.ReplansDue, ln.LostAt = 0, 0
+			l.saveLane(ln)
+		}
+	}
 	for looks, orders := spoilageLooks, spoilageOrders; looks > 0 && orders > 0 && l.spoilage.lanes.Len() > 0; {
 		satellite, lostAt := l.spoilage.next(int(l.Version() % uint64(len(l.lanes))))
 		ln := &l.lanes[satellite]
@@ -69,6 +80,7 @@ func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
 	next, calledOff := l.nextChance(ln)
 	_, known, _ := l.blackoutsOf(ln)
 	closed := pilot.Seconds(known)
+	replannedEnd := l.replannedEnd(ln)
 	var serials []uint64
 	var reasons []msg.Reason
 	for b := range ln.from(l.Now() + 1) {
@@ -82,6 +94,9 @@ func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
 			reasons = append(reasons, msg.Reason_BLACKOUT)
 		case stranded && calledOff < b.Start:
 			reasons = append(reasons, msg.Reason_STATION_OUTAGE)
+		case stranded && lostAt < b.Start && b.Start >= replannedEnd:
+			l.awaitReplans(ln, lostAt, min(b.Start-replannedEnd+1, replansEveryS))
+			continue
 		case stranded && lostAt < b.Start:
 			reasons = append(reasons, msg.Reason_NEW_ORBIT)
 		default:
@@ -95,6 +110,26 @@ func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
 		l.spoil(l.order(serial), reasons[i])
 	}
 	return len(serials)
+}
+
+// replannedEnd is the soonest that a command could start, through a contact that an awaited replan may bring, or maxTime.
+func (l *Ledger) replannedEnd(ln *lane) int64 {
+	end := int64(maxTime)
+	for nation := range l.charter.Nations {
+		if l.replanning(ln, nation) {
+			end = min(end, l.unpublishedEnd(ln, nation))
+		}
+	}
+	return end
+}
+
+// awaitReplans has a lane suspected again within some seconds.
+func (l *Ledger) awaitReplans(ln *lane, lostAt, withinS int64) {
+	due := min(cmp.Or(ln.ReplansDue, maxTime), l.Now()+withinS)
+	if lostAt = min(cmp.Or(ln.LostAt, maxTime), lostAt); due != ln.ReplansDue || lostAt != ln.LostAt {
+		ln.ReplansDue, ln.LostAt = due, lostAt
+		l.saveLane(ln)
+	}
 }
 
 // nextChance returns the start of the first contact that may yet take an order up, or else the end of the timetables.

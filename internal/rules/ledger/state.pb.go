@@ -26,55 +26,54 @@ const (
 
 // Totals is the ledger's state apart from its lanes, orders and deeds.
 type Totals struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Version         uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Charter         []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
-	Nation          int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
-	Now             int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
-	Revision        uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // see Ledger.Version
-	Orders          uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
-	Granted         uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
-	Acts            uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
-	Records         uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
-	NoticeS         int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
-	Unreachable     []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted         []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                                          // as in the last Tick that was surveyed, but see doubtOldNews
-	StationsHeardAt []int64                `protobuf:"varint,340,rep,packed,name=stations_heard_at,json=stationsHeardAt,proto3" json:"stations_heard_at,omitempty"` // by station, for the nation's own: the last survey that found it reachable
-	LastStarts      []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`                  // as in the last Tick
-	Backlogged      []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                                    // likewise
-	ScheduledTo     int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`                       // the first hour without a timetable of the nation's own
-	SweptThrough    uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`                    // orders up to this serial are past retention
-	SweepAfter      int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
-	Halted          string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`      // why it has stopped granting, if it has
-	Restored        bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"` // it was made from a backup, and no administrator has said that nothing was lost
-	Policy          *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
-	LastDeed        []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
-	SaidDeed        []uint64               `protobuf:"varint,79,rep,packed,name=said_deed,json=saidDeed,proto3" json:"said_deed,omitempty"` // by giver: the last deed that it says it has published
-	NextLane        int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
-	NextQueued      uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
-	Keys            [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
-	MissingKeys     [][]byte               `protobuf:"bytes,122,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`          // likewise
-	LeewayS         int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
-	Era             uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
-	LostEras        uint64                 `protobuf:"varint,1161,opt,name=lost_eras,json=lostEras,proto3" json:"lost_eras,omitempty"`                 // how many more eras its former lives had, by the copy; see Ledger.Version
-	LeaptS          int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
-	LeaptAt         int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
-	KeptFromHour    int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
-	CountedFrom     int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
-	Gap             uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
-	FoundedAlone    bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // only in version 40; see doubtLaunches
-	AloneSinceGap   bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // no majority of the nations has borne out its time since the last gap, or since its founding
-	SaysHad         []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
-	SaysClosed      bool                   `protobuf:"varint,78,opt,name=says_closed,json=saysClosed,proto3" json:"says_closed,omitempty"`             // a new life has begun under this voice, and assumes the worst already
-	VoiceShown      []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`             // the last voice for which both logs were given an entry
-	BootstrapMark   string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
-	BootstrapKept   string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
-	BootstrapLife   uint32                 `protobuf:"varint,1160,opt,name=bootstrap_life,json=bootstrapLife,proto3" json:"bootstrap_life,omitempty"`  // as in BootstrapRule, or nextLife
-	AllReadFlight   bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"` // every nation has said that it reads closures, orbits and replans
-	OwnReplans      uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`            // see Ledger.OwnReplans
-	OldStations     []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`  // as in the last survey
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Charter       []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
+	Nation        int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
+	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
+	Revision      uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // see Ledger.Version
+	Orders        uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
+	Granted       uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
+	Acts          uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
+	Records       uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
+	NoticeS       int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
+	Unreachable   []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Doubted       []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                         // as in the last Tick that was surveyed, but see doubtOldNews
+	LastStarts    []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"` // as in the last Tick
+	Backlogged    []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                   // likewise
+	ScheduledTo   int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`      // the first hour without a timetable of the nation's own
+	SweptThrough  uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`   // orders up to this serial are past retention
+	SweepAfter    int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
+	Halted        string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`      // why it has stopped granting, if it has
+	Restored      bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"` // it was made from a backup, and no administrator has said that nothing was lost
+	Policy        *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
+	LastDeed      []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
+	SaidDeed      []uint64               `protobuf:"varint,79,rep,packed,name=said_deed,json=saidDeed,proto3" json:"said_deed,omitempty"` // by giver: the last deed that it says it has published
+	NextLane      int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
+	NextQueued    uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
+	MissingKeys   [][]byte               `protobuf:"bytes,122,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`          // likewise
+	LeewayS       int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
+	Era           uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
+	LostEras      uint64                 `protobuf:"varint,1161,opt,name=lost_eras,json=lostEras,proto3" json:"lost_eras,omitempty"`                 // how many more eras its former lives had, by the copy; see Ledger.Version
+	LeaptS        int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
+	LeaptAt       int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
+	KeptFromHour  int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
+	CountedFrom   int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
+	Gap           uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
+	FoundedAlone  bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // only in version 40; see doubtLaunches
+	AloneSinceGap bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // no majority of the nations has borne out its time since the last gap, or since its founding
+	SaysHad       []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
+	SaysClosed    bool                   `protobuf:"varint,78,opt,name=says_closed,json=saysClosed,proto3" json:"says_closed,omitempty"`             // a new life has begun under this voice, and assumes the worst already
+	VoiceShown    []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`             // the last voice for which both logs were given an entry
+	BootstrapMark string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
+	BootstrapKept string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
+	BootstrapLife uint32                 `protobuf:"varint,1160,opt,name=bootstrap_life,json=bootstrapLife,proto3" json:"bootstrap_life,omitempty"`  // as in BootstrapRule, or nextLife
+	AllReadFlight bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"` // every nation has said that it reads closures, orbits and replans
+	OwnReplans    uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`            // see Ledger.OwnReplans
+	OldStations   []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`  // as in the last survey
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -187,13 +186,6 @@ func (x *Totals) GetUnreachable() []int32 {
 func (x *Totals) GetDoubted() []int32 {
 	if x != nil {
 		return x.Doubted
-	}
-	return nil
-}
-
-func (x *Totals) GetStationsHeardAt() []int64 {
-	if x != nil {
-		return x.StationsHeardAt
 	}
 	return nil
 }
@@ -453,6 +445,9 @@ type LaneState struct {
 	ReinstatedAs   uint32 `protobuf:"varint,49,opt,name=reinstated_as,json=reinstatedAs,proto3" json:"reinstated_as,omitempty"`
 	SuspectToHour  int64  `protobuf:"varint,50,opt,name=suspect_to_hour,json=suspectToHour,proto3" json:"suspect_to_hour,omitempty"`
 	FittedBy       int64  `protobuf:"varint,620,opt,name=fitted_by,json=fittedBy,proto3" json:"fitted_by,omitempty"` // if the satellite was added: see Ledger.fitting
+	// While orders that have lost a contact await other replans: when to look at them again, and the start of that contact.
+	ReplansDue int64 `protobuf:"varint,1364,opt,name=replans_due,json=replansDue,proto3" json:"replans_due,omitempty"`
+	LostAt     int64 `protobuf:"varint,1365,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	// See readiness.go for these.
 	BlackoutsAboard *msg.BlackoutsAboard `protobuf:"bytes,1360,opt,name=blackouts_aboard,json=blackoutsAboard,proto3" json:"blackouts_aboard,omitempty"` // as in the last report
 	NewestAboard    *msg.BlackoutsAboard `protobuf:"bytes,1361,opt,name=newest_aboard,json=newestAboard,proto3" json:"newest_aboard,omitempty"`          // the newest that any boot has reported
@@ -625,6 +620,20 @@ func (x *LaneState) GetFittedBy() int64 {
 	return 0
 }
 
+func (x *LaneState) GetReplansDue() int64 {
+	if x != nil {
+		return x.ReplansDue
+	}
+	return 0
+}
+
+func (x *LaneState) GetLostAt() int64 {
+	if x != nil {
+		return x.LostAt
+	}
+	return 0
+}
+
 func (x *LaneState) GetBlackoutsAboard() *msg.BlackoutsAboard {
 	if x != nil {
 		return x.BlackoutsAboard
@@ -657,7 +666,8 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\x9f\v\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xfa\n" +
+	"\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -671,8 +681,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\bnotice_s\x18\n" +
 	" \x01(\x03R\anoticeS\x12 \n" +
 	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12\x19\n" +
-	"\adoubted\x18\x91\x01 \x03(\x05R\adoubted\x12+\n" +
-	"\x11stations_heard_at\x18\xd4\x02 \x03(\x03R\x0fstationsHeardAt\x12 \n" +
+	"\adoubted\x18\x91\x01 \x03(\x05R\adoubted\x12 \n" +
 	"\vlast_starts\x18\xd5\x01 \x03(\x03R\n" +
 	"lastStarts\x12\x1e\n" +
 	"\n" +
@@ -713,7 +722,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlight\x12 \n" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
 	"ownReplans\x12\"\n" +
-	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xcd\x06\n" +
+	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\x89\a\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -738,7 +747,12 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x0freinstated_from\x180 \x01(\rR\x0ereinstatedFrom\x12#\n" +
 	"\rreinstated_as\x181 \x01(\rR\freinstatedAs\x12&\n" +
 	"\x0fsuspect_to_hour\x182 \x01(\x03R\rsuspectToHour\x12\x1c\n" +
-	"\tfitted_by\x18\xec\x04 \x01(\x03R\bfittedBy\x12C\n" +
+	"\tfitted_by\x18\xec\x04 \x01(\x03R\bfittedBy\x12 \n" +
+	"\vreplans_due\x18\xd4\n" +
+	" \x01(\x03R\n" +
+	"replansDue\x12\x18\n" +
+	"\alost_at\x18\xd5\n" +
+	" \x01(\x03R\x06lostAt\x12C\n" +
 	"\x10blackouts_aboard\x18\xd0\n" +
 	" \x01(\v2\x17.boreal.BlackoutsAboardR\x0fblackoutsAboard\x12=\n" +
 	"\rnewest_aboard\x18\xd1\n" +

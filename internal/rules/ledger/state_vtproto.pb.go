@@ -106,14 +106,14 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if len(m.StationsHeardAt) > 0 {
+	if len(m.LastStarts) > 0 {
 		var pksize4 int
-		for _, num := range m.StationsHeardAt {
+		for _, num := range m.LastStarts {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num1 := range m.StationsHeardAt {
+		for _, num1 := range m.LastStarts {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
@@ -125,18 +125,18 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
-		dAtA[i] = 0x15
+		dAtA[i] = 0xd
 		i--
-		dAtA[i] = 0xa2
+		dAtA[i] = 0xaa
 	}
-	if len(m.LastStarts) > 0 {
+	if len(m.Doubted) > 0 {
 		var pksize6 int
-		for _, num := range m.LastStarts {
+		for _, num := range m.Doubted {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num1 := range m.LastStarts {
+		for _, num1 := range m.Doubted {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
@@ -147,29 +147,6 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j5++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xaa
-	}
-	if len(m.Doubted) > 0 {
-		var pksize8 int
-		for _, num := range m.Doubted {
-			pksize8 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize8
-		j7 := i
-		for _, num1 := range m.Doubted {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j7++
-			}
-			dAtA[j7] = uint8(num)
-			j7++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x9
 		i--
@@ -187,23 +164,23 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.Backlogged) > 0 {
-		var pksize10 int
+		var pksize8 int
 		for _, num := range m.Backlogged {
-			pksize10 += protohelpers.SizeOfVarint(uint64(num))
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize10
-		j9 := i
+		i -= pksize8
+		j7 := i
 		for _, num1 := range m.Backlogged {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j9++
+				j7++
 			}
-			dAtA[j9] = uint8(num)
-			j9++
+			dAtA[j7] = uint8(num)
+			j7++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x7
 		i--
@@ -231,22 +208,22 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc0
 	}
 	if len(m.SaidDeed) > 0 {
-		var pksize12 int
+		var pksize10 int
 		for _, num := range m.SaidDeed {
-			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize12
-		j11 := i
+		i -= pksize10
+		j9 := i
 		for _, num := range m.SaidDeed {
 			for num >= 1<<7 {
-				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j11++
+				j9++
 			}
-			dAtA[j11] = uint8(num)
-			j11++
+			dAtA[j9] = uint8(num)
+			j9++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -265,22 +242,22 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf0
 	}
 	if len(m.SaysHad) > 0 {
-		var pksize14 int
+		var pksize12 int
 		for _, num := range m.SaysHad {
-			pksize14 += protohelpers.SizeOfVarint(uint64(num))
+			pksize12 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize14
-		j13 := i
+		i -= pksize12
+		j11 := i
 		for _, num := range m.SaysHad {
 			for num >= 1<<7 {
-				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j13++
+				j11++
 			}
-			dAtA[j13] = uint8(num)
-			j13++
+			dAtA[j11] = uint8(num)
+			j11++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -403,22 +380,22 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x90
 	}
 	if len(m.LastDeed) > 0 {
-		var pksize16 int
+		var pksize14 int
 		for _, num := range m.LastDeed {
-			pksize16 += protohelpers.SizeOfVarint(uint64(num))
+			pksize14 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize16
-		j15 := i
+		i -= pksize14
+		j13 := i
 		for _, num := range m.LastDeed {
 			for num >= 1<<7 {
-				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j15++
+				j13++
 			}
-			dAtA[j15] = uint8(num)
-			j15++
+			dAtA[j13] = uint8(num)
+			j13++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -459,23 +436,23 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x60
 	}
 	if len(m.Unreachable) > 0 {
-		var pksize18 int
+		var pksize16 int
 		for _, num := range m.Unreachable {
-			pksize18 += protohelpers.SizeOfVarint(uint64(num))
+			pksize16 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize18
-		j17 := i
+		i -= pksize16
+		j15 := i
 		for _, num1 := range m.Unreachable {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j17] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j17++
+				j15++
 			}
-			dAtA[j17] = uint8(num)
-			j17++
+			dAtA[j15] = uint8(num)
+			j15++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize18))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
 		i--
 		dAtA[i] = 0x5a
 	}
@@ -563,6 +540,20 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAt))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.ReplansDue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplansDue))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SafeModeDue != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafeModeDue))
@@ -896,13 +887,6 @@ func (m *Totals) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if len(m.StationsHeardAt) > 0 {
-		l = 0
-		for _, e := range m.StationsHeardAt {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
 	if m.AllReadFlight {
 		n += 3
 	}
@@ -1005,6 +989,12 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.SafeModeDue != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafeModeDue))
+	}
+	if m.ReplansDue != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplansDue))
+	}
+	if m.LostAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2314,82 +2304,6 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastStarts", wireType)
 			}
-		case 340:
-			if wireType == 0 {
-				var v int64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= int64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.StationsHeardAt = append(m.StationsHeardAt, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.StationsHeardAt) == 0 {
-					m.StationsHeardAt = make([]int64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= int64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.StationsHeardAt = append(m.StationsHeardAt, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field StationsHeardAt", wireType)
-			}
 		case 620:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllReadFlight", wireType)
@@ -3056,6 +2970,44 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SafeModeDue |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1364:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplansDue", wireType)
+			}
+			m.ReplansDue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplansDue |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1365:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAt", wireType)
+			}
+			m.LostAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,7 +45,6 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		if !slices.Equal(t.OldStations, l.totals.OldStations) {
 			l.totals.OldStations, l.contactsRevision = t.OldStations, l.totals.Revision
 		}
-		l.noteHeardStations()
 	}
 	if !slices.Equal(t.LastStarts, l.totals.LastStarts) { // surveyed or not, since a new leader keeps only those that are fresh
 		l.totals.LastStarts, l.contactsRevision = t.LastStarts, l.totals.Revision
