@@ -26,7 +26,7 @@ var fates = map[string]string{
 	"heard again from satellites": `lane aboard hearing`,
 	"assumed at its worst, as life.go explains": `witnessed witnessedCount earmark epoch unsigned stalled awaited asked gift lapsed
 		.says_had .says_closed .leeway_s`,
-	"worked out again by the leader": `floor replan spoilage unseen shelved .notice_s .unreachable .doubted .stations_heard_at .last_starts
+	"worked out again by the leader": `floor replan spoilage unseen shelved .notice_s .unreachable .doubted .last_starts
 		.backlogged .keys .missing_keys .old_stations .own_replans`,
 	"confirmed to nobody yet": `waiting lastTurn`,
 	"only about the ledger that is lost": `copy life former upgrade retried .version .charter .nation .now .revision .halted .restored .next_lane .next_queued
