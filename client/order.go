@@ -131,7 +131,7 @@ type Order struct {
 	Overdue    bool      `json:"overdue,omitzero" doc:"Its window passed over two hours ago, and the satellite has not reported yet"`
 	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
 
-	AwaitsLoansFrom []int `json:"awaits_loans_from,omitempty" doc:"Lenders whose loans it was granted on, until all those are countersigned. That takes moments, and it is not sent up before"`
+	AwaitsLoansFrom []int `json:"awaits_loans_from,omitempty" doc:"Lenders whose loans it was granted on, until all those are countersigned. It is not sent up before. Only an order that ledger 42 granted has any"`
 
 	SatelliteSilent bool `json:"satellite_silent,omitzero" doc:"Its satellite has stopped answering, so it runs only if that comes back in time"`
 

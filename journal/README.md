@@ -24,7 +24,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [one-controller](one-controller.md): short orders wait in the ledger, and the leader's pure controller decides them. [The tests that changed](replaced-tests-controller.md).
 - [Direct delivery](direct-delivery.md): witnesses answer the borrower too, so a loan takes three crossings.
 - [Where a loan's time goes](a-loans-time.md): commits in a row, and plans that made too many asks.
-- [earmarks](earmarks.md): borrowing in one round trip. The designs before it were [holds on quota](holds-on-quota.md) and [holds on a place](holds.md), with [its review](holds-review.md).
+- [earmarks](earmarks.md): borrowing in one round trip, [since given up](bugs/bug-584-a-grant-on-a-promise.md). The designs before it were [holds on quota](holds-on-quota.md) and [holds on a place](holds.md), with [its review](holds-review.md).
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.

@@ -1,5 +1,7 @@
 # Earmarks: a borrowed grant in one round trip
 
+**Given up,** for [bug 584](bugs/bug-584-a-grant-on-a-promise.md). Only ledger 42 has these rules.
+
 The third design, after [holds on quota](holds-on-quota.md) and [holds on a place](holds.md). It came of a review of the second, by a model that had no part in either. [It was reviewed in its turn](earmarks-review.md).
 
 ## The problem

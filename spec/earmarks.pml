@@ -1,5 +1,6 @@
 /*
  * While a borrower's earmark stands, a lying lender gives nobody else what the borrower has granted (journal/earmarks.md).
+ * Only ledger 42 begins earmarks, and grants on them. Later ones keep and release those. loans.pml has the present rule.
  *
  * The lender has two seconds, and signs four deeds: two rivals for each of the first two places in its chain. Each gives either
  * second, to the borrower or to another nation. The borrower is promised deeds 0 and 2. The lender pleads for any at any time.

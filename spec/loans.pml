@@ -62,5 +62,5 @@ active proctype accord() {
 	:: d_step { VOID_ON_REFUSAL && !refunded && those(REFUSES) >= HONEST - QUORUM -> refunded = true; check() }
 	:: else -> break /* all that was sent has arrived */
 	od;
-	d_step { settled = granted || LIAR; assert(settled) }
+	atomic { settled = granted || LIAR; assert(settled) }
 }

@@ -76,7 +76,7 @@ func (n *nation) submit(admit *ledger.Admit, answer func(*ledger.Order)) {
 	}
 }
 
-// step carries out the controller's actions. It checks no signature, and witnesses keep only earmarks.
+// step carries out the controller's actions. It checks no signature, and witnesses keep no record.
 func (n *nation) step(event control.Event) {
 	view := control.View{Ledger: n.ledger, Mirror: n.mirror, Partners: n.partners, Term: 1}
 	for _, action := range n.controller.Step(time.Duration(n.nowMs)*time.Millisecond, event, view) {
@@ -108,7 +108,7 @@ func (n *nation) step(event control.Event) {
 			witness := n.nations[a.Word.Witness]
 			n.call(witness.index, a.ID, a.Timeout, n.oneWayMs()+commitMs, func() {
 				witness.apply(&ledger.Command{Does: &ledger.Command_Word{Word: a.Word}})
-				told := control.Told{ID: a.ID, Yeses: witness.ledger.Yeses(witness.store, n.index)}
+				told := control.Told{ID: a.ID, Yeses: witness.ledger.Yeses(n.index)}
 				n.after(n.oneWayMs(), func() { n.step(told) })
 			})
 		case control.Publish:
@@ -117,17 +117,9 @@ func (n *nation) step(event control.Event) {
 	}
 }
 
-// countersign has a witness sign all of a plea that no earmark bars.
+// countersign has a witness sign all of a plea.
 func (n *nation) countersign(a control.Plead) {
-	command, _, err := ledger.OpenPlea(n.charter, n.ledger.Mandates(), msg.Accord(n.charter.Fingerprint()).Sign(n.keys.Nations[n.index], a.Plea))
-	must(0, err)
 	pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
-	pleaded.Holders = n.nations[a.Witness].ledger.Holders(command, make([]bool, len(command.Deeds)))
-	for i, holder := range pleaded.Holders {
-		if holder != escrow.Nobody {
-			pleaded.Signatures[i] = nil
-		}
-	}
 	n.after(n.oneWayMs(), func() {
 		n.step(pleaded)
 		n.deliver(a, pleaded.Signatures)

@@ -32,11 +32,11 @@ func checkWholeTransfers(f *Facts, v *Finding) {
 			}
 		}
 	}
-	stranded := map[DeedID]bool{} // still pending, where too many witnesses have lost their ledgers or oppose its giver, or a halted nation has an earmark
+	stranded := map[DeedID]bool{} // still pending, where too many witnesses have lost their ledgers or oppose its giver
 	for _, c := range f.tagged("deeds", "final") {
 		for _, d := range c.Deeds {
 			wouldSign := func(witness int) bool { return !f.oldLedger(witness) && !f.opposes(witness, d.Giver, c.Sent) }
-			if d.Pending && d.Giver == c.Nation && (!f.hasQuorum(d.Giver, wouldSign) || f.heldUp(d, f.Ended, c.Got)) {
+			if d.Pending && d.Giver == c.Nation && !f.hasQuorum(d.Giver, wouldSign) {
 				stranded[d.DeedID] = true
 			}
 		}

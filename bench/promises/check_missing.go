@@ -36,12 +36,7 @@ func checkNamesMissing(f *Facts, v *Finding) {
 		for _, n := range m.Partners {
 			v.expect(f.apart(l.Nation, n, from, to) && !f.joinedByThird(l.Nation, n, from, to), "%v names nation %d, which could answer", l, n)
 		}
-		for _, n := range m.Holders {
-			holds := func(e Earmark) bool {
-				return e.Holder == n && (l.Request.Satellite == nil || e.Satellite == *l.Request.Satellite)
-			}
-			v.expect(f.showedEarmark(from, to+loanSeconds, holds) && (f.away(n, from, to) || f.apart(l.Nation, n, from, to)), "%v names nation %d, which was no silent holder", l, n)
-		}
+		v.expect(m.Holders == nil, "%v blames the earmarks of %v", l, m.Holders)
 		for _, n := range m.Unwitnessed {
 			wouldSign := func(w int) bool {
 				return !f.apart(n, w, from, to) && !f.opposes(w, n, to) && !f.opposes(w, n, l.sent())

@@ -82,7 +82,7 @@ func checkWitnesses(f *Facts, v *Finding) {
 					}
 				}
 				if from := l.Sent - 10; made[d.DeedID] < from && !f.overloaded(from, l.Got) && f.willing(n, from, l.Got) {
-					v.expect(!d.Pending || f.heldUp(d, from, l.Got), "%v shows %v as pending, though a quorum has been willing and within reach for 10 s", l.Call, d)
+					v.expect(!d.Pending, "%v shows %v as pending, though a quorum has been willing and within reach for 10 s", l.Call, d)
 				}
 			}
 		}

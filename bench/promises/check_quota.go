@@ -107,16 +107,14 @@ func checkWithinQuota(f *Facts, v *Finding) {
 	for slot, grants := range f.bySlot() {
 		lasting := make([][]*Grant, f.Nations)
 		for _, g := range grants {
-			if g.Until == forever && (!f.oldLedger(g.Nation) || g.Life.Runs != nil) && !f.onForgottenLoan(g.Life) {
+			if g.Until == forever && (!f.oldLedger(g.Nation) || g.Life.Runs != nil) {
 				lasting[g.Nation] = append(lasting[g.Nation], g)
 			}
 			for s := g.Window.Start - f.Fleet[slot.Satellite].Slew; s < g.Window.End; s++ {
 				epoch := g.epochAt(s)
 				holder, by := f.holder(slot.Satellite, s, epoch)
 				next := f.moves(slot.Satellite, s, epoch+1)
-				if holder < 0 && f.onForgottenLoan(g.Life) {
-					continue
-				} else if holder != g.Nation {
+				if holder != g.Nation {
 					v.expect(false, "%v is on a second that was nation %d's at epoch %d", g.Life, holder, epoch)
 				} else if by != nil && !f.couldArrive(by, g.From) {
 					v.expect(false, "%v was granted by %.2f s, before %v could have arrived", g.Life, g.From, by)

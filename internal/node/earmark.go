@@ -6,7 +6,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
@@ -17,7 +16,7 @@ import (
 // A word costs as much as deedsPerWord, and wordBytes of it as much as one deed more.
 const deedsPerWord, wordBytes = 6, 128
 
-// Earmark says yes only to what the nation has committed.
+// Earmark takes a borrower's word, which can keep or end its earmarks, and begins none.
 func (s *partnerService) Earmark(ctx context.Context, signed *msg.Signed) (*msg.Signed, error) {
 	n := s.node
 	if err := s.spend(ctx, deedsPerWord+len(signed.Body)/wordBytes); err != nil {
@@ -45,7 +44,7 @@ func (s *partnerService) Earmark(ctx context.Context, signed *msg.Signed) (*msg.
 }
 
 func (n *Node) takeWord(ctx context.Context, word *msg.Word) (yeses *msg.Yeses, err error) {
-	if err := n.CheckCorroborated(); err != nil { // it may lack another borrower's earmark
+	if err := n.CheckCorroborated(); err != nil { // it may have gone back to older disks
 		return nil, err
 	}
 	news := true
@@ -55,7 +54,7 @@ func (n *Node) takeWord(ctx context.Context, word *msg.Word) (yeses *msg.Yeses, 
 		}
 	}
 	err = n.Peek(func(l *ledger.Ledger) error {
-		yeses = l.Yeses(disk.Reader(n.machine.db), int(word.Borrower)) // the disk changes only with the ledger
+		yeses = l.Yeses(int(word.Borrower))
 		return nil
 	})
 	return yeses, err

@@ -33,8 +33,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
-| [584](bug-584-a-grant-on-a-promise.md) | An order is granted on a loan that is only promised |
-| [627](bug-627-a-return-that-never-arrived.md) | A simulated return never reached its lender |
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
 | [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
@@ -119,12 +117,14 @@ These have neither a whole fix nor a test that is expected to fail.
 | [579](bug-579-a-failed-recover-halted.md) | A `boreal recover` that failed had halted the nation |
 | [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
 | [582](bug-582-a-fleet-change-before-the-partners-are-heard.md) | A change of the fleet was refused just after the founding |
+| [584](bug-584-a-grant-on-a-promise.md) | An order was granted on a loan that was only promised |
 | [600](bug-600-a-lost-best-angle.md) | A moment's silence cost a desk its best angle |
 | [605](bug-605-a-watch-test-raced-the-leader.md) | A test of watches failed on a busy machine |
 | [606](bug-606-a-401-for-a-closing-that-took-effect.md) | A closing that took effect could be answered 401 |
 | [615](bug-615-a-late-revocation-hit-a-namesake.md) | A revocation that was read late overwrote a new token of the same name |
 | [625](bug-625-a-lag-that-vanishes.md) | A restart ends the alert for a stale partner |
 | [626](bug-626-the-race-detector-crashed.md) | The race detector crashed in CI, and two tests were out of date |
+| [627](bug-627-a-return-that-never-arrived.md) | A simulated return never reached its lender |
 | [631](bug-631-own-orders-count-as-room.md) | A busy lender keeps no floor |
 | [632](bug-632-a-short-cut-closes-a-lane.md) | A cut of three seconds closes a lane for up to an hour |
 | [633](bug-633-a-missed-reinstatement.md) | A missed reinstatement caused false final refusals |

@@ -17,7 +17,7 @@ func withinQuota(e *evidence, f *Finding) {
 			f.Judged++
 			e.secondsInTurn(s, f)
 			for second := range e.seconds(s.last.Grant) {
-				if !s.hadRightTo(second) && !e.wasPromised(s, second.at) {
+				if !s.hadRightTo(second) {
 					f.violate("%v claims second t=%d, which was dealt to nation %d and after all deeds is nation %d's at epoch %d",
 						e.tell(s), second.at-e.Run.Began, second.dealtTo, second.holder, second.epoch)
 					break
@@ -69,20 +69,18 @@ func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, 
 		return held
 	}
 	for s, used := range claiming(grants) {
-		if held := plus(most(s.grantedBy, s), e.lostBudget(s, key), 1); s.grantedBy <= e.Run.Read && exceeds(used, held) {
+		if held := most(s.grantedBy, s); s.grantedBy <= e.Run.Read && exceeds(used, held) {
 			f.violate("nation %d held at most %+v of %s, but claimed %+v with %v", nation, held, e.hourName(key), used, e.tell(s))
 			return
 		}
 	}
-	var kept, awaited charter.Budget
+	var kept charter.Budget
 	for _, s := range grants {
 		if s.keepsQuota() {
 			kept.EnergyJ, kept.StorageMB = kept.EnergyJ+s.last.EnergyJ, kept.StorageMB+s.last.StorageMB
-			lost := e.lostBudget(s, key)
-			awaited = charter.Budget{EnergyJ: max(awaited.EnergyJ, lost.EnergyJ), StorageMB: max(awaited.StorageMB, lost.StorageMB)}
 		}
 	}
-	if held := plus(most(never, nil), awaited, 1); exceeds(kept, held) {
+	if held := most(never, nil); exceeds(kept, held) {
 		f.violate("nation %d holds %+v of %s after all deeds, but its orders claim %+v", nation, held, e.hourName(key), kept)
 	}
 }

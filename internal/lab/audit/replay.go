@@ -22,17 +22,16 @@ type deedID struct {
 // A deed is one that some nation listed.
 type deed struct {
 	*record.Deed
-	listedBy      []int
-	late          bool // its giver may have made it after the holdings were read
-	creditedLate  bool // its receiver may have got it after that
-	awaited       bool // it arrived only during the final reading
-	applied       bool
-	pending       bool // its giver had not published it when its list was read
-	kept          bool // its giver's own list has it, just as it is here
-	madeAfter     time.Duration
-	madeBy        time.Duration
-	arrivedAfter  time.Duration // its receiver can't have had it any sooner
-	promisedAfter time.Duration // nor its giver's promise of it
+	listedBy     []int
+	late         bool // its giver may have made it after the holdings were read
+	creditedLate bool // its receiver may have got it after that
+	awaited      bool // it arrived only during the final reading
+	applied      bool
+	pending      bool // its giver had not published it when its list was read
+	kept         bool // its giver's own list has it, just as it is here
+	madeAfter    time.Duration
+	madeBy       time.Duration
+	arrivedAfter time.Duration // its receiver can't have had it any sooner
 }
 
 // An hour is one hour of one satellite after all its deeds, as they were signed.
@@ -141,16 +140,16 @@ func (e *evidence) dateDeeds() {
 		if e.Run.DeedsRead > 0 {
 			d.madeBy = min(d.madeBy, e.Run.DeedsRead)
 		}
-		d.promisedAfter = d.madeAfter
+		d.arrivedAfter = d.madeAfter
 		for _, f := range e.Faults {
 			// A cut is sure only well inside the times that the record gives for it.
 			across := f.Do == record.Cut && slices.Contains(f.Nations, d.Giver) != slices.Contains(f.Nations, d.Receiver)
 			if across && f.From+time.Second <= d.madeAfter {
-				d.promisedAfter = max(d.promisedAfter, f.To-time.Second)
+				d.arrivedAfter = max(d.arrivedAfter, f.To-time.Second)
 			}
 		}
-		if d.arrivedAfter = d.promisedAfter; d.pending {
-			d.arrivedAfter = max(d.promisedAfter, e.Run.Read)
+		if d.pending {
+			d.arrivedAfter = max(d.arrivedAfter, e.Run.Read)
 		}
 	}
 }

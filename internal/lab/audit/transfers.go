@@ -29,7 +29,7 @@ func transfersAreWhole(e *evidence, f *Finding) {
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
 		case d.pending && len(d.listedBy) > 1 && !d.creditedLate:
 			f.violate("%s was credited, but its giver lists it as pending", e.deedName(d.Deed))
-		case e.unread(d.Receiver) || e.due(d, nil) >= lackedAt || e.due(d, e.earmarked(d)) >= lackedAt:
+		case e.unread(d.Receiver) || e.due(d) >= lackedAt:
 		default:
 			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(lackedAt))
 		}

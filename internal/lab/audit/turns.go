@@ -105,20 +105,10 @@ func (e *evidence) budgetInTurn(key satelliteHour, nation int, grants []*story, 
 			continue
 		}
 		had := share
-		if s.grant != nil {
-			had = plus(had, e.lostBudget(s.grant, key), 1)
-		}
 		for _, d := range credits {
 			if s.grant != nil && s.grant.mayCountOn(d) || s.deed != nil && d.arrivedAfter <= s.deed.madeBy {
 				had.EnergyJ, had.StorageMB = had.EnergyJ+d.EnergyJ, had.StorageMB+d.StorageMB
 			}
-		}
-		// An order that awaits a loan may have overdrawn the hour. A deed is then to blame only for what it adds to that.
-		if s.deed != nil && s.takes.EnergyJ == 0 {
-			had.EnergyJ = taken.EnergyJ
-		}
-		if s.deed != nil && s.takes.StorageMB == 0 {
-			had.StorageMB = taken.StorageMB
 		}
 		if exceeds(taken, had) {
 			var last any = e.tell(s.grant)

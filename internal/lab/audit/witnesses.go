@@ -8,10 +8,10 @@ import (
 	"accord.example/boreal/internal/lab/record"
 )
 
-// due is when a deed must have reached its receiver. Until it is published, its giver needs witnesses too, and no earmark must bar it.
-func (e *evidence) due(d *deed, barred spans) time.Duration {
+// due is when a deed must have reached its receiver. Until it is published, its giver needs witnesses too.
+func (e *evidence) due(d *deed) time.Duration {
 	apart := e.apart[d.Giver][d.Receiver]
-	due := union(apart, barred, e.unwitnessed(d.Giver, d.Satellite)).deadline(d.madeBy, promised)
+	due := union(apart, e.unwitnessed(d.Giver, d.Satellite)).deadline(d.madeBy, promised)
 	if !d.pending {
 		due = min(due, apart.deadline(cmp.Or(e.Run.DeedsRead, e.Run.Read), promised))
 	}

@@ -155,6 +155,7 @@ func addRan(r *record.Record) {
 // joinParts tells a record of the stop between its two parts, and dates the first part's logs as the second's are.
 func joinParts(r *record.Record, first record.Run, resumed time.Duration) {
 	r.Run.Stalls = append(first.Stalls, r.Run.Stalls...)
+	r.Run.Upgraded = resumed
 	for i, f := range r.Faults {
 		if f.Do == record.Revoke && f.From >= resumed {
 			r.Faults[i].From = first.Wall(first.Began + revokedAt)

@@ -79,6 +79,9 @@ type Run struct {
 	// ClockSlack is how far the clocks that date the logs may be from the drill's. It is zero on one machine.
 	ClockSlack time.Duration `json:"clock_slack_ns,omitempty"`
 
+	// Upgraded is when this release took over, if an earlier one began the run.
+	Upgraded time.Duration `json:"upgraded_ns,omitempty"`
+
 	// Truth says how the satellites left the charter's orbits.
 	Truth truth.Truth `json:"truth,omitzero"`
 

@@ -1,10 +1,7 @@
 package sim
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"slices"
 
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
@@ -34,13 +31,10 @@ func (n *nation) takeWord(borrower int, signed *msg.Signed, answer func(*msg.Sig
 	if err != nil || key == nil {
 		return
 	}
-	reply := func(ledger.Result) { answer(n.accord.Sign(key, n.ledger.Yeses(n.disk, borrower))) }
-	switch {
-	case n == n.treachery.witness:
-		answer(n.accord.Sign(key, n.yesToAll(word)))
-	case n.ledger.IsNews(word):
+	reply := func(ledger.Result) { answer(n.accord.Sign(key, n.ledger.Yeses(borrower))) }
+	if n.ledger.IsNews(word) {
 		n.propose(&ledger.Command{Does: &ledger.Command_Word{Word: word}}, reply)
-	default:
+	} else {
 		reply(ledger.Result{})
 	}
 }
@@ -55,61 +49,21 @@ func (n *nation) anyKey(keys []ed25519.PublicKey) ed25519.PrivateKey {
 	return nil
 }
 
-// checkPromises follows every batch. While an order awaits a deed, a quorum of its lender's witnesses must keep
-// the earmark, and a lender that has lost the deed must keep off its slot.
-func (w *world) checkPromises() {
-	for _, borrower := range w.nations {
-		for slot, d := range borrower.twin.Awaited() {
-			if !w.remembers(borrower) || slot.Hour < borrower.twin.Now()/escrow.HourS {
-				continue
-			}
-			keeping := slices.DeleteFunc(w.charter.Witnesses(int(d.Lender)), func(i int) bool {
-				return w.whole(i) && w.nations[i] != w.treachery.witness && !w.nations[i].keepsEarmark(borrower.index, d.Lender, slot)
-			})
-			// A new life may have an order from before its deed came, and so from before its earmark was released.
-			if len(keeping) < w.charter.Quorum() && !(borrower == w.restored && slices.ContainsFunc(w.countersigned[slot], is(d))) {
-				w.fail("promises_hold", "at %v nation %d awaits deed %s of %+v, but only %v keep its earmark", w.now, borrower.index, d.ID(), slot, keeping)
-			}
-			lender := w.nations[d.Lender]
-			if w.remembers(lender) && !lender.twin.Uncleared(slot.Satellite, slot.Hour) && slot.Hour >= lender.twin.Now()/escrow.HourS &&
-				!slices.ContainsFunc(lender.twin.Book().Deeds(slot.Satellite, slot.Hour), is(d)) {
-				w.fail("promises_hold", "at %v nation %d awaits deed %s of %+v, which its lender has lost and may grant", w.now, borrower.index, d.ID(), slot)
-			}
-			if w.treachery.outdone[string(d.Digest)] {
-				w.fail("promises_hold", "at %v nation %d awaits deed %s of %+v, whose quota has gone to another", w.now, borrower.index, d.ID(), slot)
-			}
-		}
+// checkPromises follows every batch. No order may rest on a deed that doesn't count yet, and no earmark may stand.
+func (n *nation) checkPromises() {
+	if n.twin.OrdersOnPromises() > 0 {
+		n.fail("promises_hold", "at %v nation %d has an order that awaits a deed", n.now, n.index)
 	}
-}
-
-// remembers reports whether a nation has lost nothing, or has begun a new life since.
-func (w *world) remembers(n *nation) bool {
-	return n != w.restored || n.twin.Life().Mandate != 0 && n.twin.Halted() == ""
-}
-
-func is(awaited *ledger.Awaited) func(*escrow.Deed) bool {
-	return func(d *escrow.Deed) bool { return bytes.Equal(digestOf(d.Signed.Body), awaited.Digest) }
-}
-
-func digestOf(body []byte) []byte {
-	sum := sha256.Sum256(body)
-	return sum[:]
-}
-
-func (n *nation) keepsEarmark(borrower int, lender int32, slot escrow.Slot) bool {
 	for holder, s := range n.twin.Earmarks() {
-		if e := s.Earmark; holder == borrower && e.Lender == lender && int(e.Satellite) == slot.Satellite && e.Hour == slot.Hour {
-			return true
-		}
+		n.fail("promises_hold", "at %v nation %d keeps nation %d's earmark %v", n.now, n.index, holder, s.Earmark)
 	}
-	return false
 }
 
-// checkNoEarmarks wants a mended Accord to have none left, but those of a nation that has halted.
-func (n *nation) checkNoEarmarks() {
-	for holder, s := range n.ledger.Earmarks() {
-		if n.whole(n.index, holder) {
-			n.fail("comes_to_rest", "nation %d still keeps nation %d's earmark %v", n.index, holder, s.Earmark)
+// checkCredits wants a nation's book to have no deed of a slot whose rival counts.
+func (n *nation) checkCredits(slot escrow.Slot) {
+	for _, d := range n.twin.Book().Deeds(slot.Satellite, slot.Hour) {
+		if d.Receiver == n.index && n.treachery.outdone[string(d.Signed.Body)] {
+			n.fail("promises_hold", "at %v nation %d is credited with deed %s of %+v, whose quota has gone to another", n.now, n.index, d.ID, slot)
 		}
 	}
 }

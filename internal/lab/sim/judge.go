@@ -40,7 +40,6 @@ func (w *world) judge() {
 		n.readOrders()
 		n.readDeeds()
 		n.readMirrors()
-		n.checkNoEarmarks()
 		if why := n.ledger.Halted(); why != "" && w.whole(n.index) {
 			w.fail("honest_is_believed", "nation %d has halted: %s", n.index, why)
 		} else if why != "" {

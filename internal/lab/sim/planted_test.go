@@ -127,7 +127,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	if !long() {
 		t.Skip("each bug needs a build of its own; set BOREAL_LONG=1")
 	}
-	for i, b := range slices.Concat(bugs, earmarkBugs) {
+	for i, b := range slices.Concat(bugs, loanBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel() // each on two cores, since a hunt plays four seeds ahead for every core that it has
 			from := "1"

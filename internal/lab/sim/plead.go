@@ -91,10 +91,7 @@ func (n *nation) mayStayPending(d *escrow.Deed) bool {
 			return v.Voter == w.index && v.Motion.Revokes && v.Motion.Nation == n.index &&
 				(len(v.Motion.Satellites) == 0 || slices.Contains(v.Motion.Satellites, d.Satellite))
 		})
-		// A halted nation can't know whether it has granted on its earmarks, and so releases none.
-		r := n.restored
-		barred := r != nil && r.ledger.Halted() != "" && w.keepsEarmark(r.index, int32(n.index), d.Slot())
-		return !stopped && !opposes && !barred
+		return !stopped && !opposes
 	}))
 }
 

@@ -46,7 +46,6 @@ func (w *world) restoreNation(length time.Duration, aimed bool) {
 		n.pulse() // the restored ledger may make the very same deed again, and nothing else would tell that this one had
 		n.crash()
 		n.compareWithTwin()
-		n.recordPromises()
 		saved, _, _ := n.twin.Counts()
 		w.restored, n.formerClaims = n, n.claims()
 		n.disk, n.twinDisk, n.mirrorDisk = backup, backup.Clone(), store.NewMemory()
@@ -62,19 +61,6 @@ func (w *world) restoreNation(length time.Duration, aimed bool) {
 		}
 	}
 	w.after(length-outage, restore)
-}
-
-// recordPromises lists the nation's deeds just before it loses its ledger, since a borrower may have granted on one that
-// nobody will list again. They go down as pending, so each counts only if some nation does list it.
-func (n *nation) recordPromises() {
-	for _, signed := range (ledger.Archive{Reader: n.twinDisk}).Deeds(ledger.DeedPlace{}) {
-		d, err := n.twin.Book().Parse(signed)
-		must(err)
-		if listed := n.listing(d); listed.Giver == n.index {
-			listed.Pending = true
-			n.record.Deeds = append(n.record.Deeds, listed)
-		}
-	}
 }
 
 // lost reports whether a deed is one that a restored nation published after its backup. Its log then ends or forks

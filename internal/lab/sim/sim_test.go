@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -36,13 +35,6 @@ func TestAFewSeedsOfThePhysicalFleet(t *testing.T) {
 	for i := range uint64(3) {
 		play(t, 1_000_002+4*i, 1)
 	}
-}
-
-func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) {
-	if knownbug.Open(t, 627, "transfers_are_whole") {
-		return
-	}
-	play(t, 730051605, 1)
 }
 
 // TestNewSeeds also makes sure that the runs still reach what they are meant to try.

@@ -11,12 +11,12 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A treacherous run is aimed at earmarks. It has seven nations. One lender tries to give each loan that it has promised to
+// A treacherous run is aimed at loans. It has seven nations. One lender tries to give each loan that it has promised to
 // another nation as well, and one witness helps it. A third nation loses its disks at the worst moment, and begins a new life.
 // Such an Accord never comes to rest, so only the checks that are made as it runs apply.
 type treachery struct {
 	lender, witness *nation
-	outdone         map[string]bool // the digests of promised deeds whose rivals count
+	outdone         map[string]bool // the bodies of promised deeds whose rivals count
 	withheld        map[string]bool // for the body of each deed that the lender has promised: it never pleads for that
 	lossFrom        time.Duration
 }
@@ -47,17 +47,6 @@ func (w *world) runTreacherously() {
 			w.Tally["new lives"]++
 		}
 	}
-}
-
-func (n *nation) yesToAll(word *msg.Word) *msg.Yeses {
-	yeses := &msg.Yeses{Borrower: word.Borrower, Word: word.Id}
-	for _, e := range word.Earmarks {
-		mandate, _ := n.ledger.Mandates().Current(int(e.Lender), int(e.Satellite))
-		yeses.Yeses = append(yeses.Yeses, &msg.Yes{
-			Lender: e.Lender, Satellite: e.Satellite, Hour: e.Hour, Mandate: mandate, Roll: n.ledger.Mandates().Roll(int(e.Lender)),
-		})
-	}
-	return yeses
 }
 
 // betray follows each answer to an ask.
@@ -93,7 +82,10 @@ func (n *nation) pushRival(body []byte) {
 		signed := n.accord.Sign(key, rival)
 		signed.Countersignatures, _ = panel.Pack(signatures)
 		n.Tally["rivals of promised deeds countersigned"]++
-		n.treachery.outdone[string(digestOf(body))] = true
+		n.treachery.outdone[string(body)] = true
+		for _, other := range n.nations {
+			other.checkCredits(escrow.Slot{Satellite: int(rival.Satellite), Hour: rival.Hour})
+		}
 		n.checkOneChain(signed, rival.Id.Mandate)
 		if receiver := n.nations[rival.Receiver]; n.chance(0.5) && !receiver.down {
 			receiver.propose(&ledger.Command{Does: &ledger.Command_Fetched{Fetched: &ledger.Fetched{Deeds: []*msg.Signed{signed}}}}, nil)
@@ -119,7 +111,7 @@ func (n *nation) pushRival(body []byte) {
 	}
 }
 
-// strikeBorrower follows a grant on a promise.
+// strikeBorrower follows a grant on a fresh loan.
 func (n *nation) strikeBorrower() {
 	switch {
 	case !n.treacherous():

@@ -35,14 +35,15 @@ func (n *nation) witness(outcome *ledger.Outcome) {
 		}
 	}
 	for _, released := range outcome.Released {
-		if o := released.Order; len(o.GetAwaits()) > 0 {
-			n.Tally["orders granted on a promise"]++
+		if released.Order.GetBorrowed() {
+			n.Tally["orders that waited for a loan"]++
 			n.strikeBorrower()
 		}
 	}
 	n.checkPromises()
 	for _, slot := range outcome.Credited {
 		n.checkConserved(slot)
+		n.checkCredits(slot)
 	}
 	for subject := range n.nations {
 		for _, ruling := range n.ledger.Mandates().Concerning(subject) {

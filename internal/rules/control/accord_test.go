@@ -47,8 +47,6 @@ type leader struct {
 	aheadS  int64                      // of its time
 	silent  bool                       // it answers nobody, whatever the detector says
 	answers func(*msg.Ask) *msg.Answer // in its controller's place, if set
-	doubts  bool                       // its ledger grants nothing on a promise
-	deaf    bool                       // to words
 	keeps   bool                       // its log to itself
 	behind  bool                       // by a release, and so knows of no early ask or delivery
 }
@@ -169,11 +167,6 @@ func (a *accord) heal(i int) {
 }
 
 func (n *leader) commit(commands ...*ledger.Command) []ledger.Result {
-	for _, c := range commands {
-		if decide := c.GetDecide(); decide != nil && n.doubts {
-			decide.Promised = nil
-		}
-	}
 	outcome := n.ledger.Apply(n.Nations[n.index].Store, &ledger.Batch{Now: n.Now + n.aheadS, Commands: commands})
 	n.commits = append(n.commits, commands)
 	for _, released := range outcome.Released {

@@ -4,7 +4,7 @@
 // A Controller is a synchronous machine, like etcd/raft's RawNode. Its driver passes in events and the time, and
 // carries out the actions that come back (events.go). It has no clock, goroutine, lock or callback, so the node
 // and the simulator run the very same code. It keeps nothing that must survive: a new leader finds its work in the
-// ledger. But for holder.go it can break no promise, since it only proposes, and the ledger checks each proposal.
+// ledger. It can break no promise, since it only proposes, and the ledger checks each proposal.
 //
 // An order that waits passes through these files:
 //   - foresee.go may ask for its loans while it is still being committed.
@@ -14,10 +14,9 @@
 //   - asks.go merges what the bookings lack into one ask for each lender.
 //   - lender.go answers at the other end, and pleader.go has the deeds countersigned.
 //   - promises.go waits for those deeds, and collector.go gathers their countersignatures from the witnesses.
-//   - holder.go has the witnesses keep an earmark, by words.go, so that the order need not wait for those.
 //   - settle.go proposes the deeds and the outcome, in one commit.
 //
-// background.go has the work that no desk waits for.
+// background.go has the work that no desk waits for. holder.go and words.go release the earmarks that an earlier release has left.
 package control
 
 import (

@@ -16,7 +16,7 @@ const delivered = 3*roundTrip/2 + 10*commitTime
 
 func TestALoanTakesThreeCrossingsAndNoLog(t *testing.T) {
 	for _, nations := range []int{2, 7, many} {
-		a := newAccordOf(t, nations).withoutEarmarks()
+		a := newAccordOf(t, nations)
 		for _, n := range a.leaders {
 			n.keeps = true
 		}
@@ -27,7 +27,7 @@ func TestALoanTakesThreeCrossingsAndNoLog(t *testing.T) {
 }
 
 func TestALoanDoesNotWaitForTheLogToBringTheDeedBeforeIt(t *testing.T) {
-	a := newAccordOf(t, 7).withoutEarmarks()
+	a := newAccordOf(t, 7)
 	a.leaders[1].keeps = true
 	free := a.freeTime(1)
 	first := a.send(2, false, a.requestFor(free[1].Start, 5))[0]
@@ -38,7 +38,7 @@ func TestALoanDoesNotWaitForTheLogToBringTheDeedBeforeIt(t *testing.T) {
 }
 
 func TestTheLoserOfARaceAsksAgainAfterOneRoundTrip(t *testing.T) {
-	a := newAccordOf(t, 7).withoutEarmarks()
+	a := newAccordOf(t, 7)
 	run := a.freeTime(1)[3]
 	a.send(2, false, a.requestFor(run.Start, run.Len()))
 	a.run(roundTrip / 4)
@@ -63,7 +63,7 @@ func TestALoanIsMadeOnceWhoeverIsAReleaseBehind(t *testing.T) {
 		"most witnesses":                   {[]int{2, 3, 4, 5}, false, oneLoan},
 		"most witnesses, and no log comes": {[]int{2, 3, 4, 5}, true, 500 * time.Millisecond},
 	} {
-		a := newAccordOf(t, 7).withoutEarmarks()
+		a := newAccordOf(t, 7)
 		for i := 2; i < 7; i++ {
 			a.bar(i)
 		}
@@ -79,7 +79,7 @@ func TestALoanIsMadeOnceWhoeverIsAReleaseBehind(t *testing.T) {
 }
 
 func TestAnOrderTurnsFromALenderThatSignsButNeverPleads(t *testing.T) {
-	a := newAccordOf(t, 7).withoutEarmarks()
+	a := newAccordOf(t, 7)
 	for i := 3; i < 7; i++ {
 		a.bar(i)
 	}
@@ -126,7 +126,7 @@ func TestAPlanThatComesInManyCommitsMakesOneAskOfEachLender(t *testing.T) {
 	}
 }
 
-func TestAPlansOrdersShareTheirPromisedDeeds(t *testing.T) {
+func TestAPlansOrdersShareTheirDeeds(t *testing.T) {
 	a := newEarmarking(t, 7)
 	var plan []*ledger.Request
 	for block := 1; block <= 10; block++ {
@@ -135,13 +135,13 @@ func TestAPlansOrdersShareTheirPromisedDeeds(t *testing.T) {
 	desks := a.send(0, false, plan...)
 	a.await(desks...)
 	for i, d := range desks {
-		if d.waited > oneTrip+3*commitTime || !slices.Equal(d.Order.AwaitedLenders(), []int{1 + i%2}) { // its asks wait for a lull
+		if !d.granted() || d.waited > delivered {
 			t.Fatalf("after %v, order %d is %v", d.waited, i, d.Order)
 		}
 	}
 	bodies := 0
 	for _, command := range slices.Concat(a.leaders[0].commits...) {
-		bodies += len(command.GetDecide().GetPromised().GetDeeds())
+		bodies += len(command.GetFetched().GetDeeds())
 	}
 	if a.expectAtRest(); bodies != 2 {
 		t.Errorf("two deeds were proposed %d times in all", bodies)
@@ -150,9 +150,8 @@ func TestAPlansOrdersShareTheirPromisedDeeds(t *testing.T) {
 
 func TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed(t *testing.T) {
 	a := newEarmarking(t, 7)
-	a.send(2, false, a.fromLender(1))
-	a.run(roundTrip * 3 / 4)
 	a.cutOff(2)
+	a.inheritEarmarks(2, a.Slot.Hour)
 	a.run(3 * time.Second)
 	for block, within := range []time.Duration{2 * time.Second, oneTrip} {
 		d := a.order(0, a.fromLender(10+10*block))
@@ -165,25 +164,26 @@ func TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed(t *testing.T) {
 		t.Errorf("%d deeds are stranded, and not just the first", pending)
 	}
 	a.Slot.Hour++
-	if d := a.order(0, a.fromLender(1)); !d.granted() || d.waited > oneTrip {
+	if d := a.order(0, a.fromLender(1)); !d.granted() || d.waited > delivered {
 		t.Errorf("after %v, an order for the next hour is %v", d.waited, d.Order)
 	}
 }
 
-func TestTheNoteOfAnAskSharesTheGrantsCommit(t *testing.T) {
+func TestAnAskIsNotedBeforeItsDeedSharesTheGrantsCommit(t *testing.T) {
 	a := newEarmarking(t, 7)
 	a.order(0, a.fromLender(1))
-	if last := a.leaders[0].commits[len(a.leaders[0].commits)-1]; len(last) != 2 || last[0].GetAsked() == nil || last[1].GetDecide() == nil {
-		t.Errorf("the grant's commit is %v", last)
+	commits := a.leaders[0].commits
+	note, grant := commits[len(commits)-2], commits[len(commits)-1]
+	if len(note) != 1 || note[0].GetAsked() == nil || len(grant) != 2 || grant[0].GetFetched() == nil || grant[1].GetDecide() == nil {
+		t.Errorf("the last commits are %v and %v", note, grant)
 	}
 }
 
 // The last release's asks are held for their deeds. This one's slot stalls meanwhile, behind another borrower's deed.
 func TestNoRefusalIsFinalForSecondsWhoseLoanHasJustStalled(t *testing.T) {
 	a := newEarmarking(t, 7)
-	a.send(2, false, a.fromLender(1))
-	a.run(roundTrip * 3 / 4)
 	a.cutOff(2)
+	a.inheritEarmarks(2, a.Slot.Hour)
 	a.run(3 * time.Second)
 	a.send(3, false, a.fromLender(10))
 	a.run(800 * time.Millisecond)

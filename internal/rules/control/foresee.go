@@ -44,7 +44,7 @@ func (f *foresight) foresee(p *pass) {
 		p.review(placed.Satellite)
 		w, wants := &waiter{request: r, came: p.now}, lending.Wants{}
 		if booking, ok := p.find(p.left, w, p.behindBookings(placed.Shortfalls(r)), likely); ok {
-			p.left.Take(booking, p.uncontested(booking, p.lenders(w, likely)), wants)
+			p.left.Take(booking, p.lenders(w, likely), wants)
 		}
 		if len(wants) > 0 {
 			f.asked = append(f.asked, foreseen{r, p.now, b.asks.add(nil, wants, awaited)})

@@ -19,7 +19,7 @@ func (a *accord) announce(r *ledger.Request) *ledger.Request {
 func TestAnAskDoesNotWaitForItsOrdersCommit(t *testing.T) {
 	a := newEarmarking(t, 7)
 	for i, request := range []func() *ledger.Request{func() *ledger.Request { return a.fromLender(1) }, func() *ledger.Request { return a.beyondShare(1) }} {
-		if d := a.order(0, a.announce(request())); !d.granted() || d.waited > oneTrip-slowCommit || a.asks != i+1 {
+		if d := a.order(0, a.announce(request())); !d.granted() || d.waited > oneTrip+roundTrip/2-slowCommit || a.asks != i+1 {
 			t.Errorf("after %v and %d asks, order %d is %v", d.waited, a.asks, i, d.Order)
 		}
 		a.expectAtRest()

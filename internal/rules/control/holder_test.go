@@ -1,6 +1,8 @@
 package control_test
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -13,13 +15,6 @@ import (
 // oneTrip is the ask's way, the answer's, and a few commits.
 const oneTrip = roundTrip + 5*commitTime
 
-func (a *accord) withoutEarmarks() *accord {
-	for _, n := range a.leaders {
-		n.deaf = true
-	}
-	return a
-}
-
 func (a *accord) signed(i int, r msg.Record) *msg.Signed {
 	return msg.Accord(a.Charter.Fingerprint()).Sign(a.Keys.Nations[i], r)
 }
@@ -31,9 +26,9 @@ func (n *leader) asWitness(command *ledger.Command) {
 func (n *leader) tell(a control.Tell, then func(time.Duration, control.Event)) {
 	witness := n.leaders[a.Word.Witness]
 	n.after(roundTrip/2, func() {
-		if !witness.silent && !witness.deaf && !n.silent {
+		if !witness.silent && !n.silent {
 			witness.asWitness(&ledger.Command{Does: &ledger.Command_Word{Word: a.Word}})
-			then(roundTrip/2, a.Open(n.ledger.Mandates(), n.signed(witness.index, witness.ledger.Yeses(n.Nations[witness.index].Store, n.index))))
+			then(roundTrip/2, a.Open(n.ledger.Mandates(), n.signed(witness.index, witness.ledger.Yeses(n.index))))
 		}
 	})
 }
@@ -86,40 +81,31 @@ func (a *accord) expectAtRest() {
 	}
 }
 
-func TestALoanTakesOneRoundTripWhileAWitnessIsSpare(t *testing.T) {
+func TestAnOrderIsGrantedAsSoonAsItsDeedCountsAndNoSooner(t *testing.T) {
 	for name, c := range map[string]struct {
 		nations int
 		upset   func(*accord)
-		fast    bool
 	}{
-		"four nations":             {4, func(*accord) {}, true},
-		"seven":                    {7, func(*accord) {}, true},
-		"many":                     {many, func(*accord) {}, true},
-		"one is cut off":           {7, func(a *accord) { a.Away(6) }, true},
-		"one is frozen":            {7, func(a *accord) { a.leaders[5].silent = true }, true},
-		"three nations":            {3, func(*accord) {}, false},
-		"one of each":              {7, func(a *accord) { a.Away(6); a.leaders[5].silent = true }, false},
-		"two witnesses are far":    {7, func(a *accord) { a.Partners[5].RoundTrip, a.Partners[6].RoundTrip = time.Second, time.Second }, false},
-		"the lender seems far off": {7, func(a *accord) { a.Partners[1].RoundTrip = time.Second }, false},
+		"four nations":             {4, func(*accord) {}},
+		"seven":                    {7, func(*accord) {}},
+		"many":                     {many, func(*accord) {}},
+		"one is cut off":           {7, func(a *accord) { a.Away(6) }},
+		"one is frozen":            {7, func(a *accord) { a.leaders[5].silent = true }},
+		"three nations":            {3, func(*accord) {}},
+		"one of each":              {7, func(a *accord) { a.Away(6); a.leaders[5].silent = true }},
+		"two witnesses are far":    {7, func(a *accord) { a.Partners[5].RoundTrip, a.Partners[6].RoundTrip = time.Second, time.Second }},
+		"the lender seems far off": {7, func(a *accord) { a.Partners[1].RoundTrip = time.Second }},
 	} {
 		a := newEarmarking(t, c.nations)
 		c.upset(a)
-		if d := a.order(0, a.fromLender(1)); !d.granted() || d.waited > delivered || (d.waited <= oneTrip) != c.fast {
+		if d := a.order(0, a.fromLender(1)); !d.granted() || d.waited > delivered || len(a.leaders[0].ledger.Book().Deeds(0, a.Slot.Hour)) == 0 || a.earmarks() > 0 {
 			t.Errorf("%s: after %v, the order is %v", name, d.waited, d.Order)
 		}
 		a.expectAtRest()
 	}
 }
 
-func TestNoEarmarkCrossesASlowLink(t *testing.T) {
-	a := newEarmarking(t, 7)
-	a.Partners[6].RoundTrip = time.Second
-	if d := a.order(0, a.fromLender(1)); d.waited > oneTrip || a.earmarks() != 5 {
-		t.Errorf("after %v, %d earmarks stand", d.waited, a.earmarks())
-	}
-}
-
-func TestAHungryNationsOrdersInOneSlotEachTakeOneRoundTrip(t *testing.T) {
+func TestAHungryNationsOrdersInOneSlotEachTakeThreeCrossings(t *testing.T) {
 	a := newEarmarking(t, 7)
 	var desks []*desk
 	for _, block := range a.freeTime(1)[1:8] {
@@ -128,53 +114,85 @@ func TestAHungryNationsOrdersInOneSlotEachTakeOneRoundTrip(t *testing.T) {
 	}
 	a.expectAtRest()
 	for _, d := range desks {
-		if !d.granted() || d.waited > oneTrip {
+		if !d.granted() || d.waited > delivered {
 			t.Errorf("after %v, an order is %v", d.waited, d.Order)
 		}
 	}
 }
 
-func TestALoanBehindAPendingDeedToAnotherTakesOneRoundTrip(t *testing.T) {
+func TestALoanBehindAPendingDeedToAnotherTakesThreeCrossings(t *testing.T) {
 	a := newEarmarking(t, 7)
 	d := a.send(0, false, a.fromLender(1))[0]
 	a.run(roundTrip / 4)
 	a.leaders[1].commit(&ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Id: "gift", Receiver: 2, Hour: a.Slot.Hour, EnergyJ: 1}}})
-	if a.expectAtRest(); !d.granted() || d.waited > oneTrip || len(d.Order.Awaits) != 2 {
+	if a.expectAtRest(); !d.granted() || d.waited > delivered {
 		t.Errorf("after %v, the order is %v", d.waited, d.Order)
 	}
 }
 
-func TestTheFirstOfTwoBorrowersInASlotWinsThoughEveryWitnessIsNeeded(t *testing.T) {
+func TestTwoBorrowersInASlotDoNotWaitForEachOther(t *testing.T) {
 	for lag := 10 * time.Millisecond; lag < 2*roundTrip; lag += 20 * time.Millisecond {
 		a := newEarmarking(t, 7)
 		a.Away(6)
 		early, late := a.fromLender(1), a.fromLender(5)
 		first := a.send(0, false, early)[0]
 		a.run(lag)
-		if second := a.order(2, late); first.waited > oneTrip || !second.granted() || second.waited > delivered+roundTrip {
+		if second := a.order(2, late); first.waited > delivered || !second.granted() || second.waited > delivered {
 			t.Errorf("%v apart, one waits %v, and the other %v for %v", lag, first.waited, second.waited, second.Order)
 		}
 		a.expectAtRest()
 	}
 }
 
+// inherit restarts a nation with a record that only ledger 42 could write.
+func (n *leader) inherit(prefix byte, number uint64, record msg.Record) {
+	nation := n.Nations[n.index]
+	nation.Store.Set(binary.BigEndian.AppendUint64([]byte{prefix}, number), msg.Encode(record))
+	l, err := ledger.Load(n.Charter, n.index, nation.Store)
+	if err != nil {
+		n.T.Fatal(err)
+	}
+	n.Nations[n.index].Ledger, n.ledger = l, l
+	n.restart()
+}
+
+// inheritEarmarks has nation 1's witnesses keep some of its hours for a holder, whose leader may have sent its words already.
+func (a *accord) inheritEarmarks(holder int, hours ...int64) {
+	all := new(ledger.Earmarked)
+	for _, hour := range hours {
+		all.Earmarks = append(all.Earmarks, &ledger.Standing{Earmark: &msg.Earmark{Lender: 1, Hour: hour}, Mandate: 1})
+	}
+	for _, witness := range a.Charter.Witnesses(1) {
+		a.leaders[witness].inherit('1', uint64(holder), all)
+	}
+}
+
+// inheritAwaiting leaves nation 0 an order that takes its whole share of energy, and a loan of nation 1's that never comes.
+func (a *accord) inheritAwaiting(loanJ int64) {
+	o := a.order(0, a.beyondShare(0)).Order
+	o.Request.EnergyJ += loanJ
+	o.Awaits = []*ledger.Awaited{{Lender: 1, Hour: a.Slot.Hour, Mandate: 1, Number: 1, Digest: make([]byte, sha256.Size)}}
+	a.leaders[0].inherit('o', o.Serial, o)
+}
+
 func TestANewLeaderKeepsTheEarmarksOfGrantedOrdersAndReleasesTheRest(t *testing.T) {
 	a := newEarmarking(t, 7)
-	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, 100))
-	if d := a.order(0, a.energyFromLender()); len(d.Order.Awaits) != 1 {
-		t.Fatalf("the order is %v", d.Order)
-	}
-	a.leaders[1].answers = func(*msg.Ask) *msg.Answer { return nil }
-	elsewhere := a.Request(5, a.Charter.Share(0, 0).EnergyJ+1)
-	elsewhere.NotBefore, elsewhere.NotAfter = elsewhere.NotBefore-escrow.HourS, elsewhere.NotAfter-escrow.HourS
-	a.send(0, false, elsewhere)
-	if a.run(roundTrip * 3 / 4); a.earmarks() != 12 {
+	a.inheritAwaiting(1)
+	if a.inheritEarmarks(0, a.Slot.Hour-1, a.Slot.Hour); a.earmarks() != 12 {
 		t.Fatalf("%d earmarks stand", a.earmarks())
 	}
-	a.leaders[0].restart()
-	if a.run(time.Minute); a.earmarks() != 6 {
-		t.Errorf("%d earmarks stand", a.earmarks())
+	if a.run(time.Minute); a.earmarks() != 6 || a.signers(a.loanOfEnergy(1, 2, 1)) > 0 {
+		t.Errorf("%d earmarks stand, or not the order's", a.earmarks())
 	}
+}
+
+func TestAWitnessThatComesBackWithOldEarmarksIsToldAgain(t *testing.T) {
+	a := newEarmarking(t, 7)
+	a.cutOff(2)
+	a.run(3 * time.Second)
+	a.leaders[2].inherit('1', 0, &ledger.Earmarked{Earmarks: []*ledger.Standing{{Earmark: &msg.Earmark{Lender: 1, Hour: a.Slot.Hour}}}})
+	a.heal(2)
+	a.expectAtRest()
 }
 
 // energyFromLender is an order that lacks 1 J, which only nation 1 will lend.
@@ -229,19 +247,7 @@ func TestNoOrderIsGrantedOnAPromiseWhoseRivalHasBeenCountersigned(t *testing.T) 
 	}
 }
 
-func TestALiarCannotHaveItsBorrowerPassADeedThatTakesThePromiseBack(t *testing.T) {
-	a := newEarmarking(t, 7)
-	promised, back := a.loanOfEnergy(1, 0, 1), a.loanOfEnergy(2, 2, a.FreeJ(1))
-	a.leaders[1].answers = a.promising(promised)
-	first := a.order(0, a.energyFromLender())
-	a.leaders[1].answers = a.promising(promised, back)
-	a.send(0, false, a.fromLender(5))
-	if a.run(4 * roundTrip); !first.granted() || a.signers(back) > 0 {
-		t.Errorf("the order is %v, and %d witnesses sign its loan away", first.Order, a.signers(back))
-	}
-}
-
-func TestALenderThatHasBrokenAPromiseIsNotTakenAtItsWordAgain(t *testing.T) {
+func TestNoLenderIsTakenAtItsWord(t *testing.T) {
 	a := newEarmarking(t, 7)
 	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, 100))
 	first := a.order(0, a.energyFromLender())
@@ -249,19 +255,19 @@ func TestALenderThatHasBrokenAPromiseIsNotTakenAtItsWordAgain(t *testing.T) {
 	sameHour := a.order(0, a.Request(5, 1))
 	a.Slot.Hour--
 	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, 100))
-	if otherHour := a.order(0, a.energyFromLender()); !first.granted() || sameHour.granted() || otherHour.granted() {
+	if otherHour := a.order(0, a.energyFromLender()); first.granted() || !sameHour.granted() || otherHour.granted() {
 		t.Errorf("the orders are %v, %v and %v", first.Order, sameHour.Order, otherHour.Order)
 	}
 }
 
-func TestABorrowerThatKnowsOfAnothersEarmarkTurnsToAnotherLender(t *testing.T) {
+func TestALoanOfEnergyDoesNotWaitForAnothersLoan(t *testing.T) {
 	a := newEarmarking(t, 7)
 	for i := 2; i < 7; i++ {
 		a.Submit(i, a.Request(5, 1)) // so nation 1 has most
 	}
 	a.send(2, false, a.fromLender(1))
 	a.run(roundTrip * 3 / 4)
-	if d := a.order(0, a.beyondShare(1)); !d.granted() || d.waited > oneTrip {
+	if d := a.order(0, a.beyondShare(1)); !d.granted() || d.waited > delivered {
 		t.Errorf("after %v, the order is %v", d.waited, d.Order)
 	}
 }
@@ -269,15 +275,11 @@ func TestABorrowerThatKnowsOfAnothersEarmarkTurnsToAnotherLender(t *testing.T) {
 func TestAnOrderBesideOneThatAwaitsALargeLoanInVainBorrowsInOneAsk(t *testing.T) {
 	a := newEarmarking(t, 7)
 	for i := 2; i < 7; i++ {
-		a.Submit(i, a.Request(5, 1)) // so the liar has most
+		a.Submit(i, a.Request(5, 1)) // so nation 1 has most
 	}
-	loanJ := a.FreeJ(1) / 2
-	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, loanJ))
-	if d := a.order(0, a.beyondShare(loanJ)); len(d.Order.Awaits) != 1 {
-		t.Fatalf("the large order is %v", d.Order)
-	}
+	a.inheritAwaiting(a.FreeJ(1) / 2)
 	a.run(2 * time.Second)
-	if d := a.order(0, a.Request(5, 1)); !d.granted() || d.waited > oneTrip {
+	if d := a.order(0, a.Request(5, 1)); !d.granted() || d.waited > delivered {
 		t.Errorf("after %v, the small order is %v", d.waited, d.Order)
 	}
 }
@@ -287,7 +289,7 @@ func TestAnOrderIsNotPlannedOnPromisedSecondsThatAnotherHasBeenGranted(t *testin
 	first, second := a.fromLender(1), a.fromLender(1)
 	second.NotAfter += second.DurationS
 	a.order(0, first)
-	if d := a.order(0, second); !d.granted() || d.waited > oneTrip {
+	if d := a.order(0, second); !d.granted() || d.waited > delivered {
 		t.Errorf("after %v, the second order is %v", d.waited, d.Order)
 	}
 }

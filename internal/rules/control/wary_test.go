@@ -66,9 +66,8 @@ func TestAnOrderDoesNotChaseTheSecondsThatItsLenderIsUsingUp(t *testing.T) {
 	}
 }
 
-func TestAnOrderThatIsTurnedDownOnAPromiseWaitsForTheDeed(t *testing.T) {
+func TestAnOrderWhoseLoanIsPromisedWaitsForTheDeed(t *testing.T) {
 	a := newAccordOf(t, 7)
-	a.leaders[0].doubts = true
 	a.run(time.Second)
 	if d := a.order(0, a.beyondShare(1)); !d.granted() || d.waited > 3*roundTrip {
 		t.Errorf("after %v it is %v", d.waited, d.Order)

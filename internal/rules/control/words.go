@@ -14,12 +14,8 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-const (
-	// wordsAtOnce may be under way to one witness. That is fewer than it serves at once.
-	wordsAtOnce = 24
-	// A word's answer is overdue after wordWithin and two round trips.
-	wordWithin = 50 * time.Millisecond
-)
+// wordsAtOnce may be under way to one witness. That is fewer than it serves at once.
+const wordsAtOnce = 24
 
 // Tell signs a word with any one of some keys, and brings it to its witness.
 type Tell struct {
@@ -53,10 +49,9 @@ func (t Tell) Open(mandates *escrow.Mandates, signed *msg.Signed) Event {
 // words sees to it that each witness has the holder's present list of earmarks, within one epoch. The first word
 // goes to every nation, since a former leader may have left earmarks with any.
 type words struct {
-	number    uint64           // of the last
-	witnesses []wordCalls      // by nation
-	sent      map[ID]timedWord // each with when it is overdue
-	own       []timedWord      // to the nation's own ledger, each with when to propose it
+	number    uint64      // of the last
+	witnesses []wordCalls // by nation
+	sent      map[ID]*msg.Word
 }
 
 type wordCalls struct {
@@ -64,11 +59,6 @@ type wordCalls struct {
 	underWay int
 	failing  bool
 	retryAt  time.Duration
-}
-
-type timedWord struct {
-	*msg.Word
-	at time.Duration
 }
 
 // A listing is an earmark as words have it, and the witnesses that are to keep it.
@@ -84,23 +74,7 @@ func (l listing) pass(digest []byte) {
 }
 
 func newWords(nations int) words {
-	return words{witnesses: make([]wordCalls, nations), sent: map[ID]timedWord{}}
-}
-
-// lagging returns the witnesses whose answers are overdue. An earmark would gain nothing there, and only add to their work.
-func (w *words) lagging(now time.Duration) (lagging lending.Nations) {
-	for _, word := range w.sent {
-		if now > word.at {
-			lagging.Add(int(word.Witness))
-		}
-	}
-	return lagging
-}
-
-func (w *words) mustTell(witnesses []int) {
-	for _, witness := range witnesses {
-		w.witnesses[witness].last = nil
-	}
+	return words{witnesses: make([]wordCalls, nations), sent: map[ID]*msg.Word{}}
 }
 
 func (w *words) send(s *step, epoch *msg.WordID, listed map[lending.Source]listing) {
@@ -114,8 +88,12 @@ func (w *words) send(s *step, epoch *msg.WordID, listed map[lending.Source]listi
 	}
 	for witness := range w.witnesses {
 		calls := &w.witnesses[witness]
+		if witness != self && s.Partners[witness].State == health.Down {
+			calls.last = nil // it may come back with an older ledger
+			continue
+		}
 		if calls.last != nil && slices.EqualFunc(calls.last.Earmarks, lists[witness], sameEarmark) ||
-			s.Ledger.Reads(witness) < ledger.EarmarksWire || witness != self && s.Partners[witness].State == health.Down ||
+			s.Ledger.Reads(witness) < ledger.EarmarksWire ||
 			calls.underWay == wordsAtOnce || calls.failing && (calls.underWay > 0 || !s.due(calls.retryAt)) {
 			continue
 		}
@@ -125,29 +103,14 @@ func (w *words) send(s *step, epoch *msg.WordID, listed map[lending.Source]listi
 			Borrower: int32(self), Witness: int32(witness), Id: &msg.WordID{Voice: epoch.Voice, Epoch: epoch.Epoch, Number: w.number}, Earmarks: lists[witness],
 		}
 		if witness == self {
-			w.own = append(w.own, timedWord{calls.last, s.now + s.shortestCrossing()})
+			w.sent[s.propose(&ledger.Command{Does: &ledger.Command_Word{Word: calls.last}})] = calls.last
 			continue
 		}
 		_, keys := s.Ledger.Mandates().Voice(self)
 		tell := Tell{s.newID(), calls.last, keys, health.CallTimeout(s.Partners[witness].RoundTrip)}
-		w.sent[tell.ID] = timedWord{tell.Word, s.now + wordWithin + 2*s.Partners[witness].RoundTrip}
+		w.sent[tell.ID] = tell.Word
 		s.do(tell)
 	}
-	for ; len(w.own) > 0 && s.due(w.own[0].at); w.own = w.own[1:] {
-		w.sent[s.propose(&ledger.Command{Does: &ledger.Command_Word{Word: w.own[0].Word}})] = timedWord{w.own[0].Word, s.now + wordWithin}
-	}
-}
-
-// shortestCrossing is how long the nation, as a witness, waits before it takes its own word. If it took that sooner than
-// the others can, two borrowers that race would each deny the other a yes, and both would lose.
-func (s *step) shortestCrossing() time.Duration {
-	shortest := slowestEarmarked
-	for nation, partner := range s.Partners {
-		if nation != s.Ledger.Nation() && partner.State == health.Up {
-			shortest = min(shortest, partner.RoundTrip)
-		}
-	}
-	return shortest / 2
 }
 
 func sameEarmark(a, b *msg.Earmark) bool {
@@ -156,7 +119,7 @@ func sameEarmark(a, b *msg.Earmark) bool {
 
 // answered returns the word that an action brought, or nil if it is no such action.
 func (w *words) answered(id ID) *msg.Word {
-	word := w.sent[id].Word
+	word := w.sent[id]
 	if word != nil {
 		delete(w.sent, id)
 		calls := &w.witnesses[word.Witness]

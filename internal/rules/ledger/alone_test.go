@@ -19,7 +19,7 @@ func TestAnOrderThatAwaitsALoanDoesNotBlockTheNationsOwnQuota(t *testing.T) {
 			start := w.dealtBlock(1, hour).Start
 			big := &ledger.Request{Id: "big", NotBefore: start, NotAfter: start + 5, DurationS: 5, StorageMb: w.charter.Share(0, 1).StorageMB + 1000}
 			loan := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, StorageMb: 1000})
-			if o := w.grantRequestOn(1, big, w.newEpoch(1), loan); len(o.GetAwaits()) != 1 {
+			if o := w.grantRequestOn(1, big, loan); len(o.GetAwaits()) != 1 {
 				t.Fatalf("the order on the promise is %v", o)
 			}
 			own := w.submit(1, &ledger.Request{Id: "own", NotBefore: start, NotAfter: (hour + 1) * hourS, DurationS: 4, EnergyJ: 800})
@@ -48,18 +48,25 @@ func TestAnOrderThatAwaitsALoanDoesNotBlockTheNationsOwnQuota(t *testing.T) {
 }
 
 func TestNoOrderIsGrantedOnQuotaThatACutCanStillKeepAway(t *testing.T) {
-	if knownbug.Open(t, 584, `was acknowledged, and ends EXPIRED LOAN_UNCONFIRMED`) {
-		return
-	}
 	w, hour := newEarmarkWorld(t)
 	window := w.dealtBlock(0, hour)
-	o := w.grantOn(1, "beyond", window, 0, w.newEpoch(1), w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)}))
-	acknowledged := o.GetLaneNumber() != 0
+	promised := &ledger.Promised{Under: w.newEpoch(1), Deeds: [][]byte{w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)})}}
+	r := &ledger.Request{Id: "beyond", NotBefore: window.Start, NotAfter: window.End, DurationS: window.Len()}
+	turn := w.do(1, &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r}}}).Waits
+	grant := &ledger.Command{Does: &ledger.Command_Decide{Decide: &ledger.Decide{
+		Turn: turn, Start: window.Start, Within: &ledger.Sighting{Start: window.Start, End: window.End}, Promised: promised,
+	}}}
+	if w.do(1, grant); w.findOrder(1, "beyond") != nil {
+		t.Fatal("an order beyond the nation's quota was answered before its deed counted")
+	}
+	w.pass(1)
+	w.must(w.hear(1, 0, false))
+	w.do(1, grant)
 	w.pass(1)
 	w.wait((hour + 1) * hourS)
 	w.pass(1)
-	if o = w.findOrder(1, "beyond"); acknowledged && o.State != msg.State_EXECUTED {
-		t.Errorf("an order beyond the nation's quota was acknowledged, and ends %v %v", o.State, o.Reason)
+	if o := w.findOrder(1, "beyond"); o.GetState() != msg.State_EXECUTED {
+		t.Errorf("with its deed, the order ends as %v", o)
 	}
 }
 

@@ -1,14 +1,13 @@
 package ledger
 
-// A borrower can grant on a loan after one round trip, before its deed is countersigned. As it asks, it has the lender's
-// witnesses keep an earmark on that slot. While that stands they countersign no deed there to any other nation, except those
-// that the borrower lets pass. Two quorums share an honest witness, so the lender can give nobody else what it has promised.
+// Under ledger 42 a borrower granted on a loan before its deed was countersigned, once the lender's witnesses kept an earmark
+// on that slot. No earmark begins any more, but one from then may still stand. The witness then countersigns no deed there
+// to any other nation, except those that the borrower lets pass. So the lender can give nobody else what it has promised.
 //
 // Only the borrower's word ends an earmark. A witness can't tell a borrower that is cut off with an order on the loan from one that
 // was refused. This file is the witness's side, and promises.go the borrower's. spec/earmarks.pml is the model.
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -24,16 +23,14 @@ import (
 const (
 	// EarmarksWire is the first wire version that has earmarks.
 	EarmarksWire = 12
-	// MaxEarmarks bounds those of one borrower on one lender, and so the slots in which a liar can stop its loans.
+	// MaxEarmarks is the most that one borrower can have on one lender.
 	MaxEarmarks = 24
-	// MaxPromised bounds the deeds that an earmark lets pass, and those that a yes lists.
+	// MaxPromised bounds the deeds that an earmark lets pass.
 	MaxPromised = 16
 	// maxWordEarmarks leaves room for those that a borrower's former leaders have left to it.
 	maxWordEarmarks = 2 * MaxEarmarks * charter.MostWitnesses
 	// MaxWordBytes bounds a word, and its answer.
 	MaxWordBytes = maxWordEarmarks * (MaxPromised + 2) * 48
-	// earmarkBytes is what the beginning of one adds to the log of changes. A borrower may add loanBytesADay of that.
-	earmarkBytes = 3 * keyBytes
 )
 
 // A source is one slot of one lender.
@@ -111,12 +108,6 @@ func (l *Ledger) Holders(w *Witness, recorded []bool) (holders []int32) {
 	return holders
 }
 
-// Contested reports whether the nation keeps another's earmark on a lender's slot, and so knows that a loan there would be slow.
-func (l *Ledger) Contested(lender int, slot escrow.Slot) bool {
-	h, stands := l.earmarks.bySource[source{lender, slot}]
-	return stands && h.borrower != l.self
-}
-
 // Earmarks yields those that the nation keeps as a witness, each with its borrower. The caller must not change them.
 func (l *Ledger) Earmarks() iter.Seq2[int, *Standing] {
 	return func(yield func(int, *Standing) bool) {
@@ -166,28 +157,15 @@ func (l *Ledger) IsNews(word *msg.Word) bool {
 		(last.GetVoice() != voice || cmp.Or(cmp.Compare(word.Id.Epoch, last.GetEpoch()), cmp.Compare(word.Id.Number, last.GetNumber())) > 0)
 }
 
-// takeWord replaces a borrower's earmarks by those of its word, as far as they stand already or may begin.
+// takeWord ends those of a borrower's earmarks that its word leaves out.
 func (l *Ledger) takeWord(word *msg.Word) {
 	if !l.IsNews(word) {
 		return
 	}
-	borrower, all, counts := int(word.Borrower), &Earmarked{Word: word.Id}, map[int32]int{}
-	var fresh []*msg.Earmark
+	borrower, all := int(word.Borrower), &Earmarked{Word: word.Id}
 	for _, e := range word.Earmarks {
 		if h, stands := l.earmarks.bySource[sourceOf(e)]; stands && h.borrower == borrower {
 			all.Earmarks = append(all.Earmarks, &Standing{Earmark: e, Mandate: h.Mandate, Since: h.Since})
-			counts[e.Lender]++
-		} else if !stands && e.Open {
-			fresh = append(fresh, e)
-		}
-	}
-	for _, e := range fresh {
-		if from := sourceOf(e); counts[e.Lender] < MaxEarmarks && l.mayEarmark(borrower, from) {
-			mandate, _ := l.mandates.Current(from.lender, from.Satellite)
-			all.Earmarks = append(all.Earmarks, &Standing{Earmark: e, Mandate: mandate, Since: l.Now()})
-			counts[e.Lender]++
-			l.copier.changes()
-			l.charge(earmarkedBy.of(borrower), earmarkBytes, forToday)
 		}
 	}
 	before := l.earmarks.byBorrower[borrower].GetEarmarks()
@@ -210,31 +188,8 @@ func (l *Ledger) outlivesMandate(s *Standing) bool {
 	return s.Mandate < l.mandates.Floor(int(s.Earmark.Lender), int(s.Earmark.Satellite))
 }
 
-func (l *Ledger) mayEarmark(borrower int, from source) bool {
-	_, live := l.mandates.Current(borrower, from.Satellite)
-	return l.timed && live && from.lender != borrower && l.witnesses(from.lender) && l.signsIn(from.lender, from.Slot) &&
-		l.Reads(from.lender) >= EarmarksWire && !slices.Contains(l.Terms(from.lender).RefusedPartners, int32(borrower)) &&
-		l.usage.bytes[earmarkedBy.of(borrower)] < loanBytesADay
-}
-
-// Yeses answers the newest word that the nation has committed of a borrower's. The reader is the ledger's store.
-func (l *Ledger) Yeses(r store.Reader, borrower int) *msg.Yeses {
-	all := l.earmarks.byBorrower[borrower]
-	yeses := &msg.Yeses{Borrower: int32(borrower), Word: all.GetWord()}
-	for _, s := range all.GetEarmarks() {
-		e, from := s.Earmark, sourceOf(s.Earmark)
-		if !e.Open || !l.witnesses(from.lender) || !l.signsIn(from.lender, from.Slot) {
-			continue
-		}
-		yes := &msg.Yes{Lender: e.Lender, Satellite: e.Satellite, Hour: e.Hour, Mandate: s.Mandate, Roll: l.mandates.Roll(from.lender), After: e.After}
-		record := []uint64{uint64(e.Hour), uint64(e.Satellite), uint64(e.Lender)}
-		for k, value := range r.Scan(key(witnessedPrefix, append(record, e.After+1)...), store.PrefixEnd(key(witnessedPrefix, record...))) {
-			if len(yes.Recorded) == MaxPromised {
-				yes.After, yes.Recorded = yes.Recorded[0].Number, yes.Recorded[1:]
-			}
-			yes.Recorded = append(yes.Recorded, &msg.Listed{Number: keyNumber(k, 3), Digest: bytes.Clone(value[len(value)-sha256.Size:])})
-		}
-		yeses.Yeses = append(yeses.Yeses, yes)
-	}
-	return yeses
+// Yeses answers the newest word that the nation has committed of a borrower's. It says yes to nothing,
+// so a borrower of the last release waits for its deeds too.
+func (l *Ledger) Yeses(borrower int) *msg.Yeses {
+	return &msg.Yeses{Borrower: int32(borrower), Word: l.earmarks.byBorrower[borrower].GetWord()}
 }

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"slices"
 	"testing"
@@ -29,7 +28,17 @@ func (w *world) say(borrower, witness int, number uint64, earmarks ...*msg.Earma
 	word, err := ledger.OpenWord(w.charter, w.nations[witness].Mandates(), borrower, witness, signed)
 	w.must(err)
 	w.do(witness, &ledger.Command{Does: &ledger.Command_Word{Word: word}})
-	return w.nations[witness].Yeses(w.nations[witness].store, borrower).Yeses
+	return w.nations[witness].Yeses(borrower).Yeses
+}
+
+// earmarked leaves a witness the earmarks that it began for a word under ledger 42.
+func (w *world) earmarked(borrower, witness int, number uint64, earmarks ...*msg.Earmark) {
+	all := &ledger.Earmarked{Word: &msg.WordID{Epoch: 1, Number: number}}
+	for _, e := range earmarks {
+		all.Earmarks = append(all.Earmarks, &ledger.Standing{Earmark: e, Mandate: escrow.FirstMandate, Since: w.now})
+	}
+	ledger.PutEarmarks(w.nations[witness].store, borrower, all)
+	w.restore(witness, w.nations[witness].store)
 }
 
 // loanOf is nation 0's deed with some number, which comes right after the one before.
@@ -55,8 +64,7 @@ func (w *world) expectSigned(when string, d *msg.Deed, want bool) {
 func TestAnEarmarkBarsDeedsToOthersUntilItsBorrowerSaysOtherwise(t *testing.T) {
 	w, hour := newEarmarkWorld(t)
 	own, second, third := loanOf(1, 1, hour), loanOf(2, 2, hour), loanOf(3, 2, hour)
-	w.say(1, 2, 2, opening(hour))
-	w.restore(2, w.nations[2].store)
+	w.earmarked(1, 2, 2, opening(hour))
 	w.expectSigned("under the earmark", own, true)
 	w.expectSigned("after the holder's deed", second, false)
 	w.expectSigned("in another hour", loanOf(1, 2, hour+1), true)
@@ -76,44 +84,24 @@ func TestAnEarmarkBarsDeedsToOthersUntilItsBorrowerSaysOtherwise(t *testing.T) {
 	w.compareTwins()
 }
 
-func TestAWitnessSaysYesOnlyWhereItCanKeepItsWord(t *testing.T) {
-	for name, spoil := range map[string]func(w *world, hour int64){
-		"another borrower has the slot": func(w *world, hour int64) { w.say(2, 2, 1, opening(hour)) },
-		"it opposes the lender":         func(w *world, _ int64) { w.voteFor(2, w.motion(msg.Motion_REVOKE, 0)) },
-		"the borrower is revoked":       func(w *world, _ int64) { w.revokeAmong(1, 0, 2) },
-		"it has halted":                 func(w *world, _ int64) { w.restoreMarked(2, w.nations[2].store) },
-		"it has begun a new life": func(w *world, _ int64) {
-			w.restoreMarked(2, w.nations[2].store)
-			w.readBack(2, w.copyOf(2))
-			w.newLife(2)
-		},
-		"the lender's release is too old": func(w *world, _ int64) {
-			ledger.SaveWire(w.nations[2].store, 0, ledger.EarmarksWire-1)
-			w.restore(2, w.nations[2].store)
-		},
-		"the lender refuses the borrower": func(w *world, _ int64) {
-			w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RefusedPartners: []int32{1}, RetentionS: dayS}}}).Err)
-			w.spreadNews()
-		},
-		"": func(*world, int64) {},
-	} {
-		w, hour := newEarmarkWorld(t)
-		if spoil(w, hour); (len(w.say(1, 2, 1, opening(hour))) > 0) != (name == "") {
-			t.Errorf("the witness answers wrongly when %q", name)
-		}
-	}
-}
-
-func TestABorrowerGetsOnlySoManyEarmarksAndLosesNoneToNewOnes(t *testing.T) {
+// A borrower of the last release asks for an earmark, and falls silent.
+func TestNoThirdNationCanHoldUpADeed(t *testing.T) {
 	w, hour := newEarmarkWorld(t)
-	var all []*msg.Earmark
-	for i := range int64(ledger.MaxEarmarks + 1) {
-		all = append(all, opening(hour+i))
-	}
-	w.say(1, 2, 1, all[1:]...)
-	if yeses := w.say(1, 2, 2, all...); len(yeses) != ledger.MaxEarmarks || yeses[0].Hour != hour+1 {
+	if yeses := w.say(1, 2, 1, opening(hour)); len(yeses) > 0 {
 		t.Errorf("the witness says %v", yeses)
 	}
+	w.expectSigned("after another nation's word", loanOf(1, 2, hour), true)
+	w.earmarked(1, 2, 2, opening(hour+1))
+	if yeses := w.say(1, 2, 3, opening(hour), opening(hour+1)); len(yeses) > 0 {
+		t.Errorf("of an earmark that stands, the witness says %v", yeses)
+	}
+	w.expectSigned("beside an earmark that stands", loanOf(2, 2, hour), true)
+	w.compareTwins()
+}
+
+func TestAnEarmarkEndsWithTheRecordOfItsHour(t *testing.T) {
+	w, hour := newEarmarkWorld(t)
+	w.earmarked(1, 2, 1, opening(hour), opening(hour+ledger.MaxEarmarks))
 	w.must(w.do(2, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{RetentionS: dayS}}}).Err)
 	for range 30 + ledger.MaxEarmarks {
 		w.wait(w.now + hourS)
@@ -122,21 +110,6 @@ func TestABorrowerGetsOnlySoManyEarmarksAndLosesNoneToNewOnes(t *testing.T) {
 		t.Fatal("an earmark outlasts the record of its hour")
 	}
 	w.compareTwins()
-}
-
-func TestAYesListsTheNewestOfTheRecord(t *testing.T) {
-	w, hour := newEarmarkWorld(t)
-	const deeds = ledger.MaxPromised + 3
-	for number := range uint64(deeds) {
-		w.expectSigned("before any earmark", loanOf(number+1, 2, hour), true)
-	}
-	w.expectSigned("in the next hour", loanOf(1, 2, hour+1), true)
-	for i, c := range []struct{ asked, want uint64 }{{0, 3}, {deeds - 1, deeds - 1}} {
-		yes := w.say(1, 2, uint64(i+1), &msg.Earmark{Hour: hour, Open: true, After: c.asked})[0]
-		if last := yes.Recorded[len(yes.Recorded)-1]; yes.After != c.want || len(yes.Recorded) != int(deeds-c.want) || !bytes.Equal(last.Digest, digestOf(loanOf(deeds, 2, hour))) {
-			t.Errorf("asked for what comes after %d, the witness says %v", c.asked, yes)
-		}
-	}
 }
 
 func TestAWordNeedsItsBorrowersKeyAndAGoodForm(t *testing.T) {
@@ -168,7 +141,7 @@ func TestAWordNeedsItsBorrowersKeyAndAGoodForm(t *testing.T) {
 func TestEarmarksOutliveARevocationAndOnlyTheNewKeyReleasesThem(t *testing.T) {
 	w, hour := newEarmarkWorld(t)
 	toOther := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: escrow.FirstMandate, Number: 1}, Receiver: 2, Hour: hour, EnergyJ: 1}
-	w.say(0, 2, 1000, &msg.Earmark{Lender: 1, Hour: hour, Open: true})
+	w.earmarked(0, 2, 1000, &msg.Earmark{Lender: 1, Hour: hour, Open: true})
 	w.replaceKey()
 	w.do(2, &ledger.Command{Does: &ledger.Command_Word{Word: &msg.Word{Witness: 2, Id: &msg.WordID{Epoch: 9}}}})
 	w.expectSigned("after a release by the old key", toOther, false)
@@ -179,12 +152,10 @@ func TestEarmarksOutliveARevocationAndOnlyTheNewKeyReleasesThem(t *testing.T) {
 // The old key may have promised the hour, and the reinstated ledger may know nothing of that.
 func TestAReinstatedLenderKeepsOffAnEarmarkedHourUntilItIsReleased(t *testing.T) {
 	w, hour := newEarmarkWorld(t)
-	w.say(1, 2, 1, opening(hour), opening(hour+1))
+	w.earmarked(1, 2, 1, opening(hour), opening(hour+1))
 	w.expectSigned("for a thief", loanOf(1, 1, hour+1), true)
 	w.reinstate()
-	if yeses := w.say(1, 2, 2, opening(hour), opening(hour+1), opening(hour+2)); yeses[0].Mandate != 1 || yeses[2].Mandate != 2 {
-		t.Errorf("the witness says %v", yeses)
-	}
+	w.say(1, 2, 2, opening(hour), opening(hour+1), opening(hour+2))
 	w.spreadNews()
 	if o := w.orderExactly(0, "earmarked", w.dealtBlock(0, hour), 0); o.Reason != msg.Reason_UNCLEARED || !o.Retryable() {
 		t.Errorf("an order there is %v", o)
@@ -193,36 +164,11 @@ func TestAReinstatedLenderKeepsOffAnEarmarkedHourUntilItIsReleased(t *testing.T)
 	w.spreadNews()
 	w.expectOrder("released", hour, msg.Reason_NO_REASON)
 	w.expectOrder("released, with the thief's deed", hour+1, msg.Reason_UNCLEARED)
-	w.expectOrder("earmarked under the new mandate", hour+2, msg.Reason_NO_REASON)
+	w.expectOrder("asked for under the new mandate", hour+2, msg.Reason_NO_REASON)
 	w.compareTwins()
 }
 
-// Each earmark that begins moves the log of changes on, and that is kept for a week.
-func TestEndlessEarmarksFillOnlyTheirBorrowersRoomAndOnlyForADay(t *testing.T) {
-	w, hour := newEarmarkWorld(t)
-	witness, number := w.nations[2], uint64(0)
-	for refused := false; !refused; number++ {
-		word := &msg.Word{Borrower: 1, Witness: 2, Id: &msg.WordID{Epoch: 1, Number: number}}
-		for i := range int64(ledger.MaxEarmarks) {
-			word.Earmarks = append(word.Earmarks, opening(hour+i+int64(number%2)*ledger.MaxEarmarks))
-		}
-		witness.Apply(witness.store, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{{Does: &ledger.Command_Word{Word: word}}}})
-		if refused = !witness.Contested(0, escrow.Slot{Hour: word.Earmarks[0].Hour}); number*ledger.MaxEarmarks > 1e6 {
-			t.Fatal("the witness takes a million earmarks in a day")
-		}
-	}
-	if len(w.say(2, 2, 1, opening(hour))) == 0 {
-		t.Error("another borrower is refused too")
-	}
-	for range 25 {
-		w.wait(w.now + hourS)
-	}
-	if len(w.say(1, 2, number, opening(hour+30))) == 0 {
-		t.Error("the borrower is still refused the next day")
-	}
-}
-
-// A witness judges an earmark by its lender's release, so a replica that restarts must know the same of that.
+// A replica that restarts must know the same of a partner's release as one that doesn't.
 func TestTheReleaseThatADisownedLogNamedIsForgottenInMemoryToo(t *testing.T) {
 	w, _ := newEarmarkWorld(t)
 	w.must(w.hearThief(1, &msg.Notice{About: &msg.Notice_Wire{Wire: ledger.EarmarksWire}}))

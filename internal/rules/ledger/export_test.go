@@ -23,3 +23,11 @@ func HasRoomForALoan(l *Ledger, r *Request, start int64) bool {
 	last, until := l.lastContact(ln, start)
 	return !l.crowded(ln, last, until) && l.provable(ln, last, until, escrow.Run{Start: start, End: start}, r.Budget(), l.leastDeedBytes(), new(effort))
 }
+
+// PutEarmarks writes a borrower's earmarks straight to a store, since no command begins one any more.
+func PutEarmarks(s store.Store, borrower int, all *Earmarked) {
+	s.Set(key(earmarkPrefix, uint64(borrower)), msg.Encode(all))
+}
+
+// PutOrder writes an open order straight to a store.
+func PutOrder(s store.Store, o *Order) { s.Set(key(livePrefix, o.Serial), msg.Encode(o)) }

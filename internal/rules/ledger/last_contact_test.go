@@ -21,7 +21,7 @@ func TestAPromisedLoanKeepsItsRoomInTheLastContact(t *testing.T) {
 	w.chain(1, 0, hour, 20, 1)
 	window := w.dealtBlock(1, hour)
 	held := &ledger.Request{Id: "promised", NotBefore: window.Start, NotAfter: window.End, DurationS: window.Len(), Acknowledge: ledger.Request_IN_TURN}
-	if o := w.grantRequestOn(0, held, w.newEpoch(0), w.promise(1, &ledger.Give{Hour: hour, Time: spanOf(window)})); len(o.GetAwaits()) != 1 {
+	if o := w.grantRequestOn(0, held, w.promise(1, &ledger.Give{Hour: hour, Time: spanOf(window)})); len(o.GetAwaits()) != 1 {
 		t.Fatalf("the order on the promise is %v", o)
 	}
 	w.order(0, &ledger.Request{NotBefore: w.start + 3000, DurationS: 1, EnergyJ: share + 10})

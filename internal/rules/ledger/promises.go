@@ -1,8 +1,8 @@
 package ledger
 
-// A promised deed is one that its lender has signed, and that doesn't count yet. The leader may grant an order on it once the lender's
-// witnesses keep an earmark (earmarks.go). The deed stays out of the book, so nothing is lent on it or proved by it. The order awaits it,
-// and all the promised deeds before it, and is not sealed until they count. Meanwhile its hour's use may exceed the nation's balance.
+// No order is granted before the deeds that it rests on count. But ledger 42 granted on promised deeds, which only their lenders
+// had signed, and such an order may still be open. It awaits its deed and all the promised ones before that. It is not
+// sealed until they count, and expires if its window comes first. Meanwhile its hour's use may exceed the nation's balance.
 
 import (
 	"bytes"
@@ -50,7 +50,7 @@ func (p *promises) awaits(serial uint64) bool {
 	return does
 }
 
-// newEpoch fences every proposal that rests on earlier yeses. It goes by the ledger's version, which doesn't go back with the disks.
+// newEpoch lets a leader's words outrank all earlier ones. It goes by the ledger's version, which doesn't go back with the disks.
 func (l *Ledger) newEpoch() *msg.WordID {
 	if l.halted() || !l.timed {
 		return nil
@@ -61,7 +61,7 @@ func (l *Ledger) newEpoch() *msg.WordID {
 	return l.promises.epoch
 }
 
-// InEpoch reports whether words may be sent under an epoch, and orders granted on their yeses. A halted ledger has none,
+// InEpoch reports whether words may be sent under an epoch. A halted ledger has none,
 // since it may lack orders whose earmarks must stand. A new voice ends one, since a thief of the old may have released any.
 func (l *Ledger) InEpoch(id *msg.WordID) bool {
 	voice, _ := l.mandates.Voice(l.self)
@@ -83,63 +83,6 @@ func (l *Ledger) OrdersOnPromises() int { return l.promises.awaiting.Len() }
 // Overdrawn is how much more the nation's orders take of a slot than it holds. They await the rest.
 func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
 	return escrow.Excess(l.lanes[slot.Satellite].used(slot.Hour), l.book.Balance(slot.Satellite, slot.Hour, l.self))
-}
-
-// grantOnPromise grants a window that the nation lacks the quota for, if it would have that once some promised deeds count.
-func (l *Ledger) grantOnPromise(r *Request, d *Decide, by string) (granted *Order) {
-	offer := l.outcome.offer
-	if d.Promised == nil || offer == nil || !l.InEpoch(offer.under) {
-		return nil
-	}
-	ln, needed := &l.lanes[d.Within.GetSatellite()], l.neededOf(offer, r, d)
-	trial := offer.try(l.book, needed)
-	if trial == nil {
-		return nil
-	}
-	var awaits []*Awaited
-	for _, deed := range needed {
-		awaits = append(awaits, &Awaited{
-			Lender: int32(deed.ID.Giver), Hour: deed.Hour, Mandate: deed.ID.Mandate, Number: deed.ID.Number, Digest: deed.digest, Receiver: int32(deed.Receiver),
-		})
-	}
-	forgetFree := func() {
-		for _, a := range awaits {
-			ln.forgetFree(a.Hour)
-		}
-	}
-	trial.During(func() {
-		forgetFree()
-		if p := l.placeAt(r, d.Within, d.Start); p.Reason == msg.Reason_NO_REASON {
-			if r.Target != nil {
-				l.noteDemand(r, p)
-			}
-			granted = l.newOrder(r)
-			granted.Awaits = awaits
-			l.grant(granted, p, by)
-		}
-	})
-	forgetFree()
-	return granted
-}
-
-// neededOf picks the promised deeds that bring a window's seconds or a budget that it lacks, and those that come before them.
-// So an order hangs on no lender that it doesn't need.
-func (l *Ledger) neededOf(offer *offer, r *Request, d *Decide) (needed []offered) {
-	ln := &l.lanes[d.Within.GetSatellite()]
-	claim := ln.claim(escrow.Run{Start: d.Start, End: d.Start + r.DurationS})
-	lacking, lenders := escrow.Excess(r.Budget(), l.freeBudget(ln, d.Start/escrow.HourS)), map[source]bool{}
-	for _, deed := range slices.Backward(offer.deeds) {
-		if deed.Satellite != ln.satellite || l.honours(deed.Slot(), deed.ID, deed.digest) {
-			continue
-		}
-		helps := slices.ContainsFunc(deed.Time, func(t escrow.Tenure) bool { return t.Clip(claim).Len() > 0 }) ||
-			deed.Hour == d.Start/escrow.HourS && escrow.Least(deed.Budget, lacking) != charter.Budget{}
-		if from := (source{deed.ID.Giver, deed.Slot()}); lenders[from] || helps && deed.Receiver == l.self {
-			lenders[from], needed = true, append(needed, deed)
-		}
-	}
-	slices.Reverse(needed)
-	return needed
 }
 
 // honours reports whether the book honours the deed with some digest.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"crypto/sha256"
 	"testing"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -19,23 +20,38 @@ func (w *world) promise(lender int, give *ledger.Give) []byte {
 	return result.Deed.Signed.Body
 }
 
-// grantOn has an order of a nation's wait, and proposes to grant it on some promised deeds. It returns nil if the ledger won't.
-func (w *world) grantOn(n int, id string, window escrow.Run, energyJ int64, under *msg.WordID, deeds ...[]byte) *ledger.Order {
+// grantOn leaves a nation an order that awaits some promised deeds, as ledger 42 could.
+func (w *world) grantOn(n int, id string, window escrow.Run, energyJ int64, deeds ...[]byte) *ledger.Order {
 	r := &ledger.Request{Id: id, NotBefore: window.Start, NotAfter: window.End, DurationS: window.Len(), EnergyJ: energyJ}
-	return w.grantRequestOn(n, r, under, deeds...)
+	return w.grantRequestOn(n, r, deeds...)
 }
 
-// grantRequestOn is grantOn for a request whose range is its window.
-func (w *world) grantRequestOn(n int, r *ledger.Request, under *msg.WordID, deeds ...[]byte) *ledger.Order {
-	id, window := r.Id, escrow.Run{Start: r.NotBefore, End: r.NotAfter}
-	turn := w.do(n, &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r}}}).Waits
-	if turn == 0 {
-		w.t.Fatalf("order %q does not wait", id)
+// grantRequestOn is grantOn for a request whose range is its window. A copy of the ledger grants it, with the deeds only in its memory.
+func (w *world) grantRequestOn(n int, r *ledger.Request, deeds ...[]byte) *ledger.Order {
+	disk, earlier := w.nations[n].store, w.orders(n)
+	trusting, awaits := w.load(n, disk), []*ledger.Awaited(nil)
+	for _, body := range deeds {
+		d, err := trusting.Book().Parse(&msg.Signed{Body: body})
+		w.must(err)
+		trusting.Book().Restore(d)
+		digest := sha256.Sum256(body)
+		awaits = append(awaits, &ledger.Awaited{
+			Lender: int32(d.ID.Giver), Hour: d.Hour, Mandate: d.ID.Mandate, Number: d.ID.Number, Digest: digest[:], Receiver: int32(d.Receiver),
+		})
 	}
-	w.do(n, &ledger.Command{Does: &ledger.Command_Decide{Decide: &ledger.Decide{
-		Turn: turn, Start: window.Start, Within: &ledger.Sighting{Start: window.Start, End: window.End}, Promised: &ledger.Promised{Under: under, Deeds: deeds},
-	}}})
-	return w.findOrder(n, id)
+	submit := &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}}
+	o := trusting.Apply(disk, &ledger.Batch{Now: w.now, Commands: []*ledger.Command{submit}}).Results[0].Order
+	if o.GetStart() == 0 {
+		w.t.Fatalf("the promises don't cover %v", o)
+	}
+	o.Awaits = awaits
+	for _, o := range append(earlier, o) {
+		if o.Awaits != nil { // the copy has taken an earlier one's promises for kept
+			ledger.PutOrder(disk, o)
+		}
+	}
+	w.restore(n, disk)
+	return w.findOrder(n, r.Id)
 }
 
 func spanOf(run escrow.Run) []*msg.Span { return []*msg.Span{{Start: run.Start, End: run.End}} }
@@ -45,9 +61,8 @@ func TestAnOrderOnAPromiseIsSealedOnlyOnceItsWholeChainCounts(t *testing.T) {
 	window := w.dealtBlock(0, hour)
 	before := w.promise(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: 1})
 	own := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)})
-	behind := w.promise(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: 1})
-	needless := w.promise(2, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1})
-	o := w.grantOn(1, "promised", window, 1, w.newEpoch(1), before, own, behind, needless)
+	w.promise(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: 1})
+	o := w.grantOn(1, "promised", window, 1, before, own)
 	if o.GetLaneNumber() == 0 || len(o.Awaits) != 2 || !o.Borrowed {
 		t.Fatalf("the order is %v", o)
 	}
@@ -70,16 +85,13 @@ func TestAnOrderOnAPromiseIsSealedOnlyOnceItsWholeChainCounts(t *testing.T) {
 // The page gains other deeds before the promised one, and a second order's promise is never kept.
 func TestAnOrderOnAPromisedBudgetRunsWhateverElseBecomesOfItsHour(t *testing.T) {
 	w, hour := newEarmarkWorld(t)
-	first, shareJ, epoch := w.dealtBlock(1, hour), w.charter.Share(0, 1).EnergyJ, w.newEpoch(1)
+	first, shareJ := w.dealtBlock(1, hour), w.charter.Share(0, 1).EnergyJ
 	second := escrow.Run{Start: first.Start + 5, End: first.End}
 	first.End = second.Start
 	kept := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 100})
 	broken := w.promise(2, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 50})
-	w.grantOn(1, "kept", first, shareJ+100, epoch, kept)
-	if w.grantOn(1, "broken", second, 50, epoch, kept) != nil || w.grantOn(1, "broken", second, 50, epoch, broken) != nil {
-		t.Fatal("one promise paid for two orders")
-	}
-	w.grantOn(1, "broken", second, 50, epoch, kept, broken)
+	w.grantOn(1, "kept", first, shareJ+100, kept)
+	w.grantOn(1, "broken", second, 50, kept, broken)
 	if err := w.give(1, &ledger.Give{Id: "energy", Receiver: 0, Hour: hour, EnergyJ: 1}).Err; err == nil {
 		t.Error("the nation gave away what it was only promised")
 	}
@@ -100,43 +112,10 @@ func TestAnOrderOnAPromisedBudgetRunsWhateverElseBecomesOfItsHour(t *testing.T) 
 	w.compareTwins()
 }
 
-func TestTheLedgerGrantsOnNoPromiseThatCouldNotBeKept(t *testing.T) {
-	type proposal struct {
-		under *msg.WordID
-		deed  *msg.Deed
-	}
-	for name, spoil := range map[string]func(*world, *proposal){
-		"no epoch":              func(_ *world, p *proposal) { p.under = nil },
-		"a former epoch":        func(w *world, _ *proposal) { w.newEpoch(0) },
-		"a former key":          func(w *world, _ *proposal) { w.changeKey() },
-		"a missing predecessor": func(_ *world, p *proposal) { p.deed.After = &msg.DeedID{Giver: 1, Mandate: 1, Number: 1} },
-		"too much energy":       func(w *world, p *proposal) { p.deed.EnergyJ = w.charter.Share(0, 1).EnergyJ + 1 },
-		"another receiver":      func(_ *world, p *proposal) { p.deed.Receiver = 2 },
-		"a pending deed of the borrower's under it": func(w *world, p *proposal) {
-			w.promise(0, &ledger.Give{Receiver: 1, Hour: p.deed.Hour, EnergyJ: 1})
-			p.deed.FundedBy = []*msg.DeedID{{Mandate: 1, Number: 1}}
-		},
-		"": func(*world, *proposal) {},
-	} {
-		w, hour := newEarmarkWorld(t)
-		window := w.dealtBlock(1, hour)
-		p := &proposal{w.newEpoch(0), &msg.Deed{
-			Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 2}, Hour: hour, Time: []*msg.Seconds{{OffsetS: uint32(window.Start % hourS), LengthS: 10, Epoch: 1}},
-		}}
-		if spoil(w, p); (w.grantOn(0, "order", window, 0, p.under, msg.Encode(p.deed)) != nil) != (name == "") {
-			t.Errorf("the ledger decides wrongly on a promise with %q", name)
-		}
-		if len(w.nations[0].Free(0, hour).Time.Within(window)) > 0 {
-			t.Errorf("a promise with %q has left its seconds free", name)
-		}
-		w.compareTwins()
-	}
-}
-
 func TestARivalOfThePromisedDeedFreesNoOrder(t *testing.T) {
 	w, hour := newEarmarkWorld(t)
 	window := w.dealtBlock(0, hour)
-	w.grantOn(1, "promised", window, 0, w.newEpoch(1), w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)}))
+	w.grantOn(1, "promised", window, 0, w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)}))
 	rival := &ledger.Fetched{Deeds: []*msg.Signed{w.bestOf(loanOf(1, 1, hour))}}
 	if w.do(1, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: rival}}).Applied != 1 {
 		t.Fatal("the rival does not count")
@@ -150,7 +129,7 @@ func TestANewLifeStillAwaitsWhatItsFormerOrdersDid(t *testing.T) {
 	w, hour := newEarmarkWorld(t)
 	window, backup := w.dealtBlock(1, hour), w.nations[0].store.Clone()
 	promised := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: hour, Time: []*msg.Seconds{{OffsetS: uint32(window.Start % hourS), LengthS: 10, Epoch: 1}}}
-	w.grantOn(0, "promised", window, 0, w.newEpoch(0), msg.Encode(promised))
+	w.grantOn(0, "promised", window, 0, msg.Encode(promised))
 	kept := w.copyOf(0)
 	if w.restoreMarked(0, backup); w.newEpoch(0) != nil {
 		t.Error("a halted ledger may send words, and so release earmarks")

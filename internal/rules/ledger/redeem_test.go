@@ -10,7 +10,7 @@ func TestWatchersAreToldWhenALoanIsConfirmed(t *testing.T) {
 	w, hour := newEarmarkWorld(t)
 	window := w.dealtBlock(0, hour+8)
 	deed := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour + 8, Time: spanOf(window)})
-	if o := w.grantOn(1, "a", window, 1, w.newEpoch(1), deed); len(o.GetAwaits()) == 0 {
+	if o := w.grantOn(1, "a", window, 1, deed); len(o.GetAwaits()) == 0 {
 		t.Fatalf("the order is %v", o)
 	}
 	var told []*ledger.Order

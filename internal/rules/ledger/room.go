@@ -49,7 +49,6 @@ const (
 	heardFrom    account = "h" // a partner's log, and what is kept of it
 	givenTo      account = "g" // today's deeds to a partner
 	witnessedFor account = "w" // today's records of a partner's deeds
-	earmarkedBy  account = "e" // today's earmarks of a borrower's
 	refusedTo    account = "r" // a token's orders that never got a window
 	cancelledBy  account = "c"
 	writtenBy    account = "x" // the ids of a token's other writes

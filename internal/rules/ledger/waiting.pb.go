@@ -218,7 +218,7 @@ type Decide struct {
 	// could not grant just that window, the order goes on waiting.
 	Start    int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	Within   *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
-	Promised *Promised `protobuf:"bytes,520,opt,name=promised,proto3" json:"promised,omitempty"` // on which that grant may rest
+	Promised *Promised `protobuf:"bytes,520,opt,name=promised,proto3" json:"promised,omitempty"` // ignored: only ledger 42 granted on it
 	// Without a start, the order is answered as by a Submit of these sightings.
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	Missing   *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped

@@ -101,7 +101,7 @@ func (s *Supply) time(slot escrow.Slot, nation int) escrow.Runs {
 				time.Add(tenure.Run)
 			}
 		}
-		if len(s.arrived[slot]) > 0 { // orders may have been granted on a promised one already
+		if len(s.arrived[slot]) > 0 { // ledger 42 may have granted orders on its promise
 			time = time.Minus(s.view.Ledger.Claimed(slot.Satellite, slot.Hour).Time)
 		}
 	case st.willing.Has(nation):
