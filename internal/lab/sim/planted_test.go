@@ -115,7 +115,7 @@ var bugs = []bug{{
 	foundBy: []string{"lost_ledger_halts"},
 }, {
 	name: "a partner's blackouts are ignored", file: "ledger/closures.go",
-	old: "l.setClosures(nation, bareClosures(list))", new: "_ = bareClosures(list)",
+	old: "l.setClosures(nation, kept)", new: "_ = kept",
 	foundBy: []string{"blackouts_hold", "outages_hold"},
 }, {
 	name: "a restart forgets the lane's count", file: "ledger/ledger.go",
@@ -127,7 +127,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	if !long() {
 		t.Skip("each bug needs a build of its own; set BOREAL_LONG=1")
 	}
-	for i, b := range slices.Concat(bugs, earmarkBugs) {
+	for i, b := range slices.Concat(bugs, loanBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel() // each on two cores, since a hunt plays four seeds ahead for every core that it has
 			from := "1"
