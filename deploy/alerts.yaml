@@ -55,7 +55,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Most of the nation's stations lack its newest records, so it confirms no order.
-          runbook: docs/runbook.md#too-few-stations
+          runbook: docs/recovery.md#too-few-stations
 
       - alert: BorealRevoked
         expr: max by (job) (boreal_revoked_satellites) > 0

@@ -38,6 +38,8 @@ func TestTwoNationsOfFourComeBackTogetherWithTheirRosters(t *testing.T) {
 	}
 	for _, nation := range lost {
 		tr.awaitLife(nation, 2)
+	}
+	for _, nation := range lost { // only now, since a nation assents to nothing while one of its two stations is down
 		_, err := tr.desks[nation].AddStation(tr.ctx(), client.NewStation{
 			Name: "Later-" + tr.accord.Charter.Nations[nation].Name, Antennas: 1,
 			Key: tr.addKey(filepath.Base(tr.dataDir(nation, 0))), Address: portstest.Addresses(t, 1)[0],

@@ -18,17 +18,10 @@ import (
 func TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal(t *testing.T) {
 	long(t)
 	t.Parallel()
-	for name, c := range map[string]struct {
-		leave            func(trial, launch.Target) func()
-		nation, stations int
-	}{
-		"paused": {trial.pause, 0, 2},
-		"killed": {trial.kill, 1, 1}, // it has no station of its own, since a start would wait for that
-	} {
-		leave, nation, partner := c.leave, c.nation, 1-c.nation
+	const partner, nation = 0, 1 // which has no station of its own, since every answer would wait for that
+	for name, leave := range map[string]func(trial, launch.Target) func(){"paused": trial.pause, "killed": trial.kill} {
 		t.Run(name, func(t *testing.T) {
-			tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1, Stations: c.stations, Satellites: 24}, Links: links.Conditions{RTT: 200 * time.Millisecond}})
-			// The range is short, since the nation's own station would still count for contacts that are hours off.
+			tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 2, Replicas: 1, Stations: 1, Satellites: 24}, Links: links.Conditions{RTT: 200 * time.Millisecond}})
 			var pass client.Pass
 			tr.await(func(ctx context.Context) error {
 				passes, err := tr.desks[nation].Passes(ctx, client.PassFilter{From: tr.now().Add(30 * time.Minute), To: tr.now().Add(time.Hour)})
@@ -36,9 +29,6 @@ func TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal(t *testing.T) 
 			})
 			request := func(id string, i int) client.Request {
 				return client.Request{ID: fmt.Sprint(id, i), Satellite: &pass.Satellite, NotAfter: pass.End.Add(30 * time.Minute), DurationS: 1, Acknowledge: client.InTurn}
-			}
-			if c.stations > 1 {
-				tr.kill(launch.Station(nation))
 			}
 			restart, tries := tr.kill(launch.Station(partner)), 0
 			tr.await(func(context.Context) error {

@@ -95,11 +95,18 @@ func TestAPartnerThatIsPausedOrSlowCausesNoFinalRefusal(t *testing.T) {
 
 func TestAStationThatIsDownForSecondsCausesNoFinalRefusal(t *testing.T) {
 	long(t)
-	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 1, Replicas: 1, Stations: 1, Satellites: 12}})
-	var pass client.Pass
+	tr := start(t, launch.Config{Speed: 1, Size: charter.Size{Nations: 1, Replicas: 1, Stations: 3, Satellites: 12}})
+	var pass client.Pass // at station 0, of a satellite that no other station could reach in time
 	tr.await(func(ctx context.Context) error {
-		page, err := tr.desks[0].Passes(ctx, client.PassFilter{From: tr.now().Add(30 * time.Minute), To: tr.now().Add(80 * time.Minute)})
-		return unless(slices.ContainsFunc(page.Items, func(p client.Pass) bool { pass = p; return p.Reachable }), err, "there is no pass")
+		page, err := tr.desks[0].Passes(ctx, client.PassFilter{From: tr.now(), To: tr.now().Add(2 * time.Hour)})
+		rival := func(p client.Pass) bool {
+			return p.Satellite == pass.Satellite && p.Station != 0 && p.Start.Before(pass.End.Add(20*time.Minute))
+		}
+		return unless(slices.ContainsFunc(page.Items, func(p client.Pass) bool {
+			pass = p
+			ahead := p.Start.Sub(tr.now())
+			return p.Station == 0 && p.Reachable && ahead > 30*time.Minute && ahead < 80*time.Minute && !slices.ContainsFunc(page.Items, rival)
+		}), err, "there is no pass")
 	})
 	after := func(id string, from time.Time) client.Request {
 		return client.Request{ID: id, Satellite: &pass.Satellite, NotBefore: from, NotAfter: from.Add(20 * time.Minute), DurationS: 4, Acknowledge: client.InTurn}
