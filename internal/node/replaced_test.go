@@ -86,6 +86,7 @@ func TestNothingIsSignedOntoARosterThatRivalsAConfirmedOne(t *testing.T) {
 		}) {
 			a.Error("the administrator is not told what the roster lacks")
 		}
+		a.must(own.ChangeRoster(a.Context(), rostertest.Removal(own.ownStations()[1]), "")) // Vardo never ran, and so can't take over the copy
 		a.must(own.ChangeRoster(a.Context(), rostertest.Removal(0), ""))
 		a.must(own.ChangeRoster(a.Context(), grant, ""))
 		if time.Sleep(10 * time.Second); partner.endpoint.Rosters().Digest() != own.Rosters().Digest() {

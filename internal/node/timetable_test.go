@@ -57,7 +57,7 @@ func backedUp(t *testing.T) (c *charter.Charter, lost, restored string, run func
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.Nations[0].Replicas[0].Address, c.Stations[0].Address, c.Stations[0].Antennas = "127.0.0.1:1", "127.0.0.1:1", 1
+	c.Nations[0].Replicas[0].Address, c.Stations[0].Antennas = "127.0.0.1:1", 1
 	if err := keys.SignAll(c); err != nil {
 		t.Fatal(err)
 	}
