@@ -1,6 +1,6 @@
 package client
 
-// Missing names those whose silence may be all that keeps an order from a window.
+// Missing names those whose silence may be all that keeps an order from a window, or a granted one from its best angle.
 type Missing struct {
 	Stations    []int `json:"stations,omitempty" doc:"Stations that don't answer, and have a contact in time"`
 	Partners    []int `json:"partners,omitempty" doc:"Nations that don't answer, and may hold quota that would do"`

@@ -43,7 +43,7 @@ func TestASearchSaysThatASightingCannotBeHadOnlyIfAnOrderWouldBeRefused(t *testi
 				view.Partners = slices.Repeat([]health.Partner{{State: health.Down}}, 3)
 			}
 			start := n.charter.Start.Unix() + 5*escrow.HourS
-			if offer, sure := weigh(view, request, orbit.Opportunity{Start: start, End: start + 600}); sure == c.waits || sure && offer != c.want {
+			if offer, sure := weigh(view, request, orbit.Opportunity{Start: start, End: start + 600}, nil); sure == c.waits || sure && offer != c.want {
 				t.Errorf("it says %+v, and is sure: %t", offer, sure)
 			}
 		})

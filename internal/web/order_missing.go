@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // viewMissing is nil if no station or nation is named.
@@ -36,6 +37,17 @@ func adviseRetry(o *ledger.Order) string {
 		advice += " " + wouldFit(o, start)
 	}
 	return advice
+}
+
+// adviseOnAngle says why a granted order for the best angle may not have that, if so.
+func adviseOnAngle(o *ledger.Order) string {
+	switch {
+	case len(o.PassedOver) > 0:
+		return "There may be a steeper window, on the quota of a partner that could not be asked."
+	case o.Request.Image.GetBestAngle() && o.Start != 0 && slices.ContainsFunc(o.History, func(e *ledger.Event) bool { return e.State == msg.State_QUEUED }):
+		return "It was queued, and got the first window that came free, which may not be the steepest."
+	}
+	return ""
 }
 
 // nameMissing adds the names of those who are missing to an order's advice, wherever that is shown.

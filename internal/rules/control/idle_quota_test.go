@@ -58,13 +58,14 @@ func TestOrdersThatFitTheOwnShareKeepNoLoanBeforeTheirDeadline(t *testing.T) {
 }
 
 func TestAnOrderForTheBestAngleNamesALenderThatItPassedOver(t *testing.T) {
-	if knownbug.Open(t, 516, `got a worse angle, and names no lender`) {
-		return
-	}
 	a, r := steepestAtALender(t)
 	a.cutOff(1)
 	a.run(5 * time.Second)
-	if d := a.order(0, r); d.granted() && d.Order.Start != a.sightings[0].Start && !slices.Contains(d.Order.Missing.GetPartners(), 1) {
+	if d := a.order(0, r); !d.granted() || !slices.Equal(d.Order.PassedOver, []int32{1}) {
 		t.Errorf("the order got a worse angle, and names no lender: %v", d.Order)
+	}
+	a, r = steepestAtALender(t)
+	if d := a.order(0, r); !d.granted() || d.Order.PassedOver != nil {
+		t.Errorf("with every lender in reach, the order is %v", d.Order)
 	}
 }

@@ -78,6 +78,7 @@ type search struct {
 	picked   []*ledger.Sighting
 	passed   []*ledger.Sighting // they come before those, and need a loan
 	doubtful []*ledger.Sighting // they hang on a station, a timetable or a key
+	unasked  lending.Nations    // that might have lent for a steeper one than those picked
 }
 
 func (ss *searches) add(now time.Duration, w *waiter) {
@@ -153,7 +154,7 @@ func (ss *searches) begin(p *pass) {
 func (ss *searches) finish(p *pass, s *search) *waiter {
 	w := s.waiter
 	w.sightings, w.prospect, w.surveyed = append(s.passed, s.picked...), max(s.best, hopeless), false
-	w.ranked = nil
+	w.ranked, w.unaskedInSearch = nil, s.unasked
 	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {
 		w.sightings = append(w.sightings, s.doubtful...)
 	}
@@ -213,6 +214,9 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
 		prospect = p.loanProspect(s.waiter, hoped, placed, s.best < silentLender)
 	}
+	if s.request.Image.GetBestAngle() && placed.Short() && max(prospect, s.best) < lendable {
+		s.unasked = s.unasked.Plus(p.unasked(hoped, s.waiter, placed.Shortfalls(s.request)))
+	}
 	if max(prospect, s.best) == hopeless && len(s.doubtful) < ledger.FewSightings && p.Ledger.MissingFor(s.request, one) != nil {
 		s.doubtful = append(s.doubtful, sighting)
 	}
@@ -246,16 +250,34 @@ func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Plac
 	return hopeless
 }
 
-// Lendable forecasts whether partners that are not Down could make up what a placement lacks. They have the last word.
-// The reason is what a refusal would name.
-func (v View) Lendable(r *ledger.Request, placed ledger.Placement) (lendable bool, lack msg.Reason) {
+// Lendable forecasts whether partners that are not Down could make up what a placement lacks, above those of their floors
+// that are given. They have the last word. The reason is what a refusal would name.
+func (v View) Lendable(r *ledger.Request, placed ledger.Placement, floors lending.Floors) (lendable bool, lack msg.Reason) {
 	p := newBroker(len(v.Partners), 0).newPass(&step{View: v, rules: v.lending(nil)}, nil)
-	w, chances := &waiter{request: r}, placed.Shortfalls(r)
-	if _, lendable = p.find(p.quoted, w, chances, expected); lendable || !placed.Short() {
+	w, chances, quotes := &waiter{request: r}, placed.Shortfalls(r), lending.Quotes{}
+	// A floor is a count of the whole fleet, so only those of the lenders that a window needs are worked out.
+	covers := func(t tier) bool {
+		for {
+			market, wants, known := p.supply.Market(quotes), lending.Wants{}, len(quotes)
+			booking, ok := p.find(market, w, chances, t)
+			if !ok {
+				return false
+			}
+			market.Take(booking, p.lenders(w, t), wants)
+			for from := range wants {
+				if _, asked := quotes[from]; asked {
+					continue
+				} else if quote := p.rules.Foretell(floors, from); quote != nil {
+					quotes[from] = quote
+				}
+			}
+			if len(quotes) == known {
+				return true
+			}
+		}
+	}
+	if lendable = covers(expected); lendable || !placed.Short() || covers(anybody) {
 		return lendable, placed.Reason
 	}
-	if _, possible := p.find(p.quoted, w, chances, anybody); possible {
-		return false, placed.Reason
-	}
-	return false, p.quoted.Lack(chances)
+	return false, p.supply.Market(quotes).Lack(chances)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/orbit"
 )
@@ -64,7 +65,7 @@ func (p *pass) steepen(w *waiter) (chosen bool) {
 	if w.ranked == nil {
 		w.ranked = w.sightings
 	}
-	w.sightings = w.ranked
+	w.sightings, w.unaskedInRanked = w.ranked, lending.Nations{}
 	inDoubt := w.turn != 0 && p.lenders(w, expected) != p.lenders(w, askable)
 	for i, sighting := range w.ranked {
 		satellite, one := int(sighting.Satellite), w.ranked[i:i+1:i+1]
@@ -81,6 +82,25 @@ func (p *pass) steepen(w *waiter) (chosen bool) {
 				return false
 			}
 		}
+		w.unaskedInRanked = w.unaskedInRanked.Plus(p.unasked(p.quoted, w, chances))
 	}
 	return true
+}
+
+// unasked returns the lenders that can't be asked now, and with which one of an order's chances could be covered.
+func (p *pass) unasked(m *lending.Market, w *waiter, chances []ledger.Demand) lending.Nations {
+	if b, ok := p.find(m, w, chances, anybody); ok {
+		return m.Witnessed().Others(b, p.lenders(w, askable))
+	}
+	return lending.Nations{}
+}
+
+// passedOver lists the lenders without which an order for the best angle has had to do.
+func (w *waiter) passedOver(nations int) (lenders []int32) {
+	for nation := range nations {
+		if w.unaskedInSearch.Has(nation) || w.unaskedInRanked.Has(nation) {
+			lenders = append(lenders, int32(nation))
+		}
+	}
+	return lenders
 }

@@ -216,9 +216,10 @@ type Decide struct {
 	Turn  uint64                 `protobuf:"varint,1,opt,name=turn,proto3" json:"turn,omitempty"`
 	// A grant: the start of a window, and the satellite and range that it was found in. If the nation
 	// could not grant just that window, the order goes on waiting.
-	Start    int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Within   *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
-	Promised *Promised `protobuf:"bytes,520,opt,name=promised,proto3" json:"promised,omitempty"` // ignored: only ledger 42 granted on it
+	Start      int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Within     *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
+	Promised   *Promised `protobuf:"bytes,520,opt,name=promised,proto3" json:"promised,omitempty"`                                // ignored: only ledger 42 granted on it
+	PassedOver []int32   `protobuf:"varint,1380,rep,packed,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"` // as in Order
 	// Without a start, the order is answered as by a Submit of these sightings.
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	Missing   *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped
@@ -284,6 +285,13 @@ func (x *Decide) GetWithin() *Sighting {
 func (x *Decide) GetPromised() *Promised {
 	if x != nil {
 		return x.Promised
+	}
+	return nil
+}
+
+func (x *Decide) GetPassedOver() []int32 {
+	if x != nil {
+		return x.PassedOver
 	}
 	return nil
 }
@@ -451,12 +459,15 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05short\x18\x06 \x01(\bR\x05short\x12$\n" +
-	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\xfb\x02\n" +
+	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\x9d\x03\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
 	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x124\n" +
-	"\bpromised\x18\x88\x04 \x01(\v2\x17.boreal.ledger.PromisedR\bpromised\x125\n" +
+	"\bpromised\x18\x88\x04 \x01(\v2\x17.boreal.ledger.PromisedR\bpromised\x12 \n" +
+	"\vpassed_over\x18\xe4\n" +
+	" \x03(\x05R\n" +
+	"passedOver\x125\n" +
 	"\tsightings\x18\x04 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x120\n" +
 	"\amissing\x18\x05 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\x1c\n" +
 	"\tretryable\x18\x06 \x01(\bR\tretryable\x124\n" +

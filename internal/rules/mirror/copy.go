@@ -79,7 +79,7 @@ func (m *Mirror) eraser(of nation) func(store.Store) {
 // rewrite saves a change after which nothing cached can be trusted, and so empties the caches.
 func (m *Mirror) rewrite(sh *shelf, change func(store.Store)) {
 	m.save(change)
-	sh.pages = pageCache{}
+	sh.pages, sh.laneEnds = pageCache{}, nil
 	sum := sh.nation.summary(m.saved)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()

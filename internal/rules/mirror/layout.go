@@ -31,7 +31,8 @@ const (
 )
 
 type summary struct {
-	// Claims that start earlier are not kept. Nor are those with a lower serial, unless they are stragglers.
+	// Claims that start earlier are not taken in. Nor are those with a lower serial, unless they are stragglers.
+	// Earlier ones are kept only if they had ended before a checkpoint.
 	floorHour   int64
 	floorSerial uint64
 	counts      Counts

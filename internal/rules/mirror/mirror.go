@@ -8,7 +8,7 @@
 //
 // A chunk of a log comes in through Accept. news.go works out what it changes, and
 // bundle.go, states.go and layout.go save that. page.go answers queries, retain.go
-// forgets old claims, and copy.go takes over another replica's mirror.
+// forgets old claims, checkpoint.go bridges a gap in a log, and copy.go takes over another replica's mirror.
 //
 // The package has no clock, socket or goroutine. A Mirror is safe for
 // concurrent use. If its store panics, it holds no lock, but must be thrown away.
@@ -45,9 +45,10 @@ type Mirror struct {
 
 // A shelf is what is in memory of one nation's claims.
 type shelf struct {
-	nation  nation
-	writing sync.Mutex // held from reading the saved state until it is replaced
-	pages   pageCache  // guarded by writing
+	nation   nation
+	writing  sync.Mutex    // held from reading the saved state until it is replaced
+	pages    pageCache     // guarded by writing
+	laneEnds map[int]int64 // by satellite, or nil. A cache, guarded by writing
 
 	mu      sync.Mutex // never held while saving, since orders wait for it
 	summary summary
@@ -105,11 +106,15 @@ func (m *Mirror) Accept(nation int, chunk *msg.Chunk, voice ...ed25519.PublicKey
 		return e, nil, err
 	}
 	if e.Skips {
-		m.restart(sh, e)
+		m.restart(sh, e, voice)
 		return e, nil, nil
 	}
-
 	news := m.digest(sh, e.Fresh)
+	m.saveNews(sh, e, news)
+	return e, news.refused, nil
+}
+
+func (m *Mirror) saveNews(sh *shelf, e *chain.Extension, news *news) {
 	sh.count(news)
 	var uncached []int64
 	m.save(func(s store.Store) {
@@ -137,7 +142,6 @@ func (m *Mirror) Accept(nation int, chunk *msg.Chunk, voice ...ed25519.PublicKey
 	if m.crowded(sh) {
 		clear(sh.hours)
 	}
-	return e, news.refused, nil
 }
 
 // count adds the news to the summary.
@@ -181,17 +185,6 @@ func (h *hour) apply(change *change) {
 		}
 		h.taken[e.satellite] = taken
 	}
-}
-
-// restart begins again at a checkpoint. An order that was granted before it may
-// start up to a horizon later, so only the hours after that can be known whole.
-func (m *Mirror) restart(sh *shelf, e *chain.Extension) {
-	fresh := summary{floorHour: (min(e.Head.TrimmedAt, lastSecond)+m.charter.HorizonS)/hourS + 1}
-	m.rewrite(sh, func(s store.Store) {
-		s.DeleteRange(sh.nation.prefix(), store.PrefixEnd(sh.nation.prefix()))
-		sh.nation.setSummary(s, fresh)
-		e.Save(s)
-	})
 }
 
 // hour returns an hour's sums, from the cache or else the store. The caller holds sh.mu.

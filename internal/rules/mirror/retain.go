@@ -46,7 +46,8 @@ func (m *Mirror) WholeFrom(nation int) int64 {
 // a crash cuts short is found again.
 func (m *Mirror) forget(sh *shelf, beforeHour int64) {
 	const step = 10_000
-	if beforeHour < max(sh.summary.floorHour, 1) {
+	// A checkpoint puts the floor ahead of the retention. Within a horizon of it, forgetting by serial could reach hours that count as whole.
+	if floorHour := sh.summary.floorHour; beforeHour < 1 || beforeHour < floorHour && beforeHour*hourS+m.charter.HorizonS > floorHour*hourS {
 		return
 	}
 	states := stateScan{nation: sh.nation, saved: m.saved}
@@ -81,11 +82,14 @@ func (m *Mirror) drop(sh *shelf, old []*msg.Claim, floorHour int64, firstKept ui
 		sh.summary.counts[claim.State]--
 		gone.end, satellites[claim.Satellite] = claim.Order+1, true
 	}
-	sh.summary.floorHour, sh.summary.floorSerial = floorHour, max(sh.summary.floorSerial, gone.end)
-	sh.summary.firstSerial = min(firstKept, sh.summary.floorSerial)
+	floor := summary{floorHour: floorHour, floorSerial: max(sh.summary.floorSerial, gone.end)}
+	if floorHour >= sh.summary.floorHour {
+		sh.summary.floorHour, sh.summary.floorSerial = floor.floorHour, floor.floorSerial
+	}
+	sh.summary.firstSerial = min(firstKept, floor.floorSerial)
 	sh.mu.Unlock()
 	stays := func(g glance) bool {
-		return g.serial >= sh.summary.floorSerial || sh.summary.keeps(g.serial, g.start, m.charter.HorizonS)
+		return g.serial >= floor.floorSerial || floor.keeps(g.serial, g.start, m.charter.HorizonS)
 	}
 	m.save(func(s store.Store) {
 		for _, claim := range old {
