@@ -12,6 +12,7 @@ type Roster struct {
 	Version  int      `json:"version" doc:"0 while all are as the charter lists them"`
 	Replicas []Listed `json:"replicas"`
 	Stations []Listed `json:"stations"`
+	Removed  []Listed `json:"removed,omitempty" doc:"The numbers and names of its former stations"`
 	Changes  []string `json:"changes,omitempty" doc:"What each version changed, from version 1 on"`
 }
 

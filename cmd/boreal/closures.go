@@ -35,6 +35,9 @@ func (d *desk) findSubject(ctx context.Context, f subjectFlags) (int, error) {
 		return number, nil
 	}
 	if f.station != "" {
+		if number, err := d.ownStation(ctx, f.station); err == nil { // a partner's may have the same name
+			return number, nil
+		}
 		stations, err := d.Stations(ctx)
 		return findNamed("station", f.station, stations, err, func(s client.Station) (string, int) { return s.Name, s.Station })
 	}

@@ -97,7 +97,7 @@ func (d *desk) ownStation(ctx context.Context, name string) (int, error) {
 	if number, notOne := strconv.Atoi(name); notOne == nil || err != nil {
 		return number, err
 	}
-	for _, station := range own.Stations {
+	for _, station := range slices.Concat(own.Stations, own.Removed) {
 		if isNamed(name, station.Name, station.Number) {
 			return station.Number, nil
 		}

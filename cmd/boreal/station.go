@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -34,10 +35,10 @@ with an empty disk is told everything again.`,
 			if err != nil {
 				return err
 			}
-			if config.Station, err = rosters.Charter().FindStation(name); err != nil {
+			if config.Key, err = charter.LoadKey(keyPath); err != nil {
 				return err
 			}
-			if config.Key, err = charter.LoadKey(keyPath); err != nil {
+			if config.Station, err = stationWithKey(rosters.Charter(), name, config.Key); err != nil {
 				return err
 			}
 			shrinkHeap()
@@ -63,4 +64,14 @@ with an empty disk is told everything again.`,
 	flags.StringVar(&address, "listen", "", "the `host:port` to listen on (default the charter's)")
 	needFlags(cmd, "charter", "station", "key", "data")
 	return cmd
+}
+
+// stationWithKey is FindStation, but tells namesakes of different nations apart by a key.
+func stationWithKey(c *charter.Charter, name string, key ed25519.PrivateKey) (int, error) {
+	for number, s := range c.StationsInService() {
+		if isNamed(name, s.Name, number) && s.Key.Equal(key.Public()) {
+			return number, nil
+		}
+	}
+	return c.FindStation(name)
 }

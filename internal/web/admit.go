@@ -183,6 +183,7 @@ func bootstrapToken(secret string) *ledger.Token {
 // write, and for a read after the barrier, or by checkInTouch.
 func (s *server) authenticate(r *http.Request) (caller, *problem) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	secret = strings.TrimPrefix(secret, "\uFEFF") // it was read from a file with a byte-order mark
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
 		return caller{}, unauthorized.say(`send a token of this nation's, as "Authorization: Bearer TOKEN"`)
 	}

@@ -86,6 +86,9 @@ func (d closureDoor[T]) list(wanted func(subject int) bool) (page client.Page[T]
 
 func (d closureDoor[T]) close(ctx context.Context, subject int32, c client.Closing) (client.Page[T], error) {
 	closing := &ledger.Close{Kind: d.kind, Subject: subject, Start: stated(c.Start), End: stated(c.End), Reason: c.Reason}
+	if max(closing.Start, closing.End) > pilot.Forever {
+		return client.Page[T]{}, invalid.about("end", "give times before the year %d, or no end to close it until it is opened", moment(pilot.Forever).Year())
+	}
 	return d.change(ctx, subject, &ledger.Command{Does: &ledger.Command_Close{Close: closing}})
 }
 

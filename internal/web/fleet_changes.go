@@ -119,6 +119,9 @@ func (s *server) proposeFleetChange(ctx context.Context, in *struct{ Body client
 	}
 	change := &msg.FleetChange{Number: f.Next(), Retire: retire, Reason: p.Reason}
 	if !p.RetireAt.IsZero() {
+		if p.RetireAt.Unix() < now-24*escrow.HourS { // stations fetch its last receipts for only a week from then
+			return none, invalid.about("retire_at", "it is over a day ago; give the present time, or a later one")
+		}
 		change.RetireAt = p.RetireAt.Unix()
 	} else if len(retire) > 0 {
 		change.RetireAt = escrow.Hour((now + s.charter.HorizonS) / escrow.HourS).End
@@ -155,6 +158,9 @@ func newSatellite(c *charter.Charter, d client.NewSatellite, proposer int) (s ch
 		s.Equip(sensor)
 	}
 	s.Pilot, s.Address, s.Key, s.SealKey = cmp.Or(d.Pilot, &proposer), d.Address, d.Key, d.SealKey
+	if _, err := msg.SealTargets(d.SealKey, new(msg.Segment), &msg.Targets{Targets: []*msg.Target{{}}}); err != nil {
+		return s, invalid.about("seal_key", "nothing can be encrypted to it; give the one that `boreal keys show` prints")
+	}
 	amounts := map[string]*int64{}
 	for _, amount := range s.Amounts() {
 		amounts[amount.Name] = amount.Value

@@ -75,6 +75,11 @@ func viewRoster(rosters *roster.Set, nation int) client.Roster {
 			view.Stations = append(view.Stations, client.Listed{Number: i, Name: station.Name, Listing: client.Listing{Key: station.Key, Address: station.Address}})
 		}
 	}
+	for i, station := range rosters.Charter().Stations {
+		if station.Nation == nation && station.OutOfService && station.Name != "" {
+			view.Removed = append(view.Removed, client.Listed{Number: i, Name: station.Name})
+		}
+	}
 	for _, change := range rosters.Changes(nation) {
 		view.Changes = append(view.Changes, roster.Describe(change))
 	}

@@ -26,15 +26,12 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
 | [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
 | [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
-| [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
 | [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
-| [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
-| [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
 | [680](bug-680-a-restore-keeps-what-never-committed.md) | A restore from a deposed leader's folder kept writes that were never committed |
@@ -74,6 +71,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [509](bug-509-up-drains-with-an-old-secret.md) | After a restore, `up` stopped without draining |
 | [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [514](bug-514-a-flush-on-board-cost-windows.md) | A slow disk on board cost windows and receipts |
+| [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
 | [517](bug-517-direct-too-soon.md) | The status said `direct` just before an order was refused for that partner |
 | [518](bug-518-slow-commits-are-blamed.md) | `cutoff_too_close` with no fault, and a slow refusal |
 | [519](bug-519-old-stations-are-not-named.md) | A refusal didn't say that the stations were too old |
@@ -109,6 +107,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [570](bug-570-a-reserve-kept-seconds-away.md) | A lender with a reserve never got its seconds back |
 | [571](bug-571-a-reserve-counted-loans.md) | A reserve held back a loan, and let the nation's own share go |
 | [572](bug-572-a-floor-in-a-blackout.md) | A lender kept its floor on a closed satellite |
+| [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
 | [574](bug-574-a-stale-fleet-denies-an-order.md) | A replica that had missed an added satellite denied an accepted order |
 | [575](bug-575-a-watch-that-lags-says-alive.md) | A follower that lagged kept its watches open, and said that it was ready |
 | [576](bug-576-paging-and-a-retried-order.md) | A paged list missed an order that was tried again, or had it twice |
@@ -128,6 +127,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [631](bug-631-own-orders-count-as-room.md) | A busy lender keeps no floor |
 | [632](bug-632-a-short-cut-closes-a-lane.md) | A cut of three seconds closes a lane for up to an hour |
 | [633](bug-633-a-missed-reinstatement.md) | A missed reinstatement caused false final refusals |
+| [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
 | [635](bug-635-a-second-vote-is-dropped.md) | A vote that is cast again gets 200, and does nothing |
 | [636](bug-636-a-lapse-split-a-majority.md) | A vote that was cast again split a later majority |
 | [637](bug-637-a-short-cut-spoils-grants.md) | An outage that is announced in a short cut expires grants hours early |
@@ -162,6 +162,10 @@ These have neither a whole fix nor a test that is expected to fail.
 | [721](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | That fix also deleted the last orders of a folder that was found late |
 | [745](bug-745-an-answer-to-a-short-hail.md) | An order that ran on time ended `time_unsure`, after a slow commit on board |
 | [746](bug-746-a-contact-within-another.md) | A contact within another cost that one its earlier seconds of downlink |
+| [750](bug-750-stations-by-name.md) | A station's name failed for a namesake, and in a repeated removal |
+| [751](bug-751-a-seal-key-of-zeros.md) | `fleet add` took a seal key to which nothing can be encrypted |
+| [752](bug-752-far-dates.md) | A closure until the year 9999 got a misleading error, and a retirement could lie years back |
+| [753](bug-753-a-token-with-a-byte-order-mark.md) | A token from a file with a byte-order mark was only "not a token" |
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
 
 ## Not a bug

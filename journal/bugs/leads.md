@@ -3,9 +3,6 @@
 Models that tested ledger 43 and its fixes left these. None has been repeated, or has a test.
 
 ## Seen once
-- Two nations can add stations of one name, and `station --station NAME` then fails for the second. A repeated `remove-station NAME` exits 1.
-- `fleet add` takes a seal key of zeros, and orders on that satellite are granted and never sent. `fleet retire` takes a date in the past.
-- A token's file with a byte-order mark gives only "not a token". A blackout that ends in the year 9999 gets a misleading 422.
 - The alarm "No station" says that nothing is granted while orders still are. A console that is reloaded without a majority shows no page.
 - A revocation that was lifted still counts towards revoking on added satellites. Voters are told.
 - One damaged file of the Raft log blocks a restore from a folder whose state is sound.

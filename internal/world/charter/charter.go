@@ -193,10 +193,16 @@ func find(noun, name string, count int, nameOf func(int) string) (int, error) {
 	if i, err := strconv.Atoi(name); err == nil && i >= 0 && i < count {
 		return i, nil
 	}
+	var named []int
 	for i := range count {
 		if strings.EqualFold(nameOf(i), name) {
-			return i, nil
+			named = append(named, i)
 		}
+	}
+	if len(named) == 1 {
+		return named[0], nil
+	} else if len(named) > 1 && name != "" { // nations add stations without asking each other
+		return 0, fmt.Errorf("%ss %v are all called %q; give the number", noun, named, name)
 	}
 	return 0, fmt.Errorf("the charter has no %s %q; give a name from it, or a number below %d", noun, name, count)
 }
