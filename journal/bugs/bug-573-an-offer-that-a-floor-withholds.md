@@ -12,4 +12,6 @@ A model that tested quota found it on real processes. Each order for such an opp
 **Cost.** A search that meets a loan counts the fleet once for each lender and hour. The first also reads partners' open claims, to find their lanes' ends.
 It is still a forecast: it can't see which of a lender's stations are down, or what that keeps for its waiting orders.
 
-**Tests.** `TestAnOpportunityThatAFloorWithholdsIsNotOfferedAsALoan` and `TestAnOfferOfALoanForetellsTheOrdersAnswer`.
+Our first version panicked on a loan of seconds, which its tests never needed. The script for real processes showed that before it landed.
+
+**Tests.** `TestASearchOffersALoanOnlyWhileTheLenderIsAboveItsFloor`, `TestAnOpportunityThatAFloorWithholdsIsNotOfferedAsALoan` and `TestAnOfferOfALoanForetellsTheOrdersAnswer`.

@@ -3,6 +3,7 @@ package control_test
 // In these tests an order can't have some quota that nobody uses.
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -67,5 +68,40 @@ func TestAnOrderForTheBestAngleNamesALenderThatItPassedOver(t *testing.T) {
 	a, r = steepestAtALender(t)
 	if d := a.order(0, r); !d.granted() || d.Order.PassedOver != nil {
 		t.Errorf("with every lender in reach, the order is %v", d.Order)
+	}
+}
+
+// Orders race for scattered seconds before nation 4 is revoked, and after. They use too little to meet a floor.
+func TestNoRaceAroundARevocationEndsInAFalseRefusal(t *testing.T) {
+	const nations, revoked = 5, 4
+	for seed := range uint64(5) {
+		a, random := newAccordOf(t, nations), rand.New(rand.NewPCG(seed, 0))
+		race := func() (refused []escrow.Run) {
+			var desks []*desk
+			for range 40 {
+				desks = append(desks, a.send(random.IntN(revoked), false, a.requestAt(escrow.Hour(a.Slot.Hour).Start+10+random.Int64N(900), 4, 4))...)
+				a.run(time.Duration(random.IntN(20)) * time.Millisecond)
+			}
+			a.await(desks...)
+			for _, d := range desks {
+				if r := d.Order.Request; !d.granted() && !d.Order.Retryable() {
+					refused = append(refused, a.Nations[0].Ledger.ClaimOf(0, escrow.Run{Start: r.NotBefore, End: r.NotAfter}))
+				}
+			}
+			a.run(time.Second)
+			return slices.DeleteFunc(refused, func(claim escrow.Run) bool {
+				return slices.ContainsFunc(a.leaders, func(n *leader) bool { return len(n.ledger.Claimed(0, a.Slot.Hour).Time.Within(claim)) > 0 })
+			})
+		}
+		before := race()
+		a.tellRuling(&msg.Motion{Nation: revoked, Mandate: 1}, 0, 1, 2, 3, 4)
+		during := race()
+		if len(during) == 0 {
+			t.Errorf("seed %d: no order met the frozen seconds", seed)
+		}
+		during = slices.DeleteFunc(during, func(claim escrow.Run) bool { return len(a.holding(revoked).Time.Within(claim)) > 0 })
+		if len(before)+len(during) > 0 {
+			t.Errorf("seed %d: seconds that were neither claimed nor frozen were refused for good: %v before the revocation, and %v during it", seed, before, during)
+		}
 	}
 }

@@ -20,7 +20,10 @@ func (a *accord) voteUnheard(voter int, motion *msg.Motion) *msg.Signed {
 
 // tellRuling gives some nations the certificate of a motion for which nations 1 and 2 have voted.
 func (a *accord) tellRuling(motion *msg.Motion, nations ...int) {
-	certificate := &msg.Certificate{Votes: []*msg.Signed{a.voteUnheard(1, motion), a.voteUnheard(2, motion)}}
+	certificate := new(msg.Certificate)
+	for voter := range a.Charter.Majority() {
+		certificate.Votes = append(certificate.Votes, a.voteUnheard(1+voter, motion))
+	}
 	for _, i := range nations {
 		a.Apply(i, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})
 	}

@@ -56,7 +56,7 @@ func TestAnOfferOfALoanForetellsTheOrdersAnswer(t *testing.T) {
 		a, random := newAccordOf(t, 2), rand.New(rand.NewPCG(seed, 0))
 		for range 30 {
 			satellite := random.IntN(len(a.Charter.Satellites))
-			r := a.Request(1+random.Int64N(20), random.Int64N(a.Charter.Share(satellite, 0).EnergyJ))
+			r := a.Request(1+random.Int64N(400), random.Int64N(a.Charter.Share(satellite, 0).EnergyJ))
 			if r.Satellite = int32(satellite); random.IntN(3) == 0 {
 				a.order(1, r)
 			} else if short, offered := a.Nations[0].Ledger.Place(r, nil).Short(), a.offersLoan(r); a.order(0, r).granted() != (offered || !short) {
