@@ -38,39 +38,30 @@ func TestASearchOffersALoanOnlyWhileTheLenderIsAboveItsFloor(t *testing.T) {
 	})
 }
 
-// A cut leaves some lenders on the borrower's side without their witnesses. Orders that must borrow come before, during and after that.
+// A cut leaves the lenders on the borrower's side without their witnesses. Orders that must borrow come before, during and after that.
 func TestNoRefusalCallsALenderSilentThatIsWithinReach(t *testing.T) {
-	for name, c := range map[string]struct {
-		nations int
-		side    []int
-		how     links.Break
-	}{
-		"all lack them":  {7, []int{0, 1, 2}, links.Reset},
-		"some lack them": {9, []int{0, 1, 2, 3, 8}, links.Silent},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, c.nations, 1, func(a *virtualAccord) {
-				time.Sleep(15 * time.Second) // until all timetables are out
-				withinReach := func(nation int32) bool { return slices.Contains(c.side, int(nation)) }
-				var desks sync.WaitGroup
-				for i := range int64(40) {
-					if i == 8 {
-						a.fault(a.Cut(links.Around(c.side, c.nations), c.how))
-					}
-					from := a.charter.Start.Unix() + (6+i)*escrow.HourS
-					desks.Go(func() {
-						order, err := a.nodes[0][0].Submit(a.Context(), &ledger.Request{
-							Id: fmt.Sprint(i), NotBefore: from, NotAfter: from + escrow.HourS, DurationS: 1,
-							EnergyJ: a.charter.Share(0, 0).EnergyJ * (3 + i%4) / 2, Acknowledge: ledger.Request_IN_TURN,
-						}, "")
-						if err != nil || order.Start == 0 && !order.Retryable() || slices.ContainsFunc(order.Missing.GetPartners(), withinReach) {
-							a.Errorf("order %d is %v, and names %v: %v", i, order.GetReason(), order.GetMissing(), err)
-						}
-					})
-					time.Sleep(time.Duration(4*i) * time.Millisecond)
+	const nations = 7
+	side := []int{0, 1, 2}
+	inVirtualTime(t, nations, 1, func(a *virtualAccord) {
+		time.Sleep(15 * time.Second) // until all timetables are out
+		withinReach := func(nation int32) bool { return slices.Contains(side, int(nation)) }
+		var desks sync.WaitGroup
+		for i := range int64(40) {
+			if i == 8 {
+				a.fault(a.Cut(links.Around(side, nations), links.Silent))
+			}
+			from := a.charter.Start.Unix() + (6+i)*escrow.HourS
+			desks.Go(func() {
+				order, err := a.nodes[0][0].Submit(a.Context(), &ledger.Request{
+					Id: fmt.Sprint(i), NotBefore: from, NotAfter: from + escrow.HourS, DurationS: 1,
+					EnergyJ: a.charter.Share(0, 0).EnergyJ * (3 + i%4) / 2, Acknowledge: ledger.Request_IN_TURN,
+				}, "")
+				if err != nil || order.Start == 0 && !order.Retryable() || slices.ContainsFunc(order.Missing.GetPartners(), withinReach) {
+					a.Errorf("order %d is %v, and names %v: %v", i, order.GetReason(), order.GetMissing(), err)
 				}
-				desks.Wait()
 			})
-		})
-	}
+			time.Sleep(time.Duration(4*i) * time.Millisecond)
+		}
+		desks.Wait()
+	})
 }

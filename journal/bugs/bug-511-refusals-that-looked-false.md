@@ -8,3 +8,5 @@ Not reproduced. A model that [tested earmarks](../breaking-earmarks.md) saw two 
 **Nine while a nation was revoked.** A revoked nation lends nothing, so its idle seconds are rightly refused. We revoked each of two lenders in turn, and ordered every nation's seconds.
 Only the revoked one's were refused: `TestARevocationFreezesOnlyTheRevokedNationsSeconds` passes. It has three nations, and no races.
 If any of the nine came just after the reinstatement, it may have been [bug 633](bug-633-a-missed-reinstatement.md), which is fixed.
+
+`TestNoRaceAroundARevocationEndsInAFalseRefusal` adds races among five nations, before and during a revocation. Every final refusal there is for seconds that are claimed or frozen.

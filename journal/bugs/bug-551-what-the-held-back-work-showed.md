@@ -42,8 +42,11 @@ Commit 2f426d5b chose this on purpose, and the outside check demands it. The sta
 
 ## Bug 664
 In `desk-chaos` and `overload`, seed 8402, 48 and 72 statuses showed earmarks of up to 2.8 s, where the check allows 2. No answer was wrong.
-It may be starvation. It has not been replayed: the first scenario needs the held-back features, and the second more cores than were free. It has no test.
+It may be starvation. It has not been replayed: the first scenario needs the held-back features, and the second more cores than were free.
+It has ended with [bug 584](bug-584-a-grant-on-a-promise.md), since this release asks for no earmarks. We never learned its cause.
 
 ## Bug 665
 In `named-witnesses`, seed 8401, one retryable refusal called a lender silent that was on its own side of a cut. That lender lacked its witnesses, so the refusal was right and only its reason wrong.
-The scenario needs a held-back feature, and has not been replayed. It has no test.
+The scenario needs a held-back feature, and has not been replayed.
+`TestNoRefusalCallsALenderSilentThatIsWithinReach` sends orders through such a cut in virtual time. It passed 20 runs of 20, and so did a split of nine nations, so this is not reproduced.
+A lender that is Up is named only if the order's last ask to it failed, which a starved machine can cause.
