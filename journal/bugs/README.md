@@ -19,23 +19,14 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [370](bug-370-asks-behind-a-backlog.md) | A returning nation's asks go unanswered |
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
 | [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
-| [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
 | [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
-| [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
-| [518](bug-518-slow-commits-are-blamed.md) | `cutoff_too_close` with no fault, and a slow refusal |
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
-| [526](bug-526-missed-forced-elements.md) | A partner missed forced elements, and a replan spoils an order too soon |
-| [537](bug-537-documents-that-disagreed.md) | The documents contradicted each other, or the program |
 | [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
-| [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
-| [584](bug-584-a-grant-on-a-promise.md) | An order is granted on a loan that is only promised |
-| [627](bug-627-a-return-that-never-arrived.md) | A simulated return never reached its lender |
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
-| [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
@@ -76,13 +67,17 @@ These have neither a whole fix nor a test that is expected to fail.
 | [508](bug-508-the-mark-of-a-crash-is-erased-too-soon.md) | The mark of a store's crash was erased before the scrub |
 | [509](bug-509-up-drains-with-an-old-secret.md) | After a restore, `up` stopped without draining |
 | [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
+| [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [514](bug-514-a-flush-on-board-cost-windows.md) | A slow disk on board cost windows and receipts |
+| [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
 | [517](bug-517-direct-too-soon.md) | The status said `direct` just before an order was refused for that partner |
+| [518](bug-518-slow-commits-are-blamed.md) | `cutoff_too_close` with no fault, and a slow refusal |
 | [519](bug-519-old-stations-are-not-named.md) | A refusal didn't say that the stations were too old |
 | [522](bug-522-a-promised-loan-blocked-own-quota.md) | An order that awaited a loan blocked the nation's own quota |
 | [523](bug-523-a-bar-kept-loans.md) | A borrower whose policy barred a partner kept its loans |
 | [524](bug-524-a-batch-out-of-turn.md) | A copy of a waiting order let the rest of its batch overtake |
 | [525](bug-525-data-that-nobody-received.md) | Data counted as down too soon |
+| [526](bug-526-missed-forced-elements.md) | A partner missed forced elements, and a replan spoils an order too soon |
 | [530](bug-530-a-retry-after-the-fleet-grew.md) | After a costlier imager was added, a retry got `id_reused` |
 | [531](bug-531-a-link-drops-the-filter.md) | A STAPI link drops the filter's limits |
 | [532](bug-532-a-watch-of-data-never-ended.md) | `order watch --data` never ended once the data was `unknown` |
@@ -90,6 +85,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [534](bug-534-joined-orbit-files.md) | Joined files of orbits, an empty OMM, and a raw control character |
 | [535](bug-535-a-dropped-deadline-passed-for-a-retry.md) | A command that dropped `--not-after` passed for a retry |
 | [536](bug-536-a-slow-upload-of-orbits.md) | A file of orbits that took over 5 s to send was never loaded |
+| [537](bug-537-documents-that-disagreed.md) | The documents contradicted each other, or the program |
 | [538](bug-538-the-console-orders-twice.md) | The console orders an image twice |
 | [539](bug-539-untrue-screens.md) | The console states what it can't know |
 | [541](bug-541-carried-to-any-address.md) | A partner is carried to an address of its choice |
@@ -109,6 +105,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [570](bug-570-a-reserve-kept-seconds-away.md) | A lender with a reserve never got its seconds back |
 | [571](bug-571-a-reserve-counted-loans.md) | A reserve held back a loan, and let the nation's own share go |
 | [572](bug-572-a-floor-in-a-blackout.md) | A lender kept its floor on a closed satellite |
+| [573](bug-573-an-offer-that-a-floor-withholds.md) | An opportunity stays `borrow` though a floor withholds it |
 | [574](bug-574-a-stale-fleet-denies-an-order.md) | A replica that had missed an added satellite denied an accepted order |
 | [575](bug-575-a-watch-that-lags-says-alive.md) | A follower that lagged kept its watches open, and said that it was ready |
 | [576](bug-576-paging-and-a-retried-order.md) | A paged list missed an order that was tried again, or had it twice |
@@ -117,15 +114,18 @@ These have neither a whole fix nor a test that is expected to fail.
 | [579](bug-579-a-failed-recover-halted.md) | A `boreal recover` that failed had halted the nation |
 | [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
 | [582](bug-582-a-fleet-change-before-the-partners-are-heard.md) | A change of the fleet was refused just after the founding |
+| [584](bug-584-a-grant-on-a-promise.md) | An order was granted on a loan that was only promised |
 | [600](bug-600-a-lost-best-angle.md) | A moment's silence cost a desk its best angle |
 | [605](bug-605-a-watch-test-raced-the-leader.md) | A test of watches failed on a busy machine |
 | [606](bug-606-a-401-for-a-closing-that-took-effect.md) | A closing that took effect could be answered 401 |
 | [615](bug-615-a-late-revocation-hit-a-namesake.md) | A revocation that was read late overwrote a new token of the same name |
 | [625](bug-625-a-lag-that-vanishes.md) | A restart ends the alert for a stale partner |
 | [626](bug-626-the-race-detector-crashed.md) | The race detector crashed in CI, and two tests were out of date |
+| [627](bug-627-a-return-that-never-arrived.md) | A simulated return never reached its lender |
 | [631](bug-631-own-orders-count-as-room.md) | A busy lender keeps no floor |
 | [632](bug-632-a-short-cut-closes-a-lane.md) | A cut of three seconds closes a lane for up to an hour |
 | [633](bug-633-a-missed-reinstatement.md) | A missed reinstatement caused false final refusals |
+| [634](bug-634-a-long-cut-erases-the-mirror.md) | After a cut of over a week, nations erase the orders that they had of the other side |
 | [635](bug-635-a-second-vote-is-dropped.md) | A vote that is cast again gets 200, and does nothing |
 | [636](bug-636-a-lapse-split-a-majority.md) | A vote that was cast again split a later majority |
 | [637](bug-637-a-short-cut-spoils-grants.md) | An outage that is announced in a short cut expires grants hours early |
@@ -169,6 +169,12 @@ These have neither a whole fix nor a test that is expected to fail.
 | [788](bug-788-an-unchecked-ledger-ended-orders.md) | It said that an executed order never ran |
 | [789](bug-788-an-unchecked-ledger-ended-orders.md) | It confirmed a cancellation, and the order ran |
 | [786](bug-786-a-watch-missed-a-halt.md) | A watch stayed open across a halt |
+| [745](bug-745-an-answer-to-a-short-hail.md) | An order that ran on time ended `time_unsure`, after a slow commit on board |
+| [746](bug-746-a-contact-within-another.md) | A contact within another cost that one its earlier seconds of downlink |
+| [750](bug-750-stations-by-name.md) | A station's name failed for a namesake, and in a repeated removal |
+| [751](bug-751-a-seal-key-of-zeros.md) | `fleet add` took a seal key to which nothing can be encrypted |
+| [752](bug-752-far-dates.md) | A closure until the year 9999 got a misleading error, and a retirement could lie years back |
+| [753](bug-753-a-token-with-a-byte-order-mark.md) | A token from a file with a byte-order mark was only "not a token" |
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
 
 ## Not a bug
@@ -177,3 +183,4 @@ These have neither a whole fix nor a test that is expected to fail.
 |---|---|
 | [410](bug-551-what-the-held-back-work-showed.md#bug-410) | The copy lacked lane numbers that only unreleased work changes |
 | [660](bug-551-what-the-held-back-work-showed.md#bug-660) | A list of deeds drops `pending` before the giver has published the deed |
+| [747](bug-747-a-retirement-and-a-running-order.md) | A retirement doesn't stop a running order |

@@ -7,7 +7,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 )
 
-// hopes is a set of things that a search may assume to go well. A grant rests on none but hopeRestart.
+// hopes is a set of things that a search may assume to go well. A grant rests on none.
 type hopes uint8
 
 // They are in the order in which a refusal would rather not name them.
@@ -16,41 +16,17 @@ const (
 	hopeCommits                      // the log is as fast as usual
 	hopeDoubted                      // the stations that are not known to be lost answer
 	hopeStations                     // every station answers
+	hopeSatellite                    // the satellite reports that it is out of safe mode, and heeds only the announced blackouts
 	hopeWitnesses                    // witnesses and satellites that have yet to clear an hour do so
 	hopeKey                          // the leader gets the key of its mandate
-	hopeRestart                      // a station of the nation's own that is briefly silent is back for contacts that are hours off
 )
-
-const (
-	// briefSilenceS outlasts the restart of a station's machine.
-	briefSilenceS = 5 * 60
-	// restartLeadS leaves the nation's operators time to repair a station that doesn't come back by itself.
-	restartLeadS = 2 * escrow.HourS
-)
-
-// noteHeardStations follows a survey.
-func (l *Ledger) noteHeardStations() {
-	heard := &l.totals.StationsHeardAt
-	for i, station := range l.charter.StationsInService() {
-		if station.Nation == l.self && !l.unreachable[i] {
-			*heard = append(*heard, make([]int64, max(i+1-len(*heard), 0))...)
-			(*heard)[i] = l.Now()
-		}
-	}
-}
-
-// brieflySilent reports whether an unreachable station is the nation's own, and answered a few minutes ago.
-func (l *Ledger) brieflySilent(station int32) bool {
-	heard := l.totals.StationsHeardAt
-	return int(station) < len(heard) && heard[station] <= l.Now() && l.Now() < heard[station]+briefSilenceS
-}
 
 func (h hopes) has(hope hopes) bool { return h&hope != 0 }
 
-// hoping returns a view of the ledger that is good only for searches, with hopeRestart and some other hopes. It is a copy, since readers share the ledger.
+// hoping returns a view of the ledger that is good only for searches, with some hopes. It is a copy, since readers share the ledger.
 func (l *Ledger) hoping(h hopes) *Ledger {
 	view := *l
-	if view.hopes = h | hopeRestart; h.has(hopeCommits) {
+	if view.hopes = h; h.has(hopeCommits) {
 		view.delayS = 0
 	}
 	return &view
@@ -59,7 +35,7 @@ func (l *Ledger) hoping(h hopes) *Ledger {
 // hopesFor returns the hopes that could change a search for a window that starts within a run.
 func (l *Ledger) hopesFor(ln *lane, starts escrow.Run) (h hopes) {
 	m := l.missingFor(ln, l.toNextContact(ln, starts), ^hopes(0))
-	for i, missing := range [...]bool{m.Timetables != nil, m.SlowCommits, false, m.Stations != nil, m.Witnesses != nil || m.Satellites != nil, m.Key} {
+	for i, missing := range [...]bool{m.Timetables != nil, m.SlowCommits, false, m.Stations != nil, m.InSafeMode != nil || m.ClosedAboard != nil, m.Witnesses != nil || m.Satellites != nil, m.Key} {
 		if missing {
 			h |= 1 << i
 		}
@@ -99,6 +75,12 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 		if h.has(hopeTimetables) && l.unpublishedEnd(ln, nation) < starts.End {
 			m.Timetables = including(m.Timetables, nation)
 		}
+	}
+	if h.has(hopeSatellite) && starts.Start < ln.SafeModeTo {
+		m.InSafeMode = []int32{int32(ln.satellite)}
+	}
+	if h.has(hopeSatellite) && ln.closedOnlyAboard(escrow.Run{Start: starts.Start - ln.slewS, End: maxTime}) {
+		m.ClosedAboard = []int32{int32(ln.satellite)}
 	}
 	if h.has(hopeWitnesses) && l.life.unaware(ln.satellite) {
 		m.Satellites = []int32{int32(ln.satellite)}

@@ -615,6 +615,7 @@ type Order struct {
 	QueuedOn     *int32     `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"`              // the satellite that it showed while queued, if it was granted on another
 	SetBackTo    int64      `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`               // if the ledger's time was set back after it was sealed
 	Missing      *Missing   `protobuf:"bytes,25,opt,name=missing,proto3" json:"missing,omitempty"`                                       // for one that is refused or queued for want of an answer
+	PassedOver   []int32    `protobuf:"varint,1380,rep,packed,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`     // lenders that could not be asked, and might have given it a steeper window
 	Lack         msg.Reason `protobuf:"varint,740,opt,name=lack,proto3,enum=boreal.Reason" json:"lack,omitempty"`                        // while it is queued: as in Decide
 	// If another branch of the nation's history had its serial or its window: the number under which it is stored. It holds no quota.
 	DisplacedTo   uint64 `protobuf:"varint,580,opt,name=displaced_to,json=displacedTo,proto3" json:"displaced_to,omitempty"`
@@ -834,6 +835,13 @@ func (x *Order) GetMissing() *Missing {
 	return nil
 }
 
+func (x *Order) GetPassedOver() []int32 {
+	if x != nil {
+		return x.PassedOver
+	}
+	return nil
+}
+
 func (x *Order) GetLack() msg.Reason {
 	if x != nil {
 		return x.Lack
@@ -852,16 +860,18 @@ func (x *Order) GetDisplacedTo() uint64 {
 type Missing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stations      []int32                `protobuf:"varint,1,rep,packed,name=stations,proto3" json:"stations,omitempty"`
-	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`                             // that may hold quota which would do
-	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // lenders that hear too few of their witnesses
-	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`                         // nations that have yet to publish contacts for the order's range
-	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                        // the search met a limit before its end
-	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                         // the nation's own, that have yet to clear the order's hours
-	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                            // the leader lacks the key of its mandate
-	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                       // that have yet to report the nation's new life
-	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"`         // the log is so slow that the order's last cutoff is too close
-	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                             // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
-	OldStations   []int32                `protobuf:"varint,1140,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"` // that must be upgraded to fly an added satellite. Their nations are in timetables
+	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`                                // that may hold quota which would do
+	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                          // lenders that hear too few of their witnesses
+	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`                            // nations that have yet to publish contacts for the order's range
+	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                           // the search met a limit before its end
+	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                            // the nation's own, that have yet to clear the order's hours
+	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                               // the leader lacks the key of its mandate
+	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                          // that have yet to report the nation's new life
+	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"`            // the log is so slow that the order's last cutoff is too close
+	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
+	OldStations   []int32                `protobuf:"varint,1140,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`    // that must be upgraded to fly an added satellite. Their nations are in timetables
+	InSafeMode    []int32                `protobuf:"varint,1360,rep,packed,name=in_safe_mode,json=inSafeMode,proto3" json:"in_safe_mode,omitempty"`     // satellites that await other nations after a restart
+	ClosedAboard  []int32                `protobuf:"varint,1361,rep,packed,name=closed_aboard,json=closedAboard,proto3" json:"closed_aboard,omitempty"` // satellites that may heed a blackout which is not in their pilot's list
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +979,20 @@ func (x *Missing) GetHolders() []int32 {
 func (x *Missing) GetOldStations() []int32 {
 	if x != nil {
 		return x.OldStations
+	}
+	return nil
+}
+
+func (x *Missing) GetInSafeMode() []int32 {
+	if x != nil {
+		return x.InSafeMode
+	}
+	return nil
+}
+
+func (x *Missing) GetClosedAboard() []int32 {
+	if x != nil {
+		return x.ClosedAboard
 	}
 	return nil
 }
@@ -1293,7 +1317,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xbc\b\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xde\b\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1325,12 +1349,15 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +
 	"\tqueued_on\x18) \x01(\x05H\x01R\bqueuedOn\x88\x01\x01\x12\x1e\n" +
 	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\x120\n" +
-	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12#\n" +
+	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12 \n" +
+	"\vpassed_over\x18\xe4\n" +
+	" \x03(\x05R\n" +
+	"passedOver\x12#\n" +
 	"\x04lack\x18\xe4\x05 \x01(\x0e2\x0e.boreal.ReasonR\x04lack\x12\"\n" +
 	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\x10\n" +
 	"\x0e_off_nadir_degB\f\n" +
 	"\n" +
-	"_queued_on\"\xd1\x02\n" +
+	"_queued_on\"\x9a\x03\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1346,7 +1373,12 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"satellites\x12\"\n" +
 	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\x12\x19\n" +
 	"\aholders\x18\xf4\x03 \x03(\x05R\aholders\x12\"\n" +
-	"\fold_stations\x18\xf4\b \x03(\x05R\voldStations\"<\n" +
+	"\fold_stations\x18\xf4\b \x03(\x05R\voldStations\x12!\n" +
+	"\fin_safe_mode\x18\xd0\n" +
+	" \x03(\x05R\n" +
+	"inSafeMode\x12$\n" +
+	"\rclosed_aboard\x18\xd1\n" +
+	" \x03(\x05R\fclosedAboard\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\x8b\x01\n" +
