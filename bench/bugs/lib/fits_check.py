@@ -8,7 +8,7 @@ import collections
 import json
 import sys
 
-from record_check import Judge
+from record_check import Judge, window
 
 
 class FitsJudge(Judge):
@@ -32,6 +32,12 @@ class FitsJudge(Judge):
                 write = [c for c in self.answered(verb) if c["nation"] == read["nation"] and c["ended"] <= read["began"]][-1]
                 shown = any(o["station"] == read["nation"] and o["start"] == write["sent"]["start"] for o in read["got"]["items"])
                 self.expect("P46 closures read back", shown == (verb == "close"), write, read)
+
+    def check_windows(self) -> None:
+        """No order gets a window that had opened before it was first sent."""
+        for key, order in self.orders.items():
+            if "window" in order:
+                self.expect("P713 window is ahead", self.wall(window(order)[0]) > self.first_sent[key], order)
 
     def check_searches(self) -> None:
         """STAPI's opportunities lie in their range and come earliest first, and its list has no order twice."""
