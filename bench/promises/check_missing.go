@@ -24,7 +24,7 @@ func checkNamesMissing(f *Facts, v *Finding) {
 		named, mustName := map[string][]int{"station_unreachable": m.Stations, "partner_unreachable": m.Partners,
 			"witnesses_unreachable": m.Unwitnessed, "timetable_pending": m.Timetables, "safe_mode": m.Satellites}[o.Reason]
 		waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && (m.Witnesses != nil || m.Satellites != nil) ||
-			o.Reason == "blackout" && m.Satellites != nil
+			o.Reason == "blackout" && m.Satellites != nil || slices.Contains([]string{"blackout", "station_outage", "revoked"}, o.Reason) && m.Partners != nil
 		v.expect(mustName == (named != nil) && o.Retryable == (waits && o.State == "refused"), "%v has retryable %v, and names %+v", l, o.Retryable, m)
 		v.expect(o.Reason != "cutoff_too_close" || f.apart(l.Nation, l.Nation, from, to), "%v blames slow commits, with no fault or load", l)
 		v.expect(o.Reason != "safe_mode" || slices.ContainsFunc(m.Satellites, func(s int) bool { return f.lastSeenInSafeMode(l.Nation, s, l.sent(), to) }),

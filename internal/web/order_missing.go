@@ -16,11 +16,11 @@ import (
 // viewMissing is nil if no station or nation is named.
 func viewMissing(m *ledger.Missing) *client.Missing {
 	satellites := m.AwaitedSatellites()
-	if m == nil || len(slices.Concat(m.Stations, m.Partners, m.Unwitnessed, m.Timetables, m.Witnesses, satellites, m.Holders)) == 0 {
+	if m == nil || len(slices.Concat(m.Stations, m.AwaitedPartners(), m.Unwitnessed, m.Timetables, m.Witnesses, satellites, m.Holders)) == 0 {
 		return nil
 	}
 	return &client.Missing{
-		Stations: ints(m.Stations), Partners: ints(m.Partners), Unwitnessed: ints(m.Unwitnessed),
+		Stations: ints(m.Stations), Partners: ints(m.AwaitedPartners()), Unwitnessed: ints(m.Unwitnessed),
 		Timetables: ints(m.Timetables), Witnesses: ints(m.Witnesses), Satellites: ints(satellites), Holders: ints(m.Holders),
 	}
 }

@@ -59,7 +59,7 @@ func misnamed(o *record.Order) string {
 	}
 	named, mustName := lists[o.Reason]
 	waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && len(m.Witnesses)+len(m.Satellites) > 0 ||
-		o.Reason == "blackout" && len(m.Satellites) > 0
+		o.Reason == "blackout" && len(m.Satellites) > 0 || slices.Contains([]string{"blackout", "station_outage", "revoked"}, o.Reason) && len(m.Partners) > 0
 	switch {
 	case mustName && len(named) == 0:
 		return "names nobody for its reason, " + o.Reason

@@ -268,7 +268,7 @@ func missingOf(m *ledger.Missing) record.Missing {
 		return wide
 	}
 	return record.Missing{
-		Stations: ints(m.GetStations()), Partners: ints(m.GetPartners()), Unwitnessed: ints(m.GetUnwitnessed()),
+		Stations: ints(m.GetStations()), Partners: ints(m.AwaitedPartners()), Unwitnessed: ints(m.GetUnwitnessed()),
 		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()), Holders: ints(m.GetHolders()), Satellites: ints(m.AwaitedSatellites()),
 	}
 }

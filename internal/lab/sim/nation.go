@@ -186,6 +186,11 @@ func (n *nation) tick() {
 		n.track()
 	}
 	tick := n.newTick()
+	for i, partner := range n.nations {
+		if partner != n && (partner.down || !n.connected(n.index, i)) {
+			tick.Behind = append(tick.Behind, int32(i))
+		}
+	}
 	for _, key := range slices.Sorted(maps.Keys(n.keys)) {
 		tick.Keys = append(tick.Keys, []byte(key))
 	}

@@ -58,6 +58,20 @@ func (f *Feed) Hears(nation int) bool {
 	return claims.Reachable && time.Since(claims.AsOf) < staleAfter
 }
 
+// Behind returns the partners whose authority logs the leader can't take for read to their ends. It reads no store.
+func (f *Feed) Behind() (partners []int32) {
+	now := time.Now()
+	for nation := range f.tracks {
+		authority := &f.tracks[nation][msg.Log_AUTHORITY]
+		news := authority.progress(now)
+		current := authority.caughtUp(now) || news.Reachable && now.Sub(news.AsOf) < staleAfter && !authority.inBacklog(now)
+		if nation != f.self.Nation && !current {
+			partners = append(partners, int32(nation))
+		}
+	}
+	return partners
+}
+
 // direct reports whether a partner's claims are coming in from the partner itself. It reads no store.
 func (f *Feed) direct(nation int) bool { return f.tracks[nation][msg.Log_CLAIMS].direct(time.Now()) }
 

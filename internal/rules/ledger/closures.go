@@ -2,7 +2,7 @@ package ledger
 
 // A pilot closes a satellite for a blackout, and a nation one of its stations for an outage. Either publishes the whole
 // list for that satellite or station in its authority log. Every nation's lists are kept, but a satellite's blackouts are only
-// those of its present pilot. So it doesn't matter whether a list or the ruling that changes the pilot comes first.
+// those of pilot.Closers. So it doesn't matter whether a list or the ruling that changes the pilot comes first.
 
 import (
 	"cmp"
@@ -32,6 +32,10 @@ type closures struct {
 type closureKey struct {
 	kind            msg.Closures_Kind
 	subject, nation int
+}
+
+func blackoutsKey(satellite, nation int) closureKey {
+	return closureKey{msg.Closures_BLACKOUTS, satellite, nation}
 }
 
 func (k closureKey) bytes() []byte {
@@ -89,7 +93,7 @@ type Closure struct {
 // Closures returns those of one kind that count and are not over, by satellite or station and then by start.
 func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
 	for _, k := range l.closures.inUse() {
-		if k == l.speaker(kind, k.subject) {
+		if k == l.speaker(kind, k.subject) || kind == msg.Closures_BLACKOUTS && k.kind == kind && slices.Contains(l.closers(k.subject), k.nation) {
 			for _, c := range l.closures.after(k, l.Now()) {
 				found = append(found, Closure{c, k.subject, k.nation})
 			}
@@ -101,10 +105,12 @@ func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
 // Pilot returns the nation that speaks for a satellite now.
 func (l *Ledger) Pilot(satellite int) int { return pilot.Of(l.charter, l.mandates, satellite) }
 
+func (l *Ledger) closers(satellite int) []int { return pilot.Closers(l.charter, l.mandates, satellite) }
+
 // Closed returns the seconds of all the blackouts that a satellite may heed. The caller must not change them.
 func (l *Ledger) Closed(satellite int) escrow.Runs { return l.lanes[satellite].closed }
 
-// speaker returns the key of the list that counts for a satellite or a station.
+// speaker returns the key of the list that may grow for a satellite or a station.
 func (l *Ledger) speaker(kind msg.Closures_Kind, subject int) closureKey {
 	if kind == msg.Closures_OUTAGES {
 		return closureKey{kind, subject, l.charter.Station(subject).Nation}
@@ -169,6 +175,9 @@ func (l *Ledger) close(c *Close, by string) error {
 
 func (l *Ledger) reopen(r *Reopen, by string) error {
 	k, err := l.ownList(r.Kind, r.Subject)
+	if k.nation = l.self; errors.Is(err, ErrNotOurs) && len(l.closures.after(k, l.Settled())) > 0 { // it announced those while it was the pilot
+		err = l.mayPublishFlight()
+	}
 	if err != nil {
 		return err
 	}
@@ -278,7 +287,7 @@ func (l *Ledger) heedBlackouts(ln *lane) {
 
 // ownBlackouts returns what the nation's segments tell a satellite, or nil if it has never closed that.
 func (l *Ledger) ownBlackouts(satellite int) *msg.Closures {
-	own := l.closures.lists[closureKey{msg.Closures_BLACKOUTS, satellite, l.self}]
+	own := l.closures.lists[blackoutsKey(satellite, l.self)]
 	if own == nil {
 		return nil
 	}

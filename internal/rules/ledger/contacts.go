@@ -44,6 +44,7 @@ func (l *Ledger) doubtOldNews() {
 	}
 	l.survey(doubted)
 	l.totals.Doubted, l.totals.LastStarts = doubted, nil
+	l.fallBehind()
 }
 
 // Reachable reports whether the nation's leader could reach a station at its last survey.
@@ -106,7 +107,7 @@ func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
 
 // countsOn reports whether a grant may rest on a contact.
 func (l *Ledger) countsOn(ln *lane, c Contact) bool {
-	return l.reaches(c) && l.stationKnows(ln, c) && !l.closures.callOff(c) && l.carries(l.charter.Stations[c.Station].Nation, ln)
+	return l.reaches(c) && l.stationKnows(ln, c) && !l.calledOff(c, l.hopes) && l.carries(l.charter.Stations[c.Station].Nation, ln)
 }
 
 // reaches reports whether the nation can expect to get a segment to a contact's station in time.

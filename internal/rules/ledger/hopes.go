@@ -5,14 +5,16 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // hopes is a set of things that a search may assume to go well. A grant rests on none.
-type hopes uint8
+type hopes uint
 
 // They are in the order in which a refusal would rather not name them.
 const (
 	hopeTimetables hopes = 1 << iota // an hour that a nation has yet to publish has a contact with room
+	hopeNews                         // partners whose news is not current have lifted their blackouts and outages
 	hopeCommits                      // the log is as fast as usual
 	hopeDoubted                      // the stations that are not known to be lost answer
 	hopeStations                     // every station answers
@@ -35,7 +37,7 @@ func (l *Ledger) hoping(h hopes) *Ledger {
 // hopesFor returns the hopes that could change a search for a window that starts within a run.
 func (l *Ledger) hopesFor(ln *lane, starts escrow.Run) (h hopes) {
 	m := l.missingFor(ln, l.toNextContact(ln, starts), ^hopes(0))
-	for i, missing := range [...]bool{m.Timetables != nil, m.SlowCommits, false, m.Stations != nil, m.InSafeMode != nil || m.ClosedAboard != nil, m.Witnesses != nil || m.Satellites != nil, m.Key} {
+	for i, missing := range [...]bool{m.Timetables != nil, m.Unheard != nil, m.SlowCommits, false, m.Stations != nil, m.InSafeMode != nil || m.ClosedAboard != nil, m.Witnesses != nil || m.Satellites != nil, m.Key} {
 		if missing {
 			h |= 1 << i
 		}
@@ -58,8 +60,11 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 			break
 		}
 		nation := l.charter.Stations[c.Station].Nation
-		if c.Start < l.soonest() || ln.opens(c) >= starts.End || !l.carries(nation, ln) || l.closures.callOff(c) {
+		if c.Start < l.soonest() || ln.opens(c) >= starts.End || !l.carries(nation, ln) || l.calledOff(c, h) {
 			continue
+		}
+		if l.closures.callOff(c) {
+			m.Unheard, m.BarredFor = including(m.Unheard, nation), msg.Reason_STATION_OUTAGE
 		}
 		if h.has(hopeStations) && !l.reaches(c) {
 			m.Stations = including(m.Stations, c.Station)
@@ -75,6 +80,9 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 		if h.has(hopeTimetables) && l.unpublishedEnd(ln, nation) < starts.End {
 			m.Timetables = including(m.Timetables, nation)
 		}
+	}
+	if closers := l.unheardClosers(ln); h.has(hopeNews) && closers != nil {
+		m.Unheard, m.BarredFor = closers, msg.Reason_BLACKOUT
 	}
 	if h.has(hopeSatellite) && starts.Start < ln.SafeModeTo {
 		m.InSafeMode = []int32{int32(ln.satellite)}

@@ -303,7 +303,7 @@ func (l *Ledger) freeTime(ln *lane, hour int64) escrow.Runs {
 	if l.barred(ln, hour) {
 		return nil
 	}
-	usual := !l.hopes.has(hopeSatellite)
+	usual := !l.hopes.has(hopeSatellite | hopeNews)
 	if u := ln.uses[hour]; u != nil && u.freeKnown && usual {
 		return u.free
 	}

@@ -1002,6 +1002,7 @@ type Tick struct {
 	Copy        *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The satellites, in order, whose segments could not be sent again for some seconds, however urgently.
 	Backlogged    []int32 `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`
+	Behind        []int32 `protobuf:"varint,1360,rep,packed,name=behind,proto3" json:"behind,omitempty"` // the partners, in order, whose authority logs may have entries that the ledger lacks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1116,6 +1117,13 @@ func (x *Tick) GetCopy() *CopyProgress {
 func (x *Tick) GetBacklogged() []int32 {
 	if x != nil {
 		return x.Backlogged
+	}
+	return nil
+}
+
+func (x *Tick) GetBehind() []int32 {
+	if x != nil {
+		return x.Behind
 	}
 	return nil
 }
@@ -1413,7 +1421,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xb0\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xc9\x03\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
 	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
@@ -1429,7 +1437,9 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18q \x03(\x05R\n" +
-	"backlogged\"q\n" +
+	"backlogged\x12\x17\n" +
+	"\x06behind\x18\xd0\n" +
+	" \x03(\x05R\x06behind\"q\n" +
 	"\aSealing\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +

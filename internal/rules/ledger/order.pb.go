@@ -860,18 +860,20 @@ func (x *Order) GetDisplacedTo() uint64 {
 type Missing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stations      []int32                `protobuf:"varint,1,rep,packed,name=stations,proto3" json:"stations,omitempty"`
-	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`                                // that may hold quota which would do
-	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                          // lenders that hear too few of their witnesses
-	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`                            // nations that have yet to publish contacts for the order's range
-	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                           // the search met a limit before its end
-	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                            // the nation's own, that have yet to clear the order's hours
-	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                               // the leader lacks the key of its mandate
-	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                          // that have yet to report the nation's new life
-	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"`            // the log is so slow that the order's last cutoff is too close
-	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
-	OldStations   []int32                `protobuf:"varint,1140,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`    // that must be upgraded to fly an added satellite. Their nations are in timetables
-	InSafeMode    []int32                `protobuf:"varint,1360,rep,packed,name=in_safe_mode,json=inSafeMode,proto3" json:"in_safe_mode,omitempty"`     // satellites that await other nations after a restart
-	ClosedAboard  []int32                `protobuf:"varint,1361,rep,packed,name=closed_aboard,json=closedAboard,proto3" json:"closed_aboard,omitempty"` // satellites that may heed a blackout which is not in their pilot's list
+	Partners      []int32                `protobuf:"varint,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`                                   // that may hold quota which would do
+	Unwitnessed   []int32                `protobuf:"varint,3,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                             // lenders that hear too few of their witnesses
+	Timetables    []int32                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"`                               // nations that have yet to publish contacts for the order's range
+	Search        bool                   `protobuf:"varint,5,opt,name=search,proto3" json:"search,omitempty"`                                              // the search met a limit before its end
+	Witnesses     []int32                `protobuf:"varint,340,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`                               // the nation's own, that have yet to clear the order's hours
+	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                                  // the leader lacks the key of its mandate
+	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                             // that have yet to report the nation's new life
+	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"`               // the log is so slow that the order's last cutoff is too close
+	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                   // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
+	OldStations   []int32                `protobuf:"varint,1140,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`       // that must be upgraded to fly an added satellite. Their nations are in timetables
+	InSafeMode    []int32                `protobuf:"varint,1360,rep,packed,name=in_safe_mode,json=inSafeMode,proto3" json:"in_safe_mode,omitempty"`        // satellites that await other nations after a restart
+	ClosedAboard  []int32                `protobuf:"varint,1361,rep,packed,name=closed_aboard,json=closedAboard,proto3" json:"closed_aboard,omitempty"`    // satellites that may heed a blackout which is not in their pilot's list
+	Unheard       []int32                `protobuf:"varint,1362,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`                                  // partners whose news is not current, and may lift what bars the order
+	BarredFor     msg.Reason             `protobuf:"varint,1363,opt,name=barred_for,json=barredFor,proto3,enum=boreal.Reason" json:"barred_for,omitempty"` // which that is: BLACKOUT, STATION_OUTAGE or REVOKED
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +997,20 @@ func (x *Missing) GetClosedAboard() []int32 {
 		return x.ClosedAboard
 	}
 	return nil
+}
+
+func (x *Missing) GetUnheard() []int32 {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *Missing) GetBarredFor() msg.Reason {
+	if x != nil {
+		return x.BarredFor
+	}
+	return msg.Reason(0)
 }
 
 // Bounds are the earliest and the latest that something can have happened.
@@ -1357,7 +1373,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\x10\n" +
 	"\x0e_off_nadir_degB\f\n" +
 	"\n" +
-	"_queued_on\"\x9a\x03\n" +
+	"_queued_on\"\xe5\x03\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1378,7 +1394,12 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	" \x03(\x05R\n" +
 	"inSafeMode\x12$\n" +
 	"\rclosed_aboard\x18\xd1\n" +
-	" \x03(\x05R\fclosedAboard\"<\n" +
+	" \x03(\x05R\fclosedAboard\x12\x19\n" +
+	"\aunheard\x18\xd2\n" +
+	" \x03(\x05R\aunheard\x12.\n" +
+	"\n" +
+	"barred_for\x18\xd3\n" +
+	" \x01(\x0e2\x0e.boreal.ReasonR\tbarredFor\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\x8b\x01\n" +
@@ -1468,14 +1489,15 @@ var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	10, // 18: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
 	9,  // 19: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
 	16, // 20: boreal.ledger.Order.lack:type_name -> boreal.Reason
-	2,  // 21: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	15, // 22: boreal.ledger.Event.state:type_name -> boreal.State
-	13, // 23: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 21: boreal.ledger.Missing.barred_for:type_name -> boreal.Reason
+	2,  // 22: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	15, // 23: boreal.ledger.Event.state:type_name -> boreal.State
+	13, // 24: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }

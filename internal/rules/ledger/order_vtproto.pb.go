@@ -698,14 +698,21 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ClosedAboard) > 0 {
+	if m.BarredFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarredFor))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.Unheard) > 0 {
 		var pksize2 int
-		for _, num := range m.ClosedAboard {
+		for _, num := range m.Unheard {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num1 := range m.ClosedAboard {
+		for _, num1 := range m.Unheard {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
@@ -719,16 +726,16 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x55
 		i--
-		dAtA[i] = 0x8a
+		dAtA[i] = 0x92
 	}
-	if len(m.InSafeMode) > 0 {
+	if len(m.ClosedAboard) > 0 {
 		var pksize4 int
-		for _, num := range m.InSafeMode {
+		for _, num := range m.ClosedAboard {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num1 := range m.InSafeMode {
+		for _, num1 := range m.ClosedAboard {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
@@ -742,16 +749,16 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x55
 		i--
-		dAtA[i] = 0x82
+		dAtA[i] = 0x8a
 	}
-	if len(m.OldStations) > 0 {
+	if len(m.InSafeMode) > 0 {
 		var pksize6 int
-		for _, num := range m.OldStations {
+		for _, num := range m.InSafeMode {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num1 := range m.OldStations {
+		for _, num1 := range m.InSafeMode {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
@@ -763,18 +770,18 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
-		dAtA[i] = 0x47
+		dAtA[i] = 0x55
 		i--
-		dAtA[i] = 0xa2
+		dAtA[i] = 0x82
 	}
-	if len(m.Holders) > 0 {
+	if len(m.OldStations) > 0 {
 		var pksize8 int
-		for _, num := range m.Holders {
+		for _, num := range m.OldStations {
 			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize8
 		j7 := i
-		for _, num1 := range m.Holders {
+		for _, num1 := range m.OldStations {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
@@ -786,18 +793,18 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
-		dAtA[i] = 0x1f
+		dAtA[i] = 0x47
 		i--
 		dAtA[i] = 0xa2
 	}
-	if len(m.Satellites) > 0 {
+	if len(m.Holders) > 0 {
 		var pksize10 int
-		for _, num := range m.Satellites {
+		for _, num := range m.Holders {
 			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize10
 		j9 := i
-		for _, num1 := range m.Satellites {
+		for _, num1 := range m.Holders {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
@@ -808,6 +815,29 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j9++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
+	}
+	if len(m.Satellites) > 0 {
+		var pksize12 int
+		for _, num := range m.Satellites {
+			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize12
+		j11 := i
+		for _, num1 := range m.Satellites {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j11++
+			}
+			dAtA[j11] = uint8(num)
+			j11++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
 		i--
 		dAtA[i] = 0x17
 		i--
@@ -838,23 +868,23 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa8
 	}
 	if len(m.Witnesses) > 0 {
-		var pksize12 int
+		var pksize14 int
 		for _, num := range m.Witnesses {
-			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+			pksize14 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize12
-		j11 := i
+		i -= pksize14
+		j13 := i
 		for _, num1 := range m.Witnesses {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j11++
+				j13++
 			}
-			dAtA[j11] = uint8(num)
-			j11++
+			dAtA[j13] = uint8(num)
+			j13++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
 		dAtA[i] = 0x15
 		i--
@@ -871,34 +901,13 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 	}
 	if len(m.Timetables) > 0 {
-		var pksize14 int
-		for _, num := range m.Timetables {
-			pksize14 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize14
-		j13 := i
-		for _, num1 := range m.Timetables {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j13++
-			}
-			dAtA[j13] = uint8(num)
-			j13++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
-		i--
-		dAtA[i] = 0x22
-	}
-	if len(m.Unwitnessed) > 0 {
 		var pksize16 int
-		for _, num := range m.Unwitnessed {
+		for _, num := range m.Timetables {
 			pksize16 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize16
 		j15 := i
-		for _, num1 := range m.Unwitnessed {
+		for _, num1 := range m.Timetables {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
@@ -910,16 +919,16 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x22
 	}
-	if len(m.Partners) > 0 {
+	if len(m.Unwitnessed) > 0 {
 		var pksize18 int
-		for _, num := range m.Partners {
+		for _, num := range m.Unwitnessed {
 			pksize18 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize18
 		j17 := i
-		for _, num1 := range m.Partners {
+		for _, num1 := range m.Unwitnessed {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j17] = uint8(uint64(num)&0x7f | 0x80)
@@ -931,16 +940,16 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize18))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x1a
 	}
-	if len(m.Stations) > 0 {
+	if len(m.Partners) > 0 {
 		var pksize20 int
-		for _, num := range m.Stations {
+		for _, num := range m.Partners {
 			pksize20 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize20
 		j19 := i
-		for _, num1 := range m.Stations {
+		for _, num1 := range m.Partners {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j19] = uint8(uint64(num)&0x7f | 0x80)
@@ -951,6 +960,27 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j19++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize20))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Stations) > 0 {
+		var pksize22 int
+		for _, num := range m.Stations {
+			pksize22 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize22
+		j21 := i
+		for _, num1 := range m.Stations {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j21] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j21++
+			}
+			dAtA[j21] = uint8(num)
+			j21++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize22))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1523,6 +1553,16 @@ func (m *Missing) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Unheard) > 0 {
+		l = 0
+		for _, e := range m.Unheard {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.BarredFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarredFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4129,6 +4169,101 @@ func (m *Missing) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClosedAboard", wireType)
+			}
+		case 1362:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Unheard = append(m.Unheard, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Unheard) == 0 {
+					m.Unheard = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Unheard = append(m.Unheard, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+		case 1363:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredFor", wireType)
+			}
+			m.BarredFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarredFor |= msg.Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

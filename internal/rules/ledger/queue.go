@@ -121,7 +121,7 @@ func (l *Ledger) retry(serial uint64, spent *effort) {
 	switch p := l.placeCounting(r, queued.Sightings, spent); {
 	case p.Reason == msg.Reason_NO_REASON && !l.halted():
 		l.grant(l.order(serial), p, "")
-	case p.Reason == msg.Reason_REVOKED && !l.halted() && (r.Target == nil || r.OnSatellite || !l.hasAnImager()),
+	case p.Reason == msg.Reason_REVOKED && !l.halted() && (r.Target == nil || r.OnSatellite || !l.hasAnImager()) && l.unheardReinstatement() == nil,
 		p.Reason == msg.Reason_RETIRED && !l.halted() && (r.Target == nil || r.OnSatellite):
 		l.expire(l.order(serial), p.Reason)
 	case r.NotAfter-r.DurationS <= l.Now()+l.charter.CutoffS:

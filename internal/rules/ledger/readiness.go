@@ -30,47 +30,61 @@ func unliftedAboard(had, next *msg.Closures) []*msg.Closure {
 	return pilot.Spans(lifted)
 }
 
+// listOf returns a nation's among some lists, or nil.
+func listOf(nation int, lists []*msg.BlackoutsAboard) *msg.BlackoutsAboard {
+	for _, list := range lists {
+		if int(list.Nation) == nation {
+			return list
+		}
+	}
+	return nil
+}
+
 // noteBlackoutsAboard takes in the newest report of a lane's boot.
-func (l *Ledger) noteBlackoutsAboard(ln *lane, aboard *msg.BlackoutsAboard) {
-	if aboard != nil && ln.BlackoutsAboard != nil && bytes.Equal(msg.Encode(aboard), msg.Encode(ln.BlackoutsAboard)) {
+func (l *Ledger) noteBlackoutsAboard(ln *lane, lists []*msg.BlackoutsAboard) {
+	if len(lists) > 0 && slices.EqualFunc(lists, ln.BlackoutsAboard, func(a, b *msg.BlackoutsAboard) bool { return bytes.Equal(msg.Encode(a), msg.Encode(b)) }) {
 		return
 	}
-	ln.BlackoutsAboard = aboard
-	if had := ln.NewestAboard; aboard.GetMandate() != 0 &&
-		(aboard.Pilot != had.GetPilot() || cmp.Or(cmp.Compare(aboard.Mandate, had.GetMandate()), cmp.Compare(aboard.Version, had.GetVersion())) > 0) {
-		ln.NewestAboard = aboard
+	ln.BlackoutsAboard = lists
+	for _, aboard := range lists {
+		had := listOf(int(aboard.Nation), ln.NewestAboard)
+		if cmp.Or(cmp.Compare(aboard.Mandate, had.GetMandate()), cmp.Compare(aboard.Version, had.GetVersion())) > 0 {
+			ln.NewestAboard = append(slices.DeleteFunc(ln.NewestAboard, func(list *msg.BlackoutsAboard) bool { return list == had }), aboard)
+		}
 	}
-	k := l.speaker(msg.Closures_BLACKOUTS, ln.satellite)
-	if list := l.closures.lists[k]; list.GetLifted() != nil && !ln.mayLack(k.nation, list) {
-		l.setClosures(k.nation, bareClosures(list))
+	for _, nation := range l.closers(ln.satellite) {
+		if list := l.closures.lists[blackoutsKey(ln.satellite, nation)]; list.GetLifted() != nil && !ln.mayLack(nation, list) {
+			l.setClosures(nation, bareClosures(list))
+		}
 	}
 	l.heedBlackouts(ln)
 }
 
 // mayLack reports whether a satellite has yet to confirm a nation's list of blackouts. One of wire 12 never would, and is not awaited.
 func (ln *lane) mayLack(nation int, list *msg.Closures) bool {
-	if ln.BlackoutsAboard == nil {
+	if len(ln.BlackoutsAboard) == 0 {
 		return ln.ReportedBy == 0
 	}
-	return int(ln.BlackoutsAboard.Pilot) != nation || ln.BlackoutsAboard.Version < list.Version
+	return listOf(nation, ln.BlackoutsAboard).GetVersion() < list.Version
 }
 
-// blackoutsOf returns those of a lane in three sets, each of which includes the one before: what is in the pilot's log, what the
-// pilot is known to have closed, and what the satellite may heed. A pilot's own commands go up with its list, so for it all are the same.
+// blackoutsOf returns those of a lane in three sets, each of which includes the one before: what is in the logs, what is known
+// to be closed, and what the satellite may heed. The nation's own list goes up with its commands, so that one needs no report.
 func (l *Ledger) blackoutsOf(ln *lane) (announced, known, heeded []*msg.Closure) {
-	k := l.speaker(msg.Closures_BLACKOUTS, ln.satellite)
-	list := l.closures.lists[k]
-	if announced, known = list.GetClosures(), list.GetClosures(); k.nation == l.self {
-		return announced, announced, announced
+	for _, nation := range l.closers(ln.satellite) {
+		list := l.closures.lists[blackoutsKey(ln.satellite, nation)]
+		if announced = append(announced, list.GetClosures()...); nation == l.self {
+			continue
+		}
+		mandate, _ := l.mandates.Current(nation, ln.satellite)
+		if newest := listOf(nation, ln.NewestAboard); newest.GetMandate() == mandate && newest.GetVersion() > list.GetVersion() {
+			known = append(known, newest.Closures...)
+		}
+		if heeded = append(heeded, listOf(nation, ln.BlackoutsAboard).GetClosures()...); list != nil && ln.mayLack(nation, list) {
+			heeded = append(heeded, list.Lifted...)
+		}
 	}
-	mandate, _ := l.mandates.Current(k.nation, ln.satellite)
-	if newest := ln.NewestAboard; int(newest.GetPilot()) == k.nation && newest.GetMandate() == mandate && newest.Version > list.GetVersion() {
-		known = slices.Concat(announced, newest.Closures)
-	}
-	if heeded = slices.Concat(known, list.GetLifted()); int(ln.BlackoutsAboard.GetPilot()) == k.nation {
-		heeded = append(heeded, ln.BlackoutsAboard.GetClosures()...)
-	}
-	return announced, known, heeded
+	return announced, slices.Concat(announced, known), slices.Concat(announced, known, heeded)
 }
 
 // closedOnlyAboard reports whether a satellite may heed a blackout within a run, where its pilot's log has none.
@@ -80,7 +94,10 @@ func (ln *lane) closedOnlyAboard(within escrow.Run) bool {
 
 // closedFor returns the seconds that a search must leave out.
 func (l *Ledger) closedFor(ln *lane) escrow.Runs {
-	if l.hopes.has(hopeSatellite) {
+	switch {
+	case l.hopes.has(hopeNews) && l.unheardClosers(ln) != nil:
+		return nil
+	case l.hopes.has(hopeSatellite):
 		return ln.announced
 	}
 	return ln.closed

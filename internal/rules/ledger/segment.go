@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -171,7 +172,7 @@ func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
 		ReportedWatchS: ln.ReportedWatchS, ReportedBy: ln.ReportedBy, ReportedDoubtS: ln.ReportedDoubtS,
 		Written: l.Now(), Era: l.Era(), Gap: l.totals.Gap, LeewayS: l.leewayS(ln), EarlierBootsTo: l.earlierBootsTo(ln),
 		Certificates: l.certificates(ln, certificatesHeld), OpenVotes: l.votesToEnd(ln), Partial: mandate > escrow.FirstMandate,
-		Blackouts: l.ownBlackouts(ln.satellite), BlackoutsSeen: ln.BlackoutsAboard.GetVersion(), SafeModeSeen: ln.SafeModeTo != 0,
+		Blackouts: l.ownBlackouts(ln.satellite), BlackoutsSeen: pilot.Edition(ln.BlackoutsAboard), SafeModeSeen: ln.SafeModeTo != 0,
 	}
 	// A time that no majority has borne out may have been ahead, and be right now only because of a freeze.
 	if ln.ReportedDoubtS > msg.LeastLeewayS && !l.totals.AloneSinceGap {

@@ -57,9 +57,9 @@ func (l *Ledger) tendSpoilage() (more bool) {
 		return false
 	}
 	for i := range l.lanes {
-		if ln := &l.lanes[i]; ln.ReplansDue != 0 && ln.ReplansDue <= l.Now() {
+		if ln := &l.lanes[i]; ln.SpoilageDue != 0 && ln.SpoilageDue <= l.Now() {
 			l.spoilage.suspect(l.store, ln, ln.LostAt)
-			ln.ReplansDue, ln.LostAt = 0, 0
+			ln.SpoilageDue, ln.LostAt = 0, 0
 			l.saveLane(ln)
 		}
 	}
@@ -77,6 +77,11 @@ func (l *Ledger) tendSpoilage() (more bool) {
 
 // spoilSome returns how many of a lane's orders it spoiled.
 func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
+	if slices.ContainsFunc(l.closers(ln.satellite), l.catchingUp) {
+		l.suspectLater(ln, lostAt, l.totals.NoticeS)
+		return 0
+	}
+	anyBacklog := slices.ContainsFunc(l.totals.Behind, func(partner int32) bool { return l.catchingUp(int(partner)) })
 	next, calledOff := l.nextChance(ln)
 	_, known, _ := l.blackoutsOf(ln)
 	closed := pilot.Seconds(known)
@@ -92,10 +97,13 @@ func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
 			reasons = append(reasons, msg.Reason_RETIRED)
 		case len(closed.Within(ln.claim(b.Run))) > 0:
 			reasons = append(reasons, msg.Reason_BLACKOUT)
+		case stranded && anyBacklog && min(calledOff, lostAt) < b.Start:
+			l.suspectLater(ln, lostAt, l.totals.NoticeS)
+			continue
 		case stranded && calledOff < b.Start:
 			reasons = append(reasons, msg.Reason_STATION_OUTAGE)
 		case stranded && lostAt < b.Start && b.Start >= replannedEnd:
-			l.awaitReplans(ln, lostAt, min(b.Start-replannedEnd+1, replansEveryS))
+			l.suspectLater(ln, lostAt, min(b.Start-replannedEnd+1, replansEveryS))
 			continue
 		case stranded && lostAt < b.Start:
 			reasons = append(reasons, msg.Reason_NEW_ORBIT)
@@ -123,11 +131,11 @@ func (l *Ledger) replannedEnd(ln *lane) int64 {
 	return end
 }
 
-// awaitReplans has a lane suspected again within some seconds.
-func (l *Ledger) awaitReplans(ln *lane, lostAt, withinS int64) {
-	due := min(cmp.Or(ln.ReplansDue, maxTime), l.Now()+withinS)
-	if lostAt = min(cmp.Or(ln.LostAt, maxTime), lostAt); due != ln.ReplansDue || lostAt != ln.LostAt {
-		ln.ReplansDue, ln.LostAt = due, lostAt
+// suspectLater has a lane suspected again within some seconds.
+func (l *Ledger) suspectLater(ln *lane, lostAt, withinS int64) {
+	due := min(cmp.Or(ln.SpoilageDue, maxTime), l.Now()+withinS)
+	if lostAt = min(cmp.Or(ln.LostAt, maxTime), lostAt); due != ln.SpoilageDue || lostAt != ln.LostAt {
+		ln.SpoilageDue, ln.LostAt = due, lostAt
 		l.saveLane(ln)
 	}
 }

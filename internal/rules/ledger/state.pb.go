@@ -38,11 +38,13 @@ type Totals struct {
 	Records       uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
 	NoticeS       int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
 	Unreachable   []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted       []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                         // as in the last Tick that was surveyed, but see doubtOldNews
-	LastStarts    []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"` // as in the last Tick
-	Backlogged    []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                   // likewise
-	ScheduledTo   int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`      // the first hour without a timetable of the nation's own
-	SweptThrough  uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`   // orders up to this serial are past retention
+	Doubted       []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                            // as in the last Tick that was surveyed, but see doubtOldNews
+	LastStarts    []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`    // as in the last Tick
+	Backlogged    []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                      // likewise
+	Behind        []int32                `protobuf:"varint,1360,rep,packed,name=behind,proto3" json:"behind,omitempty"`                             // likewise, but see doubtOldNews
+	LogHeardAt    []int64                `protobuf:"varint,1361,rep,packed,name=log_heard_at,json=logHeardAt,proto3" json:"log_heard_at,omitempty"` // by nation: when entries of its authority log last came
+	ScheduledTo   int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`         // the first hour without a timetable of the nation's own
+	SweptThrough  uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`      // orders up to this serial are past retention
 	SweepAfter    int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
 	Halted        string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`      // why it has stopped granting, if it has
 	Restored      bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"` // it was made from a backup, and no administrator has said that nothing was lost
@@ -200,6 +202,20 @@ func (x *Totals) GetLastStarts() []int64 {
 func (x *Totals) GetBacklogged() []int32 {
 	if x != nil {
 		return x.Backlogged
+	}
+	return nil
+}
+
+func (x *Totals) GetBehind() []int32 {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
+func (x *Totals) GetLogHeardAt() []int64 {
+	if x != nil {
+		return x.LogHeardAt
 	}
 	return nil
 }
@@ -445,14 +461,14 @@ type LaneState struct {
 	ReinstatedAs   uint32 `protobuf:"varint,49,opt,name=reinstated_as,json=reinstatedAs,proto3" json:"reinstated_as,omitempty"`
 	SuspectToHour  int64  `protobuf:"varint,50,opt,name=suspect_to_hour,json=suspectToHour,proto3" json:"suspect_to_hour,omitempty"`
 	FittedBy       int64  `protobuf:"varint,620,opt,name=fitted_by,json=fittedBy,proto3" json:"fitted_by,omitempty"` // if the satellite was added: see Ledger.fitting
-	// While orders that have lost a contact await other replans: when to look at them again, and the start of that contact.
-	ReplansDue int64 `protobuf:"varint,1364,opt,name=replans_due,json=replansDue,proto3" json:"replans_due,omitempty"`
-	LostAt     int64 `protobuf:"varint,1365,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	// While orders that have lost a contact await other replans, or a backlog is read: when to look at them again, and the start of that contact.
+	SpoilageDue int64 `protobuf:"varint,1364,opt,name=spoilage_due,json=spoilageDue,proto3" json:"spoilage_due,omitempty"`
+	LostAt      int64 `protobuf:"varint,1365,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	// See readiness.go for these.
-	BlackoutsAboard *msg.BlackoutsAboard `protobuf:"bytes,1360,opt,name=blackouts_aboard,json=blackoutsAboard,proto3" json:"blackouts_aboard,omitempty"` // as in the last report
-	NewestAboard    *msg.BlackoutsAboard `protobuf:"bytes,1361,opt,name=newest_aboard,json=newestAboard,proto3" json:"newest_aboard,omitempty"`          // the newest that any boot has reported
-	SafeModeTo      int64                `protobuf:"varint,1362,opt,name=safe_mode_to,json=safeModeTo,proto3" json:"safe_mode_to,omitempty"`             // no window is granted before this; 0 unless the last report said safe mode
-	SafeModeDue     int64                `protobuf:"varint,1363,opt,name=safe_mode_due,json=safeModeDue,proto3" json:"safe_mode_due,omitempty"`          // when enough partners will have had a contact to end it
+	BlackoutsAboard []*msg.BlackoutsAboard `protobuf:"bytes,1360,rep,name=blackouts_aboard,json=blackoutsAboard,proto3" json:"blackouts_aboard,omitempty"` // as in the last report
+	NewestAboard    []*msg.BlackoutsAboard `protobuf:"bytes,1361,rep,name=newest_aboard,json=newestAboard,proto3" json:"newest_aboard,omitempty"`          // each nation's newest that any boot has reported
+	SafeModeTo      int64                  `protobuf:"varint,1362,opt,name=safe_mode_to,json=safeModeTo,proto3" json:"safe_mode_to,omitempty"`             // no window is granted before this; 0 unless the last report said safe mode
+	SafeModeDue     int64                  `protobuf:"varint,1363,opt,name=safe_mode_due,json=safeModeDue,proto3" json:"safe_mode_due,omitempty"`          // when enough partners will have had a contact to end it
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -620,9 +636,9 @@ func (x *LaneState) GetFittedBy() int64 {
 	return 0
 }
 
-func (x *LaneState) GetReplansDue() int64 {
+func (x *LaneState) GetSpoilageDue() int64 {
 	if x != nil {
-		return x.ReplansDue
+		return x.SpoilageDue
 	}
 	return 0
 }
@@ -634,14 +650,14 @@ func (x *LaneState) GetLostAt() int64 {
 	return 0
 }
 
-func (x *LaneState) GetBlackoutsAboard() *msg.BlackoutsAboard {
+func (x *LaneState) GetBlackoutsAboard() []*msg.BlackoutsAboard {
 	if x != nil {
 		return x.BlackoutsAboard
 	}
 	return nil
 }
 
-func (x *LaneState) GetNewestAboard() *msg.BlackoutsAboard {
+func (x *LaneState) GetNewestAboard() []*msg.BlackoutsAboard {
 	if x != nil {
 		return x.NewestAboard
 	}
@@ -666,8 +682,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xfa\n" +
-	"\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xb6\v\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -686,7 +701,12 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"lastStarts\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18q \x03(\x05R\n" +
-	"backlogged\x12!\n" +
+	"backlogged\x12\x17\n" +
+	"\x06behind\x18\xd0\n" +
+	" \x03(\x05R\x06behind\x12!\n" +
+	"\flog_heard_at\x18\xd1\n" +
+	" \x03(\x03R\n" +
+	"logHeardAt\x12!\n" +
 	"\fscheduled_to\x18\f \x01(\x03R\vscheduledTo\x12#\n" +
 	"\rswept_through\x18\r \x01(\x04R\fsweptThrough\x12\x1f\n" +
 	"\vsweep_after\x18\x0e \x01(\x03R\n" +
@@ -722,7 +742,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlight\x12 \n" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
 	"ownReplans\x12\"\n" +
-	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\x89\a\n" +
+	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\x8b\a\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -747,16 +767,15 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x0freinstated_from\x180 \x01(\rR\x0ereinstatedFrom\x12#\n" +
 	"\rreinstated_as\x181 \x01(\rR\freinstatedAs\x12&\n" +
 	"\x0fsuspect_to_hour\x182 \x01(\x03R\rsuspectToHour\x12\x1c\n" +
-	"\tfitted_by\x18\xec\x04 \x01(\x03R\bfittedBy\x12 \n" +
-	"\vreplans_due\x18\xd4\n" +
-	" \x01(\x03R\n" +
-	"replansDue\x12\x18\n" +
+	"\tfitted_by\x18\xec\x04 \x01(\x03R\bfittedBy\x12\"\n" +
+	"\fspoilage_due\x18\xd4\n" +
+	" \x01(\x03R\vspoilageDue\x12\x18\n" +
 	"\alost_at\x18\xd5\n" +
 	" \x01(\x03R\x06lostAt\x12C\n" +
 	"\x10blackouts_aboard\x18\xd0\n" +
-	" \x01(\v2\x17.boreal.BlackoutsAboardR\x0fblackoutsAboard\x12=\n" +
+	" \x03(\v2\x17.boreal.BlackoutsAboardR\x0fblackoutsAboard\x12=\n" +
 	"\rnewest_aboard\x18\xd1\n" +
-	" \x01(\v2\x17.boreal.BlackoutsAboardR\fnewestAboard\x12!\n" +
+	" \x03(\v2\x17.boreal.BlackoutsAboardR\fnewestAboard\x12!\n" +
 	"\fsafe_mode_to\x18\xd2\n" +
 	" \x01(\x03R\n" +
 	"safeModeTo\x12#\n" +

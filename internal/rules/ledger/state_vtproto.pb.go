@@ -50,6 +50,52 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LogHeardAt) > 0 {
+		var pksize2 int
+		for _, num := range m.LogHeardAt {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.LogHeardAt {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x8a
+	}
+	if len(m.Behind) > 0 {
+		var pksize4 int
+		for _, num := range m.Behind {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num1 := range m.Behind {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x55
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.LostEras != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostEras))
 		i--
@@ -65,23 +111,23 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc0
 	}
 	if len(m.OldStations) > 0 {
-		var pksize2 int
+		var pksize6 int
 		for _, num := range m.OldStations {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize6
+		j5 := i
 		for _, num1 := range m.OldStations {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j5++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j5] = uint8(num)
+			j5++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x26
 		i--
@@ -107,46 +153,46 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe0
 	}
 	if len(m.LastStarts) > 0 {
-		var pksize4 int
+		var pksize8 int
 		for _, num := range m.LastStarts {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize4
-		j3 := i
+		i -= pksize8
+		j7 := i
 		for _, num1 := range m.LastStarts {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j3++
+				j7++
 			}
-			dAtA[j3] = uint8(num)
-			j3++
+			dAtA[j7] = uint8(num)
+			j7++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xaa
 	}
 	if len(m.Doubted) > 0 {
-		var pksize6 int
+		var pksize10 int
 		for _, num := range m.Doubted {
-			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize6
-		j5 := i
+		i -= pksize10
+		j9 := i
 		for _, num1 := range m.Doubted {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j5++
+				j9++
 			}
-			dAtA[j5] = uint8(num)
-			j5++
+			dAtA[j9] = uint8(num)
+			j9++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
 		dAtA[i] = 0x9
 		i--
@@ -164,23 +210,23 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.Backlogged) > 0 {
-		var pksize8 int
+		var pksize12 int
 		for _, num := range m.Backlogged {
-			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+			pksize12 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize8
-		j7 := i
+		i -= pksize12
+		j11 := i
 		for _, num1 := range m.Backlogged {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j7++
+				j11++
 			}
-			dAtA[j7] = uint8(num)
-			j7++
+			dAtA[j11] = uint8(num)
+			j11++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
 		i--
 		dAtA[i] = 0x7
 		i--
@@ -208,22 +254,22 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc0
 	}
 	if len(m.SaidDeed) > 0 {
-		var pksize10 int
+		var pksize14 int
 		for _, num := range m.SaidDeed {
-			pksize10 += protohelpers.SizeOfVarint(uint64(num))
+			pksize14 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize10
-		j9 := i
+		i -= pksize14
+		j13 := i
 		for _, num := range m.SaidDeed {
 			for num >= 1<<7 {
-				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j9++
+				j13++
 			}
-			dAtA[j9] = uint8(num)
-			j9++
+			dAtA[j13] = uint8(num)
+			j13++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -242,22 +288,22 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf0
 	}
 	if len(m.SaysHad) > 0 {
-		var pksize12 int
+		var pksize16 int
 		for _, num := range m.SaysHad {
-			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+			pksize16 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize12
-		j11 := i
+		i -= pksize16
+		j15 := i
 		for _, num := range m.SaysHad {
 			for num >= 1<<7 {
-				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j11++
+				j15++
 			}
-			dAtA[j11] = uint8(num)
-			j11++
+			dAtA[j15] = uint8(num)
+			j15++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -380,22 +426,22 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x90
 	}
 	if len(m.LastDeed) > 0 {
-		var pksize14 int
+		var pksize18 int
 		for _, num := range m.LastDeed {
-			pksize14 += protohelpers.SizeOfVarint(uint64(num))
+			pksize18 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize14
-		j13 := i
+		i -= pksize18
+		j17 := i
 		for _, num := range m.LastDeed {
 			for num >= 1<<7 {
-				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j17] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j13++
+				j17++
 			}
-			dAtA[j13] = uint8(num)
-			j13++
+			dAtA[j17] = uint8(num)
+			j17++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize18))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -436,23 +482,23 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x60
 	}
 	if len(m.Unreachable) > 0 {
-		var pksize16 int
+		var pksize20 int
 		for _, num := range m.Unreachable {
-			pksize16 += protohelpers.SizeOfVarint(uint64(num))
+			pksize20 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize16
-		j15 := i
+		i -= pksize20
+		j19 := i
 		for _, num1 := range m.Unreachable {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j19] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j15++
+				j19++
 			}
-			dAtA[j15] = uint8(num)
-			j15++
+			dAtA[j19] = uint8(num)
+			j19++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize20))
 		i--
 		dAtA[i] = 0x5a
 	}
@@ -548,8 +594,8 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.ReplansDue != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplansDue))
+	if m.SpoilageDue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpoilageDue))
 		i--
 		dAtA[i] = 0x55
 		i--
@@ -569,29 +615,33 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.NewestAboard != nil {
-		size, err := m.NewestAboard.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.NewestAboard) > 0 {
+		for iNdEx := len(m.NewestAboard) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NewestAboard[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x55
+			i--
+			dAtA[i] = 0x8a
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x55
-		i--
-		dAtA[i] = 0x8a
 	}
-	if m.BlackoutsAboard != nil {
-		size, err := m.BlackoutsAboard.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.BlackoutsAboard) > 0 {
+		for iNdEx := len(m.BlackoutsAboard) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.BlackoutsAboard[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x55
+			i--
+			dAtA[i] = 0x82
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x55
-		i--
-		dAtA[i] = 0x82
 	}
 	if m.FittedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FittedBy))
@@ -906,6 +956,20 @@ func (m *Totals) SizeVT() (n int) {
 	if m.LostEras != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostEras))
 	}
+	if len(m.Behind) > 0 {
+		l = 0
+		for _, e := range m.Behind {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.LogHeardAt) > 0 {
+		l = 0
+		for _, e := range m.LogHeardAt {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -976,13 +1040,17 @@ func (m *LaneState) SizeVT() (n int) {
 	if m.FittedBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FittedBy))
 	}
-	if m.BlackoutsAboard != nil {
-		l = m.BlackoutsAboard.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.BlackoutsAboard) > 0 {
+		for _, e := range m.BlackoutsAboard {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
-	if m.NewestAboard != nil {
-		l = m.NewestAboard.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.NewestAboard) > 0 {
+		for _, e := range m.NewestAboard {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.SafeModeTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafeModeTo))
@@ -990,8 +1058,8 @@ func (m *LaneState) SizeVT() (n int) {
 	if m.SafeModeDue != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafeModeDue))
 	}
-	if m.ReplansDue != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplansDue))
+	if m.SpoilageDue != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpoilageDue))
 	}
 	if m.LostAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAt))
@@ -2457,6 +2525,158 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1360:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Behind = append(m.Behind, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Behind) == 0 {
+					m.Behind = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Behind = append(m.Behind, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+		case 1361:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LogHeardAt = append(m.LogHeardAt, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LogHeardAt) == 0 {
+					m.LogHeardAt = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LogHeardAt = append(m.LogHeardAt, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogHeardAt", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2893,10 +3113,8 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.BlackoutsAboard == nil {
-				m.BlackoutsAboard = &msg.BlackoutsAboard{}
-			}
-			if err := m.BlackoutsAboard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.BlackoutsAboard = append(m.BlackoutsAboard, &msg.BlackoutsAboard{})
+			if err := m.BlackoutsAboard[len(m.BlackoutsAboard)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2929,10 +3147,8 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.NewestAboard == nil {
-				m.NewestAboard = &msg.BlackoutsAboard{}
-			}
-			if err := m.NewestAboard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.NewestAboard = append(m.NewestAboard, &msg.BlackoutsAboard{})
+			if err := m.NewestAboard[len(m.NewestAboard)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2976,9 +3192,9 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 1364:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplansDue", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpoilageDue", wireType)
 			}
-			m.ReplansDue = 0
+			m.SpoilageDue = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2988,7 +3204,7 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReplansDue |= int64(b&0x7F) << shift
+				m.SpoilageDue |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

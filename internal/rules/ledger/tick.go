@@ -34,7 +34,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		l.widenLeeways(t.NoticeS)
 	}
 	l.totals.NoticeS, l.totals.Keys, l.totals.MissingKeys = t.NoticeS, t.Keys, t.MissingKeys
-	l.totals.Backlogged = t.Backlogged
+	l.totals.Backlogged, l.totals.Behind = t.Backlogged, t.Behind
 	l.copier.noteProgress(l.store, t.Copy)
 	l.tendLife()
 	l.recopyEnded()

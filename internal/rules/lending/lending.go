@@ -58,21 +58,11 @@ func (v View) MayDeal(giver, receiver, satellite int) bool {
 	return giver != receiver && mayGive && mayUse
 }
 
-// MayBeReinstated reports whether a partner is revoked on a satellite by news that may be old. A majority whose
-// news is current has one of any grant's voters.
+// MayBeReinstated reports whether a partner is revoked on a satellite by news that may be old.
 func (v View) MayBeReinstated(partner, satellite int) bool {
-	l, current := v.Ledger, 0
-	if _, live := l.Mandates().Current(partner, satellite); live || partner == l.Nation() || v.mirrors(partner) {
-		return false
-	}
-	for nation := range v.Partners {
-		if nation == l.Nation() || v.mirrors(nation) {
-			current++
-		}
-	}
-	return current < l.Charter().Majority() || slices.ContainsFunc(l.Motions(), func(m *ledger.Motion) bool {
-		return m.Ruling == nil && m.Motion.Kind == msg.Motion_GRANT && int(m.Motion.Nation) == partner && !l.Failed(m.Motion)
-	})
+	l := v.Ledger
+	_, live := l.Mandates().Current(partner, satellite)
+	return !live && partner != l.Nation() && !v.mirrors(partner) && l.GrantMayBeUnheard(partner, v.mirrors)
 }
 
 // terms returns on what terms a nation lends. They are nil, and so withhold nothing, for a partner whose news

@@ -11,7 +11,7 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// blackouts are the seconds for which one nation has closed the satellite. They count while that nation is its pilot.
+// blackouts are the seconds for which one nation has closed the satellite. They count while that nation is among pilot.Closers.
 type blackouts struct {
 	Nation  int
 	Mandate uint32
@@ -39,12 +39,16 @@ func (c *Computer) takeBlackouts(s *msg.Segment) {
 	c.saveJSON(fmt.Sprint(blackoutsPrefix, fresh.Nation), fresh)
 }
 
-func (c *Computer) pilot() int { return pilot.Of(c.config.Charter, c.mandates, c.config.Satellite) }
+func (c *Computer) closers() []int {
+	return pilot.Closers(c.config.Charter, c.mandates, c.config.Satellite)
+}
 
-func (c *Computer) reportedBlackouts() *msg.BlackoutsAboard {
-	nation := c.pilot()
-	heeded := c.owners[nation].blackouts
-	return &msg.BlackoutsAboard{Pilot: int32(nation), Mandate: heeded.Mandate, Version: heeded.Version, Closures: pilot.Spans(heeded.Closed)}
+func (c *Computer) reportedBlackouts() (lists []*msg.BlackoutsAboard) {
+	for _, nation := range c.closers() {
+		heeded := c.owners[nation].blackouts
+		lists = append(lists, &msg.BlackoutsAboard{Nation: int32(nation), Mandate: heeded.Mandate, Version: heeded.Version, Closures: pilot.Spans(heeded.Closed)})
+	}
+	return lists
 }
 
 func (c *Computer) restoreBlackouts(value []byte) error {
@@ -76,10 +80,13 @@ func (c *Computer) stopsAt() (at int64, ok bool) {
 
 // firstClosed returns the first second between two times that lies in a blackout.
 func (c *Computer) firstClosed(from, to int64) (at int64, ok bool) {
-	for _, run := range c.owners[c.pilot()].blackouts.Closed {
-		if at := max(from, run.Start); at < min(to, run.End) {
-			return at, true
+	at = to
+	for _, nation := range c.closers() {
+		for _, run := range c.owners[nation].blackouts.Closed {
+			if start := max(from, run.Start); start < min(at, run.End) {
+				at = start
+			}
 		}
 	}
-	return 0, false
+	return at, at < to
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -133,7 +134,7 @@ func (o *order) isToldBy(r *msg.Receipt) bool {
 // misinformed reports whether an owner may be granting or refusing orders on old news of the satellite.
 func (c *Computer) misinformed(nation int) bool {
 	owner := &c.owners[nation]
-	return owner.safeModeSeen != owner.keptInSafeMode() || owner.blackoutsSeen != c.owners[c.pilot()].blackouts.Version
+	return owner.safeModeSeen != owner.keptInSafeMode() || owner.blackoutsSeen != pilot.Edition(c.reportedBlackouts())
 }
 
 func (c *Computer) report(nation int) { c.reportFirst(nation, maxReportReceipts) }

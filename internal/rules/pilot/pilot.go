@@ -36,13 +36,24 @@ var (
 
 // Of returns a satellite's pilot. That is the one in the charter, or while its mandate there is revoked, the next nation that has one.
 func Of(c *charter.Charter, mandates *escrow.Mandates, satellite int) int {
+	return Closers(c, mandates, satellite)[0]
+}
+
+// Closers returns the nations whose blackouts count on a satellite: its pilot, and those that may have stood in for a revoked one
+// and still have their mandates. A reinstatement would otherwise open a satellite that a stand-in had closed for a manoeuvre.
+func Closers(c *charter.Charter, mandates *escrow.Mandates, satellite int) (nations []int) {
 	for i := range c.Nations {
 		nation := (c.Pilot(satellite) + i) % len(c.Nations)
 		if _, live := mandates.Current(nation, satellite); live {
-			return nation
+			if nations = append(nations, nation); mandates.RevokedThrough(nation, satellite) == 0 {
+				break
+			}
 		}
 	}
-	return c.Pilot(satellite)
+	if nations == nil {
+		return []int{c.Pilot(satellite)}
+	}
+	return nations
 }
 
 // Check says what is wrong with the form of some closures, if anything.
@@ -80,4 +91,12 @@ func Spans(closed escrow.Runs) (blackouts []*msg.Closure) {
 // CallsOff reports whether any of a station's outages calls off its contact from start to end.
 func CallsOff(outages []*msg.Closure, start, end int64) bool {
 	return slices.ContainsFunc(outages, func(o *msg.Closure) bool { return o.Start < end && start < o.End && start >= o.SparesBefore })
+}
+
+// Edition changes whenever any of the lists on board does. An owner echoes it, to show that it has them.
+func Edition(aboard []*msg.BlackoutsAboard) (sum uint64) {
+	for _, list := range aboard {
+		sum += list.Version
+	}
+	return sum
 }

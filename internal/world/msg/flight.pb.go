@@ -162,10 +162,10 @@ func (x *Closures) GetLifted() []*Closure {
 	return nil
 }
 
-// BlackoutsAboard are those that a satellite heeds, without their reasons.
+// BlackoutsAboard are those of one nation's that a satellite heeds, without their reasons.
 type BlackoutsAboard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pilot         int32                  `protobuf:"varint,1,opt,name=pilot,proto3" json:"pilot,omitempty"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
 	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"` // under which they came, or 0 if none have
 	Version       uint64                 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"`
 	Closures      []*Closure             `protobuf:"bytes,4,rep,name=closures,proto3" json:"closures,omitempty"`
@@ -203,9 +203,9 @@ func (*BlackoutsAboard) Descriptor() ([]byte, []int) {
 	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *BlackoutsAboard) GetPilot() int32 {
+func (x *BlackoutsAboard) GetNation() int32 {
 	if x != nil {
-		return x.Pilot
+		return x.Nation
 	}
 	return 0
 }
@@ -530,9 +530,9 @@ const file_internal_world_msg_flight_proto_rawDesc = "" +
 	" \x03(\v2\x0f.boreal.ClosureR\x06lifted\"\"\n" +
 	"\x04Kind\x12\r\n" +
 	"\tBLACKOUTS\x10\x00\x12\v\n" +
-	"\aOUTAGES\x10\x01\"\x88\x01\n" +
-	"\x0fBlackoutsAboard\x12\x14\n" +
-	"\x05pilot\x18\x01 \x01(\x05R\x05pilot\x12\x18\n" +
+	"\aOUTAGES\x10\x01\"\x8a\x01\n" +
+	"\x0fBlackoutsAboard\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x06R\aversion\x12+\n" +
 	"\bclosures\x18\x04 \x03(\v2\x0f.boreal.ClosureR\bclosures\"\x8a\x01\n" +

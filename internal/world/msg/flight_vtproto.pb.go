@@ -166,8 +166,8 @@ func (m *BlackoutsAboard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Pilot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pilot))
+	if m.Nation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nation))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -463,8 +463,8 @@ func (m *BlackoutsAboard) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Pilot != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pilot))
+	if m.Nation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nation))
 	}
 	if m.Mandate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mandate))
@@ -847,9 +847,9 @@ func (m *BlackoutsAboard) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pilot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nation", wireType)
 			}
-			m.Pilot = 0
+			m.Nation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -859,7 +859,7 @@ func (m *BlackoutsAboard) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Pilot |= int32(b&0x7F) << shift
+				m.Nation |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

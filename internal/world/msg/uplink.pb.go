@@ -293,7 +293,7 @@ type Segment struct {
 	Given            []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                                  // for the hours in which its commands need more than the owner's share
 	Partial          bool     `protobuf:"varint,360,opt,name=partial,proto3" json:"partial,omitempty"`                                            // it may lack commands that an earlier mandate has loaded; never set under the first
 	// What the last report that the owner took in said. The satellite reports again while that is out of date.
-	BlackoutsSeen uint64 `protobuf:"fixed64,1360,opt,name=blackouts_seen,json=blackoutsSeen,proto3" json:"blackouts_seen,omitempty"` // their version
+	BlackoutsSeen uint64 `protobuf:"fixed64,1360,opt,name=blackouts_seen,json=blackoutsSeen,proto3" json:"blackouts_seen,omitempty"` // the sum of their versions
 	SafeModeSeen  bool   `protobuf:"varint,1361,opt,name=safe_mode_seen,json=safeModeSeen,proto3" json:"safe_mode_seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1028,10 +1028,10 @@ type Report struct {
 	Gap   uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
 	LeadS int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
 	// The latest era under the owner's newest mandate, during this boot. Commands from an earlier one are not taken.
-	Era           uint64           `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`
-	EraMandate    uint32           `protobuf:"varint,44,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"`
-	Blackouts     *BlackoutsAboard `protobuf:"bytes,1360,opt,name=blackouts,proto3" json:"blackouts,omitempty"`                // in every report since wire 13
-	SafeMode      bool             `protobuf:"varint,1361,opt,name=safe_mode,json=safeMode,proto3" json:"safe_mode,omitempty"` // a contact has gone by since it heard the owner, and it still awaits other nations
+	Era           uint64             `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`
+	EraMandate    uint32             `protobuf:"varint,44,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"`
+	Blackouts     []*BlackoutsAboard `protobuf:"bytes,1360,rep,name=blackouts,proto3" json:"blackouts,omitempty"`                // of each nation whose word counts. Wire 12 sends none
+	SafeMode      bool               `protobuf:"varint,1361,opt,name=safe_mode,json=safeMode,proto3" json:"safe_mode,omitempty"` // a contact has gone by since it heard the owner, and it still awaits other nations
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,7 +1206,7 @@ func (x *Report) GetEraMandate() uint32 {
 	return 0
 }
 
-func (x *Report) GetBlackouts() *BlackoutsAboard {
+func (x *Report) GetBlackouts() []*BlackoutsAboard {
 	if x != nil {
 		return x.Blackouts
 	}
@@ -1656,7 +1656,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\vera_mandate\x18, \x01(\rR\n" +
 	"eraMandate\x126\n" +
 	"\tblackouts\x18\xd0\n" +
-	" \x01(\v2\x17.boreal.BlackoutsAboardR\tblackouts\x12\x1c\n" +
+	" \x03(\v2\x17.boreal.BlackoutsAboardR\tblackouts\x12\x1c\n" +
 	"\tsafe_mode\x18\xd1\n" +
 	" \x01(\bR\bsafeMode\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +

@@ -705,17 +705,19 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.Blackouts != nil {
-		size, err := m.Blackouts.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Blackouts) > 0 {
+		for iNdEx := len(m.Blackouts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Blackouts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x55
+			i--
+			dAtA[i] = 0x82
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x55
-		i--
-		dAtA[i] = 0x82
 	}
 	if m.AnsweredWatchS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredWatchS))
@@ -1481,9 +1483,11 @@ func (m *Report) SizeVT() (n int) {
 	if m.AnsweredWatchS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnsweredWatchS))
 	}
-	if m.Blackouts != nil {
-		l = m.Blackouts.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Blackouts) > 0 {
+		for _, e := range m.Blackouts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.SafeMode {
 		n += 3
@@ -3650,10 +3654,8 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Blackouts == nil {
-				m.Blackouts = &BlackoutsAboard{}
-			}
-			if err := m.Blackouts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Blackouts = append(m.Blackouts, &BlackoutsAboard{})
+			if err := m.Blackouts[len(m.Blackouts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

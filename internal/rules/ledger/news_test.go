@@ -1,0 +1,118 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// fallBehind has a nation's leader say whose logs it has not read to their ends.
+func (w *world) fallBehind(n int, partners ...int32) {
+	w.nations[n].behind = partners
+	w.tick(n)
+}
+
+// Nation 2 returns from a cut, and a tick falls between two chunks of the pilot's log.
+func TestNoOrderIsSpoiledByABlackoutThatABacklogGoesOnToLift(t *testing.T) {
+	for _, then := range []string{"it is lifted", "the log ends", "no more comes"} {
+		w := acquainted(t)
+		w.fallBehind(2, 0, 1)
+		o := w.tryHour(2, 9, false)
+		w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+		w.must(w.hear(2, 0, false))
+		w.tick(2)
+		waitS := int64(5)
+		switch then {
+		case "it is lifted":
+			w.liftBlackouts()
+			w.fallBehind(2)
+		case "the log ends":
+			w.fallBehind(2, 1)
+		default:
+			waitS = 60
+		}
+		w.wait(w.now + waitS)
+		if o = w.archive(2).Order(o.Serial); (o.Reason == msg.Reason_BLACKOUT) == (then == "it is lifted") {
+			t.Errorf("%s, and the order is %v %v", then, o.State, o.Reason)
+		}
+	}
+}
+
+func TestNoRefusalIsFinalForWhatMayHaveBeenLiftedUnheard(t *testing.T) {
+	for reason, c := range map[msg.Reason]struct{ impose, lift func(*world) }{
+		msg.Reason_BLACKOUT: {
+			func(w *world) { w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS})) },
+			func(w *world) { w.liftBlackouts(); w.passes(0, 2) },
+		},
+		msg.Reason_STATION_OUTAGE: {
+			func(w *world) { w.must(w.close(0, &ledger.Close{Kind: msg.Closures_OUTAGES})) },
+			func(w *world) { w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_OUTAGES})) },
+		},
+		msg.Reason_REVOKED: {
+			func(w *world) { w.carry(w.motion(msg.Motion_REVOKE, 2)) },
+			func(w *world) {
+				grant := w.motion(msg.Motion_GRANT, 2)
+				w.nations[2].keys = [][]byte{grant.Key}
+				w.carry(grant)
+			},
+		},
+	} {
+		w := acquainted(t)
+		try := func(queue bool) *ledger.Order { // only station 0's contact is in time
+			return w.order(2, &ledger.Request{NotAfter: w.start + 25*60, DurationS: 1, Queue: queue})
+		}
+		c.impose(w)
+		w.spreadNews()
+		if o := try(true); o.State != msg.State_REFUSED || o.Reason != reason || o.Retryable() {
+			t.Errorf("with current news of %v, the order is %v", reason, o)
+		}
+		w.fallBehind(2, 0, 1)
+		w.expectRetryable(try(false), reason)
+		queued := try(true)
+		w.tick(2)
+		c.lift(w)
+		w.spreadNews()
+		w.fallBehind(2)
+		if o := w.archive(2).Order(queued.Serial); o.Start == 0 {
+			t.Errorf("once %v is lifted, the queued order is %v", reason, o)
+		}
+	}
+}
+
+// Nation 1 stands in while nation 0 is revoked.
+func TestAReinstatedPilotEndsNoBlackoutOfItsStandIn(t *testing.T) {
+	w := closedAboard(t)
+	logged := w.logged(2)
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.tryHour(2, 2, false)
+	w.pass(2)
+	spared := w.tryHour(2, 9, false)
+	w.must(w.close(1, &ledger.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + 2*hourS, End: w.start + 6*hourS}))
+	w.pass(1)
+	w.liftBlackouts() // its own, though it is revoked
+	w.voteFor(0, w.motion(msg.Motion_GRANT, 0))
+	w.voteFor(2, w.motion(msg.Motion_GRANT, 0))
+	w.must(w.hear(0, 2, false))
+	w.must(w.hear(1, 0, false))
+	w.fetchKey()
+	w.pass(0)
+	if w.wait(w.start + 3*hourS); logged[onboard.Loaded] == 0 || logged[onboard.Executed] > 0 {
+		t.Errorf("of the order in the stand-in's blackout, the satellite logged %v", logged)
+	}
+	w.spreadNews()
+	w.pass(2)
+	if o := w.tryHour(2, 5, false); o.Reason != msg.Reason_BLACKOUT || len(w.nations[0].Closures(msg.Closures_BLACKOUTS)) != 1 {
+		t.Errorf("a new order in it is %v", o)
+	}
+	if o := w.archive(2).Order(spared.Serial); o.State.Ended() || o.Spoiled != 0 {
+		t.Errorf("the order in the blackout that was lifted is %v", o)
+	}
+	if w.close(1, &ledger.Close{Kind: msg.Closures_BLACKOUTS}) == nil {
+		t.Error("the stand-in can still close the satellite")
+	}
+	w.must(w.reopen(1, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.passes(1, 2)
+	w.expectExecution(2, w.tryHour(2, 5, false))
+}
