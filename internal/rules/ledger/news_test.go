@@ -113,6 +113,7 @@ func TestAReinstatedPilotEndsNoBlackoutOfItsStandIn(t *testing.T) {
 		t.Error("the stand-in can still close the satellite")
 	}
 	w.must(w.reopen(1, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.spreadNews()
 	w.passes(1, 2)
 	w.expectExecution(2, w.tryHour(2, 5, false))
 }
