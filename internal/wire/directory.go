@@ -152,6 +152,12 @@ func (e *Endpoint) Replaced() bool {
 	return e.directory.moved.Load() || !lists(e.Charter(), e.Self(), e.self.key)
 }
 
+// Moved reports whether the rosters now give this process another address than it started with.
+func (e *Endpoint) Moved() bool {
+	listed, _ := lookUp(e.Charter(), e.Self())
+	return listed.address != e.self.address
+}
+
 // hasMoved reports whether later rosters have given a process another address, if only for a while.
 func hasMoved(id Identity, before, after *roster.Set) bool {
 	was, _ := lookUp(before.Charter(), id) // one that isn't listed has no address

@@ -12,7 +12,6 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 
 ## Only read
 - A moved station's old process may never hear of its move, and could vouch for an old disk.
-- An outage that is announced and lifted may close lanes, as in bug 701. A nation that missed a lifting may refuse falsely, as in bug 633.
 - Many refused writes with ids might push older pieces out of the keepers, since the fix of bug 690.
 - A restore doesn't scrub a folder that bears the mark of a crash.
 

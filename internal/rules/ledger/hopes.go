@@ -21,6 +21,7 @@ const (
 	hopeSatellite                    // the satellite reports that it is out of safe mode, and heeds only the announced blackouts
 	hopeWitnesses                    // witnesses and satellites that have yet to clear an hour do so
 	hopeKey                          // the leader gets the key of its mandate
+	hopeOutages                      // every outage is lifted. No refusal waits for that
 )
 
 func (h hopes) has(hope hopes) bool { return h&hope != 0 }

@@ -62,7 +62,7 @@ func (l *Ledger) unheardReinstatement() *Missing {
 
 // calledOff reports whether a search must pass over a contact because of an outage.
 func (l *Ledger) calledOff(c Contact, h hopes) bool {
-	return l.closures.callOff(c) && !(h.has(hopeNews) && l.behind(l.charter.Stations[c.Station].Nation))
+	return l.closures.callOff(c) && !h.has(hopeOutages) && !(h.has(hopeNews) && l.behind(l.charter.Stations[c.Station].Nation))
 }
 
 // unheardClosers returns the partners that have blackouts on a satellite, and may have lifted them.

@@ -52,3 +52,15 @@ func TestNoGrantCountsOnASilentStation(t *testing.T) {
 		t.Error("an order was granted, though no station answers")
 	}
 }
+
+func TestAnOutageThatIsLiftedClosesNoLane(t *testing.T) {
+	w := acquainted(t)
+	held := w.order(0, &ledger.Request{NotBefore: w.start + 20*60, NotAfter: w.start + 29*60, DurationS: 1, Acknowledge: ledger.Request_IN_TURN})
+	w.pass(0)
+	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_OUTAGES}))
+	w.tick(0)
+	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_OUTAGES}))
+	if o := w.submit(0, &ledger.Request{Id: "sooner", NotAfter: held.Start, DurationS: 1}); o.Start == 0 {
+		t.Errorf("an order before the held one is %v: %v", o.State, o.Reason)
+	}
+}

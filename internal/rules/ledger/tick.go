@@ -150,14 +150,14 @@ func (l *Ledger) reach(ln *lane) int64 {
 
 // acknowledgeDue acknowledges the held orders whose last cutoff has come. No new order could be
 // placed before them any more, so moving the lane's end past them costs nothing. That can't be undone,
-// so it counts on silent stations, awaited timetables and slow commits to mend.
+// so it counts on silent or closed stations, awaited timetables and slow commits to mend.
 func (l *Ledger) acknowledgeDue(ln *lane, limit int) int {
 	if l.halted() {
 		return 0
 	}
 	before := l.Now() + escrow.HourS
 	if ln.heldFrom < before {
-		before = min(before, l.hoping(hopeStations|hopeTimetables|hopeCommits).Earliest(ln.satellite))
+		before = min(before, l.hoping(hopeStations|hopeTimetables|hopeCommits|hopeOutages).Earliest(ln.satellite))
 	}
 	if ln.heldFrom >= before {
 		return 0

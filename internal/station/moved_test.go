@@ -1,0 +1,36 @@
+package station_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"accord.example/boreal/internal/lab/ports/portstest"
+	"accord.example/boreal/internal/lab/rostertest"
+	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func TestAStationThatIsMovedFliesOnlyIfAnOwnerStillCallsIt(t *testing.T) {
+	r := newRig(t)
+	stop := r.startStation(r.clock)
+	r.startSatellite(true)
+	o := r.attach(0, r.commands(0, 1))
+	o.schedule()
+	o.book(r.segment(0, r.boot, o.commands))
+	stop() // which ends the owner's line
+
+	s := must(station.Open(station.Config{Charter: r.charter, Key: r.keys.Stations[0], Clock: r.clock, DataDir: filepath.Join(r.dir, "station")}))
+	r.run(s.Run, must(s.Listen("")))
+	move := &msg.RosterChange{Does: &msg.RosterChange_Station{Station: &msg.Listing{Address: portstest.Addresses(t, 1)[0]}}}
+	if err := s.Learn(rostertest.New(t, r.charter, r.keys, 0).Make(move)); err != nil {
+		t.Fatal(err)
+	}
+	r.setTime(r.contact.Start)
+	r.await("a minute of the contact", true, func() bool { return r.clock.Now() >= r.contact.Start+60 })
+	if len(r.onBoard(onboard.Loaded)) > 0 {
+		t.Error("the process at the former address flew the contact")
+	}
+	r.attach(1, nil)
+	r.await("the order to load", true, func() bool { return len(r.onBoard(onboard.Loaded)) > 0 })
+}
