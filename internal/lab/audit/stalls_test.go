@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/lab/record"
 )
@@ -27,7 +28,7 @@ func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 		"an unsealed order outlives its window", "a receipt never comes", "a queued order waits for ever", "not there after 11 s",
 		"no news through a third nation", "a slow return", "a slow return, too busy to be seen lagging", "a replica falls silent at a return",
 		"a slow return, after a link and then a nation were out", "a gap in the mirror", "most orders get no answer",
-		"most grants fall, though only others borrowed of the revoked", "most grants expire", "a sound run is doubted", "data stays on board",
+		"most grants fall, though only others borrowed of the revoked", "most grants expire", "data stays on board",
 		"most grants are refused, and their lender is revoked", "the same, and the satellite forgets why", "two grants in five are missed",
 		"a satellite runs nothing more, long after a restart",
 	}
@@ -38,4 +39,16 @@ func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 
 func allPlanted() []violation {
 	return slices.Concat(planted, againstPhysics, plantedMissing, plantedTimings, plantedData, plantedRetirements, plantedClosures, nearAnExcuse)
+}
+
+func TestAStallExplainsADoubtOnlyIfItHeldUpTheReport(t *testing.T) {
+	for from, blamed := range map[time.Duration]bool{20 * sec: true, 58 * sec: false, 70 * sec: true} {
+		sc := newScene(t)
+		sc.runLate(0, "time_unsure", 0, 300)
+		sc.Orders[len(sc.Orders)-1].Dates.Ended = sc.Run.Mission(60 * sec)
+		sc.Run.AddStall(from, from+sec)
+		if sc.blames(t, "endings_are_true", "no fault to explain") != blamed {
+			t.Errorf("with a stall at %v, want it blamed: %v", from, blamed)
+		}
+	}
 }

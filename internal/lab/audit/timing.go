@@ -53,6 +53,9 @@ func (e *evidence) mistimed(s *story, l look) string {
 	slack := seconds(2) + tolerance/6 + e.Run.ClockSlack // whole seconds, and the lag with which replicas read each other's clocks
 	off := (started - opened).Abs()
 	truth := fmt.Sprintf("its window opened at %s and it started at %s", moment(opened), moment(started))
+	// A time that was held up on its way to the satellite loosens the early bound, and a report that was held up the late one.
+	stalled := e.Run.Wall(l.Started[0]) < opened-tolerance && e.stalled.touch(s.sent, started) ||
+		e.Run.Wall(l.Started[1]) > opened+tolerance && e.stalled.touch(e.Run.Wall(l.Dates.Ended)-promised, e.Run.Wall(l.Dates.Ended))
 	switch {
 	case l.Reason == "" && off > tolerance+slack:
 		return "was reported on time, but " + truth
@@ -63,7 +66,7 @@ func (e *evidence) mistimed(s *story, l look) string {
 		return "was reported off time, but " + truth
 	case started < e.Run.Wall(l.Started[0])-slack || started > e.Run.Wall(l.Started[1])+slack:
 		return fmt.Sprintf("is said to have started from %s to %s, but %s", moment(e.Run.Wall(l.Started[0])), moment(e.Run.Wall(l.Started[1])), truth)
-	case off < tolerance/3 && !e.Run.Shared && e.Run.RoundTrip < tolerance/2 && !e.stalled.touch(s.sent, l.answered) &&
+	case off < tolerance/3 && !e.Run.Shared && e.Run.RoundTrip < tolerance/2 && !stalled &&
 		!slices.ContainsFunc(e.Faults, func(f record.Fault) bool { return f.From <= l.answered }):
 		return "has its time doubted with no fault to explain that: " + truth
 	}
