@@ -10,9 +10,10 @@ import (
 type Copy struct {
 	Keepers int    `json:"keepers" doc:"How many stations and partners keep it"`
 	Reached int    `json:"reached" doc:"How many of them are taking it"`
-	Unsent  uint64 `json:"unsent" doc:"How many commits most of the stations lack, and the loss of every replica's disk could cost"`
+	Unsent  uint64 `json:"unsent" doc:"How many commits most of the stations lack. Nobody is told of those yet"`
 	LagS    int64  `json:"lag_s" doc:"Mission time since the first of those"`
 	Unread  int    `json:"unread,omitzero" doc:"How many keepers may hold orders of a former life that the new one has yet to read"`
+	Missing []int  `json:"missing,omitempty" doc:"The nation's stations that don't take it, if the others are no majority. The nation then confirms nothing"`
 }
 
 // Life says how a nation stands that has halted, or has come back from a halt.
@@ -20,6 +21,8 @@ type Life struct {
 	ReadingCopy bool   `json:"reading_copy,omitzero" doc:"The nation has halted, and is reading its copy back"`
 	ReadFrom    int    `json:"read_from,omitzero" doc:"From how many keepers it has read the copy"`
 	Asked       string `json:"asked,omitempty" doc:"The number of the new life that it has asked for"`
+
+	AwaitsStations bool `json:"awaits_stations,omitzero" doc:"That life has been voted, and begins once a majority of the nation's stations has been read to the end"`
 
 	Mandate           uint32    `json:"mandate,omitzero" doc:"Under which its present life began. Left out for its first"`
 	Began             time.Time `json:"began,omitzero"`
@@ -34,4 +37,10 @@ type Life struct {
 // the answer's Life.Asked as NewLife. Asking again gives the same number.
 func (c *Client) Recover(ctx context.Context) (Status, error) {
 	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/recover"})
+}
+
+// RecoverAcceptingLoss is Recover for a nation that has lost most of its stations for good. The new life does not wait for
+// them, and lacks the orders that only they have.
+func (c *Client) RecoverAcceptingLoss(ctx context.Context) (Status, error) {
+	return fetch[Status](ctx, c, call{method: http.MethodPost, path: "/v1/recover?accept_loss=true"})
 }

@@ -18,6 +18,10 @@ const deedsPerWord, wordBytes = 6, 128
 
 // Earmark takes a borrower's word, which can keep or end its earmarks, and begins none.
 func (s *partnerService) Earmark(ctx context.Context, signed *msg.Signed) (*msg.Signed, error) {
+	return safely(ctx, s.node, s.earmark, signed)
+}
+
+func (s *partnerService) earmark(ctx context.Context, signed *msg.Signed) (*msg.Signed, error) {
 	n := s.node
 	if err := s.spend(ctx, deedsPerWord+len(signed.Body)/wordBytes); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -35,15 +36,20 @@ func (n *Node) newCopy() *offsite.Copy {
 		View: n.machine.view, Barrier: n.raftBarrier, Log: n.log,
 		Voice:  func() []ed25519.PublicKey { return n.machine.voices.Load().Of(n.Nation()) },
 		Halted: n.halted, ShowDeeds: n.showDeeds,
+		Gate: &n.machine.gate, HearClock: func(station int, clockS int64) { n.time.hearStationClock(station, clockS) },
+		Line: func(station int) grpc.ClientConnInterface { return lineConn{n, station} },
 		Wants: func(keeper int32) bool {
 			wants := true // until there is a ledger to say
 			n.look(func(l *ledger.Ledger) { wants = l.WantsCopyAt(keeper) })
 			return wants
 		},
-		Commit: func(ctx context.Context, command *ledger.Command) error {
-			commands := []*ledger.Command{command}
-			if command.GetRecover() != nil { // its orders may be on satellites of which only the keeper's handshake has told
-				commands = append(rosterKeeper{node: n}.heard(), command)
+		Life: func() (mandate uint32, asked uint64) {
+			n.look(func(l *ledger.Ledger) { mandate, asked = l.SealingLife() })
+			return mandate, asked
+		},
+		Commit: func(ctx context.Context, commands ...*ledger.Command) error {
+			if commands[0].GetRecover() != nil { // its orders may be on satellites of which only the keeper's handshake has told
+				commands = append(rosterKeeper{node: n}.heard(), commands...)
 			}
 			results, err := n.proposeUnchecked(ctx, commands...)
 			if err != nil {
@@ -104,7 +110,7 @@ func (n *Node) awaitChecked(ctx context.Context) error {
 	}
 }
 
-// CheckCorroborated fails until this replica, or a sibling that is current, has heard half of the nation's stations, and all else within reach, since it started.
+// CheckCorroborated fails until this replica, or a sibling that is current, has heard a majority of the nation's stations, and all else within reach, since it started.
 // Nothing else shows that the disks have not all gone back in time: a partner lacks what was granted during a cut.
 // So until then the replica must neither save an order nor deny one, and neither give quota nor countersign.
 func (n *Node) CheckCorroborated() error {
@@ -113,6 +119,9 @@ func (n *Node) CheckCorroborated() error {
 	}
 	return errUncorroborated
 }
+
+// Reread compares the ledger with a majority of the stations afresh, and reports whether those answered. The ledger has then halted if it is old.
+func (n *Node) Reread(ctx context.Context) bool { return n.halted() || n.copy.Reread(ctx) }
 
 // HeardEveryStation reports whether it has heard each station that keeps the copy. Until then an id that the ledger lacks may be at one of them.
 func (n *Node) HeardEveryStation() bool { return n.copy.HeardEvery() }
@@ -123,13 +132,14 @@ func (n *Node) AwaitsCopy() bool { return n.machine.awaitsCopy.Load() }
 // A CopyStatus says how the nation's copy stands, by its leader's last word.
 type CopyStatus struct {
 	Keepers, Reached int
-	Unsent           uint64 // commits
-	Since            int64  // when the first of those was made
+	Unsent           uint64  // commits
+	Since            int64   // when the first of those was made
+	Missing          []int32 // stations, if the others make no quorum
 }
 
 // CopyStatus never waits for other replicas.
 func (n *Node) CopyStatus() CopyStatus {
-	s := CopyStatus{Keepers: n.copy.Keepers()}
+	s := CopyStatus{Keepers: n.copy.Keepers(), Missing: *n.machine.missing.Load()}
 	n.machine.view(func(r store.Reader) { s.Reached, s.Unsent, s.Since = ledger.Archive{Reader: r}.CopyLag(n.Nation()) })
 	return s
 }
@@ -138,8 +148,9 @@ func (n *Node) CopyStatus() CopyStatus {
 func (n *Node) UnreadKeepers(l *ledger.Ledger) int { return n.copy.Unread(l) }
 
 // AskForLife has a halted or revoked ledger draw the number of its next life, unless it has one.
-func (n *Node) AskForLife(ctx context.Context, by string) error {
-	ask := &ledger.Recover{Step: &ledger.Recover_Ask{Ask: max(rand.Uint64(), 1)}}
+// With acceptLoss, that life does not wait for a majority of the stations.
+func (n *Node) AskForLife(ctx context.Context, by string, acceptLoss bool) error {
+	ask := &ledger.Recover{Step: &ledger.Recover_Ask{Ask: max(rand.Uint64(), 1)}, AcceptLoss: acceptLoss}
 	_, err := n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_Recover{Recover: ask}})
 	return err
 }

@@ -148,6 +148,9 @@ func (k rosterKeeper) change(ctx context.Context, change *msg.RosterChange, by s
 			return roster.ErrOutranked // those calls have brought a later version
 		}
 	}
+	if removal, ok := change.Does.(*msg.RosterChange_RemoveStation); ok && !n.halted() && !n.copy.CanSpare(ctx, int(removal.RemoveStation)) {
+		return fmt.Errorf("%w: that station is up, and most are down or behind, so it may be the last with some order; start or remove those first", ErrRosterUnsafe)
+	}
 	signed, err := k.gatherSignatures(ctx, change, n.accord.Sign(key, change))
 	if err != nil && n.Barrier(ctx) == nil && n.Rosters().Head(n.Nation()).Version >= change.Version {
 		return roster.ErrOutranked

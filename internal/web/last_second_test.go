@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,12 +15,11 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/world/charter"
 )
 
-// Each of these tests stops a nation as soon as it has answered a desk. Its stations stay up.
+// Most of these tests stop a nation as soon as it has answered a desk. Its stations stay up.
 
 // lastAnswer sends a request just after the copy has gone out.
 func (k *keptNation) lastAnswer(status int, target, body string) (o client.Order) {
@@ -51,9 +51,6 @@ func (k *keptNation) newLife() {
 }
 
 func TestTheLastOrderOutlivesTheLossOfEveryDisk(t *testing.T) {
-	if knownbug.Open(t, 502, `the acknowledged order is gone`) {
-		return
-	}
 	withKeptNation(t, func(k *keptNation) {
 		_, _, stop := k.startStation(0), k.startStation(1), k.found()
 		saved := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
@@ -66,9 +63,6 @@ func TestTheLastOrderOutlivesTheLossOfEveryDisk(t *testing.T) {
 
 // The first may have reached its satellite, and run.
 func TestALostOrderThatIsSentAgainIsNotSaidNeverToHaveRun(t *testing.T) {
-	if knownbug.Open(t, 502, `its id is now another order's, which is refused with ran: no`) {
-		return
-	}
 	withKeptNation(t, func(k *keptNation) {
 		_, _, stop := k.startStation(0), k.startStation(1), k.found()
 		saved := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
@@ -82,9 +76,6 @@ func TestALostOrderThatIsSentAgainIsNotSaidNeverToHaveRun(t *testing.T) {
 }
 
 func TestAnOrderThatHasEndedIsNotOpenAgainInANewLife(t *testing.T) {
-	if knownbug.Open(t, 502, `it was cancelled, and is sealed`) {
-		return
-	}
 	withKeptNation(t, func(k *keptNation) {
 		_, _, stop := k.startStation(0), k.startStation(1), k.found()
 		k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
@@ -99,9 +90,6 @@ func TestAnOrderThatHasEndedIsNotOpenAgainInANewLife(t *testing.T) {
 }
 
 func TestDisksThatGoBackPastTheLastOrderDoNotGrantItsWindowAgain(t *testing.T) {
-	if knownbug.Open(t, 284, `two acknowledged orders start at`) {
-		return
-	}
 	withKeptNation(t, func(k *keptNation) {
 		_, _, dir, old := k.startStation(0), k.startStation(1), k.TempDir(), k.TempDir()
 		k.must(replica.Found(dir))
@@ -113,6 +101,87 @@ func TestDisksThatGoBackPastTheLastOrderDoNotGrantItsWindowAgain(t *testing.T) {
 		k.startOn(old)
 		if second := k.answer("POST", "/v1/orders", k.farOrder("b")); second.Window != nil && second.Window.Start.Equal(first.Window.Start) {
 			k.Errorf("two acknowledged orders start at %v", first.Window.Start)
+		}
+	})
+}
+
+func TestWithoutMostStationsNoReadShowsWhatTheyLackAndOneCanBeRemoved(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, stopStation, _ := k.startStation(0), k.startStation(1), k.found()
+		unavailable := func(why string, requests ...string) {
+			for _, request := range requests {
+				parts := append(strings.SplitN(request, " ", 3), "")
+				if said := k.expect(http.StatusServiceUnavailable, parts[0], parts[1], parts[2]); !strings.Contains(said, why) {
+					k.Errorf("%s got %s, which doesn't say %q", request, said, why)
+				}
+			}
+		}
+		stopStation()
+		unavailable("outcome is unknown", "POST /v1/orders "+k.farOrder("a"))
+		time.Sleep(time.Second)
+		unavailable("stations [1] are missing", "GET /readyz", "GET /v1/orders/a", "GET /v1/orders", "GET /v1/watch?id=a", "GET /v1/audit", "GET "+stapiPath+"/orders/a")
+		unavailable("takes no writes", "POST /v1/orders "+k.farOrder("b"), "POST /v1/orders/a/cancel", `PUT /v1/policy {"reserve_percent":5}`)
+		if status := k.expect(http.StatusOK, "GET", "/v1/status", ""); !strings.Contains(status, `"missing":[1]`) {
+			k.Error("the status is", status)
+		}
+		k.expect(http.StatusOK, "DELETE", "/v1/roster/stations/1", "")
+		time.Sleep(time.Second)
+		k.expect(http.StatusOK, "GET", "/readyz", "")
+		k.expect(http.StatusNotFound, "GET", "/v1/orders/b", "")
+		if o := k.answer("GET", "/v1/orders/a", ""); o.Window == nil || o.State == client.Cancelled {
+			k.Errorf("the order is %+v", o)
+		}
+	})
+}
+
+// A second site of the nation, on a copy of its disk, has meanwhile granted the same serial and window, at the same mission time.
+func TestALedgerThatHaltsVouchesForNothingThatItsStationsNeverTook(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		stopStations, dir, other := []func(){k.startStation(0), k.startStation(1)}, k.TempDir(), k.TempDir()
+		k.must(replica.Found(dir))
+		stop := k.startOn(dir)
+		k.expect(http.StatusCreated, "POST", "/v1/orders", k.farOrder("cancelled"))
+		kept := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("kept"))
+		stop()
+		k.must(os.CopyFS(other, os.DirFS(dir)))
+		stop = k.startOn(dir)
+		stopStations[0]()
+		stopStations[1]()
+		time.AfterFunc(time.Second, func() { k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders/cancelled/cancel", "") })
+		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders", k.farOrder("granted"))
+		stop()
+		_, _, stop = k.startStation(0), k.startStation(1), k.startOn(other)
+		k.expect(http.StatusCreated, "POST", "/v1/orders", k.farOrder("rival"))
+		stop()
+
+		k.startOn(dir)
+		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders", k.farOrder("granted"))
+		k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders/cancelled/cancel", "")
+		for id, want := range map[string]client.State{"granted": client.Unknown, "cancelled": client.Unknown, "kept": kept.State} {
+			if o := k.answer("GET", "/v1/orders/"+id, ""); o.State != want {
+				k.Errorf("order %s is %q, not %s", id, o.State, want)
+			}
+		}
+		k.newLife()
+		for _, id := range []string{"cancelled", "rival"} { // the other site may have sent either up
+			if o := k.answer("GET", "/v1/orders/"+id, ""); o.Ran != client.RanUnknown {
+				k.Errorf("in the new life, order %s is %q with ran: %s", id, o.State, o.Ran)
+			}
+		}
+	})
+}
+
+func TestAWatchEndsAsItsNationHalts(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, _, _ = k.startStation(0), k.startStation(1), k.found()
+		_, changes, err := k.node.Watch(k.Context(), "")
+		k.must(err)
+		k.expect(http.StatusOK, "POST", "/v1/motions", `{"kind":"revoke","nation":0}`)
+		k.expect(http.StatusOK, "POST", "/v1/recover", "")
+		select {
+		case <-changes:
+		case <-time.After(time.Second):
+			k.Error("it goes on")
 		}
 	})
 }

@@ -49,6 +49,18 @@ func (m *Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Refilling {
+		i--
+		if m.Refilling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Sealed) > 0 {
 		i -= len(m.Sealed)
 		copy(dAtA[i:], m.Sealed)
@@ -105,6 +117,30 @@ func (m *KeepRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsAny {
+		i--
+		if m.FollowsAny {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Starting {
 		i--
@@ -165,6 +201,25 @@ func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Refilling {
+		i--
+		if m.Refilling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.ClockS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockS))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.BeyondDamage != nil {
 		size, err := m.BeyondDamage.MarshalToSizedBufferVT(dAtA[:i])
@@ -323,6 +378,9 @@ func (m *Piece) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Refilling {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -343,6 +401,12 @@ func (m *KeepRequest) SizeVT() (n int) {
 	}
 	if m.Starting {
 		n += 2
+	}
+	if m.Partial {
+		n += 3
+	}
+	if m.FollowsAny {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -373,6 +437,12 @@ func (m *Newest) SizeVT() (n int) {
 	if m.BeyondDamage != nil {
 		l = m.BeyondDamage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockS))
+	}
+	if m.Refilling {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -543,6 +613,26 @@ func (m *Piece) UnmarshalVT(dAtA []byte) error {
 				m.Sealed = []byte{}
 			}
 			iNdEx = postIndex
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refilling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refilling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -684,6 +774,46 @@ func (m *KeepRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Starting = bool(v != 0)
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
+		case 1321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsAny", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsAny = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -875,6 +1005,45 @@ func (m *Newest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockS", wireType)
+			}
+			m.ClockS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refilling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refilling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,17 +14,12 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [60](bug-60-checks-that-excuse.md) | The auditor and the simulator excused real violations |
 | [107](bug-107-strangers-handshakes.md) | Nothing bounds the processor time of strangers' handshakes |
 | [129](bug-129-deeds-that-nobody-signs.md) | A gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever |
-| [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
 | [201](bug-201-a-change-of-key-undoes-a-reinstatement.md) | A change of key undid a reinstatement that was open beside it |
 | [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
-| [284](bug-284-two-branches.md) | A rollback that a start did not notice |
-| [303](bug-303-a-rollback-past-a-delivered-loan.md) | A lender that is rolled back past a delivered loan grants its seconds again |
 | [370](bug-370-asks-behind-a-backlog.md) | A returning nation's asks go unanswered |
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
-| [502](bug-502-the-last-second.md) | A nation answers before its stations have the answer |
 | [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
 | [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
-| [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
 | [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
@@ -33,8 +28,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
-| [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
-| [680](bug-680-a-restore-keeps-what-never-committed.md) | A restore from a deposed leader's folder kept writes that were never committed |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
 
@@ -55,6 +48,9 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
+| [284](bug-284-two-branches.md) | A rollback that a start did not notice |
+| [303](bug-303-a-rollback-past-a-delivered-loan.md) | A lender that is rolled back past a delivered loan grants its seconds again |
 | [375](bug-375-elections-that-feed-themselves.md) | Each election caused the next |
 | [380](bug-380-a-deed-that-only-a-third-nation-has.md) | A deed counted at a third nation, and stayed pending at its giver |
 | [381](bug-381-a-late-timetable-in-the-simulator.md) | The simulator gave a station a timetable that had been replanned |
@@ -63,12 +59,14 @@ These have neither a whole fix nor a test that is expected to fail.
 | [420](bug-420-one-token-filled-the-waitlist.md) | One token's flood could fill the waitlist for all |
 | [421](bug-421-a-ruling-took-no-room.md) | The auditor gave a ruling no room on the uplink |
 | [501](bug-501-a-killed-ledger-opens-in-no-release.md) | A ledger that was killed opened in no later release |
+| [502](bug-502-the-last-second.md) | A nation answers before its stations have the answer |
 | [503](bug-503-a-restore-skips-the-log.md) | A restore from a folder dropped writes that were in its log |
 | [504](bug-504-a-new-life-lost-the-policy.md) | A new life lost the policy, and then deleted orders |
 | [506](bug-506-a-keeper-confirmed-what-it-lacked.md) | A keeper confirmed what it had not flushed, and took a read error for the end |
 | [507](bug-507-closures-that-were-read-late.md) | A new life dropped the closures and orbits that it read late |
 | [508](bug-508-the-mark-of-a-crash-is-erased-too-soon.md) | The mark of a store's crash was erased before the scrub |
 | [509](bug-509-up-drains-with-an-old-secret.md) | After a restore, `up` stopped without draining |
+| [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
 | [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [514](bug-514-a-flush-on-board-cost-windows.md) | A slow disk on board cost windows and receipts |
 | [516](bug-516-a-brief-silence-cost-the-best-angle.md) | A lender's brief silence cost an order its best angle |
@@ -150,6 +148,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [659](bug-659-a-closure-while-ahead.md) | A `close` while the time is ahead erases earlier blackouts |
 | [661](bug-661-a-call-outlived-its-node.md) | A call to a partner outlived its node |
 | [662](bug-662-a-large-share-ran-out-of-room.md) | A nation with a large share ran out of room for deeds |
+| [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
+| [680](bug-680-a-restore-keeps-what-never-committed.md) | A restore from a deposed leader's folder kept writes that were never committed |
 | [681](bug-681-the-migration-kept-records-of-doubles.md) | The first migration for bug 651 left deeds, blackouts and ended orders |
 | [682](bug-682-an-old-backup-outranked-the-copy.md) | A second life's backup of ledger 42 outranked the copy |
 | [684](bug-684-a-late-policy-undoes-the-new-lifes.md) | A policy that was read late undid what the new life had set |
@@ -160,6 +160,11 @@ These have neither a whole fix nor a test that is expected to fail.
 | [701](bug-701-a-fresh-orbit-closes-a-lane.md) | Fresh elements closed a lane up to an hour early |
 | [720](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | A fix of bug 680 deleted one branch's confirmed orders, and was undone |
 | [721](bug-680-a-restore-keeps-what-never-committed.md#a-fix-that-was-undone) | That fix also deleted the last orders of a folder that was found late |
+| [730](bug-730-two-branches-with-one-hash.md) | Two branches of a ledger could have the same hash |
+| [731](bug-731-a-halted-ledger-confirmed-a-retry.md) | A halted ledger confirmed what its stations never took |
+| [760](bug-760-a-pause-was-taken-for-silence.md) | A pause at a start hid a rollback |
+| [761](bug-760-a-pause-was-taken-for-silence.md) | A pause ended a halted nation's wait for its copy |
+| [786](bug-786-a-watch-missed-a-halt.md) | A watch stayed open across a halt |
 | [745](bug-745-an-answer-to-a-short-hail.md) | An order that ran on time ended `time_unsure`, after a slow commit on board |
 | [746](bug-746-a-contact-within-another.md) | A contact within another cost that one its earlier seconds of downlink |
 | [750](bug-750-stations-by-name.md) | A station's name failed for a namesake, and in a repeated removal |
@@ -167,6 +172,11 @@ These have neither a whole fix nor a test that is expected to fail.
 | [752](bug-752-far-dates.md) | A closure until the year 9999 got a misleading error, and a retirement could lie years back |
 | [753](bug-753-a-token-with-a-byte-order-mark.md) | A token from a file with a byte-order mark was only "not a token" |
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
+| [770](bug-770-a-lifted-blackout-in-a-backlog.md) | A returning nation lost its orders to a blackout that was lifted long before |
+| [771](bug-771-a-reinstatement-swaps-blackouts.md) | A pilot's reinstatement dropped its stand-in's blackout, and brought back one that nobody could lift |
+| [772](bug-772-a-missed-lifting.md) | A nation that had missed a lifting refused its own quota for good |
+| [775](bug-775-a-lifted-outage-closes-a-lane.md) | An outage that was lifted left a lane closed 50 minutes early |
+| [780](bug-780-a-moved-station-jams-its-contacts.md) | A moved station's old process jammed its contacts |
 
 ## Not a bug
 

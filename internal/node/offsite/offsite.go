@@ -1,6 +1,7 @@
 // Package offsite keeps a copy of a nation's own records at its stations and at two partners, and reads it back after a loss.
 //
-// No grant waits for it. Keepers can neither read nor forge it: they can only withhold it. send.go streams it, check.go
+// Keepers can neither read nor forge it: they can only withhold it. send.go streams it, gate.go holds back all word of a
+// change until most stations have that, and rounds.go hurries it meanwhile. check.go
 // compares a ledger that has just started with it, and read.go gives a halted ledger, and then its new life, what that lacks.
 package offsite
 
@@ -46,11 +47,18 @@ type Config struct {
 	Halted func() bool
 	// Wants reports whether a keeper, by the ledger's number for it, may hold orders that the ledger lacks.
 	Wants func(keeper int32) bool
+	// Life returns the mandate of the ledger's life. If it is halted, that is of the life that it has been voted, if any, with the number that it asked for.
+	Life func() (mandate uint32, asked uint64)
 	// Barrier and Commit go through Raft, and don't wait for Check.
 	Barrier func(context.Context) error
-	Commit  func(context.Context, *ledger.Command) error
+	Commit  func(context.Context, ...*ledger.Command) error
 	// ShowDeeds has the ledger halt if it has lost one of some deeds, which may be hostile.
 	ShowDeeds func(context.Context, []*msg.Signed) error
+	// Gate is opened as far as a quorum of the stations has the log.
+	Gate *Gate
+	// Line, if set, is the connection over which a station is sent the copy. HearClock is given the clock in each of its answers.
+	Line      func(station int) grpc.ClientConnInterface
+	HearClock func(station int, clockS int64)
 	Log       *slog.Logger
 }
 
@@ -62,6 +70,9 @@ type Copy struct {
 	checked                 chan struct{}
 	endWait                 func() // closes checked
 	heardEnough, heardEvery atomic.Bool
+	// founding says that the ledger had never been copied when this replica started. A station that is empty has then lost nothing.
+	founding atomic.Bool
+	rereads  rereads
 
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter
@@ -72,6 +83,9 @@ type keeperList struct {
 	all []*keeper
 	// counted are the keepers whose majority stands for all: the stations, which a cut leaves in reach, or else the partners.
 	counted []*keeper
+	// A change is safe once so many of the stations in quorum have flushed it.
+	quorum []*keeper
+	needed int
 }
 
 type keeper struct {
@@ -80,8 +94,10 @@ type keeper struct {
 	answers   atomic.Bool
 	diskFails atomic.Bool // it could not store the last piece, and so doesn't count as answering
 	position  atomic.Uint64
-	// tookOurs says that it has taken a piece from this ledger since any halt. A former life can then add no more.
-	tookOurs atomic.Bool
+	// slow says that a quorum had its last piece before it did.
+	slow atomic.Bool
+	// awaitedSince is when it was first called since it last took the copy, or nil.
+	awaitedSince atomic.Pointer[time.Time]
 }
 
 // number is how the ledger names a keeper.
@@ -115,7 +131,9 @@ func (c *Copy) keepers() *keeperList {
 	if now.counted = now.all; len(stations) > 0 {
 		now.counted = now.all[:len(stations)]
 	}
-	if c.listed == nil || !slices.EqualFunc(now.all, c.listed.all, func(a, b *keeper) bool { return a.Identity == b.Identity }) {
+	quorum, needed := wire.Quorum(c.edition, c.changes.Nation)
+	now.quorum, now.needed = slices.DeleteFunc(slices.Clone(now.all), func(k *keeper) bool { return !slices.Contains(quorum, k.Identity) }), needed
+	if c.listed == nil || len(now.quorum) != len(c.listed.quorum) || !slices.EqualFunc(now.all, c.listed.all, func(a, b *keeper) bool { return a.Identity == b.Identity }) {
 		c.listed = now
 	}
 	return c.listed
@@ -146,7 +164,8 @@ func askNewest(ctx context.Context, client wire.KeeperClient, starting bool, opt
 func (c *Copy) judge(head *msg.Signed) (position uint64, lost, ok bool) {
 	c.View(func(r store.Reader) {
 		position, ok = c.changes.Reached(r, c.Charter, head), true
-		for _, kind := range []msg.Log{msg.Log_CHANGES, msg.Log_AUTHORITY, msg.Log_CLAIMS} {
+		lost = ledger.Archive{Reader: r}.LacksChanges(c.Charter, c.changes.Nation, head, c.Voice())
+		for _, kind := range []msg.Log{msg.Log_AUTHORITY, msg.Log_CLAIMS} {
 			lost = lost || chain.Log{Nation: c.changes.Nation, Kind: kind}.Lost(r, c.Charter, head, c.Voice()...)
 		}
 	})

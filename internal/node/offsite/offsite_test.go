@@ -124,19 +124,25 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 			}
 			return nil, errors.New("no such key")
 		},
-		View:   func(read func(store.Reader)) { r.locked(func() { read(disk) }) },
+		View:   func(read func(store.Reader)) { r.locked(func() { read(r.disk) }) },
 		Halted: func() (halted bool) { r.locked(func() { halted = r.ledger.Halted() != "" }); return halted },
 		Wants: func(keeper int32) (wants bool) {
 			r.locked(func() { wants = r.ledger.WantsCopyAt(keeper) })
 			return wants
 		},
+		Life: func() (mandate uint32, asked uint64) {
+			r.locked(func() { mandate, asked = r.ledger.SealingLife() })
+			return mandate, asked
+		},
+		Gate:    new(Gate),
 		Barrier: func(context.Context) error { return nil },
-		Commit:  func(_ context.Context, command *ledger.Command) error { return r.commit(command) },
+		Commit:  func(_ context.Context, commands ...*ledger.Command) error { return r.commit(commands...) },
 		Log:     slog.New(slog.NewTextHandler(r.Output(), nil)),
 	})
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
 	running.Go(func() { c.Check(ctx) })
+	running.Go(func() { c.ServeRereads(ctx) })
 	<-c.checked
 	running.Go(func() { c.Lead(ctx) })
 	return c, func() { cancel(); running.Wait() }
@@ -148,9 +154,9 @@ func (r *rig) locked(do func()) {
 	do()
 }
 
-func (r *rig) commit(command *ledger.Command) (err error) {
+func (r *rig) commit(commands ...*ledger.Command) (err error) {
 	r.locked(func() {
-		err = r.ledger.Apply(r.disk, &ledger.Batch{Now: r.charter.Start.Unix(), Commands: []*ledger.Command{command}}).Results[0].Err
+		err = r.ledger.Apply(r.disk, &ledger.Batch{Now: r.charter.Start.Unix(), Commands: commands}).Results[0].Err
 	})
 	return err
 }

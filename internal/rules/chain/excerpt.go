@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/ed25519"
 
 	"accord.example/boreal/internal/platform/store"
@@ -34,4 +35,19 @@ func (l Log) Reached(r store.Reader, c *charter.Charter, signed *msg.Signed) uin
 		return 0
 	}
 	return head.Position
+}
+
+// SignedSince reports whether a head has our voice, and was signed in some life of ours or a later one.
+func (l Log) SignedSince(life uint32, c *charter.Charter, signed *msg.Signed, voice ...ed25519.PublicKey) bool {
+	if claimed := new(msg.Head); claimed.UnmarshalVT(signed.GetBody()) != nil || claimed.Life < life { // which spares checking a signature
+		return false
+	}
+	head, err := l.open(c, signed)
+	return err == nil && msg.Endorsed(head.Endorsements, voice)
+}
+
+// Has reports whether the log has some hash at a position.
+func (l Log) Has(r store.Reader, position uint64, hash []byte) bool {
+	ours, ok := l.at(r, position)
+	return ok && bytes.Equal(ours.hash[:], hash)
 }

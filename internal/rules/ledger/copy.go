@@ -6,10 +6,12 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -23,6 +25,7 @@ func ChangeLog(nation int) chain.Log { return logOf(nation, msg.Log_CHANGES) }
 type copier struct {
 	pending  *Changes // nil if there are none
 	progress *CopyProgress
+	nonce    uint64 // of the batch that is being applied
 }
 
 func loadCopier(r store.Reader) copier {
@@ -61,21 +64,30 @@ func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 	}
 	for len(serials) > 0 || c.pending != nil {
 		entry, n := c.changes(), min(len(serials), ordersPerChange)
-		entry.Revision, entry.At, entry.Orders = totals.Revision, totals.Now, serials[:n]
+		entry.Revision, entry.At, entry.Nonce, entry.Orders = totals.Revision, totals.Now, c.nonce, serials[:n]
 		ChangeLog(int(totals.Nation)).Append(s, msg.Encode(entry))
 		c.pending, serials = nil, serials[n:]
 	}
 }
 
 func (c *copier) noteProgress(s store.Store, said *CopyProgress) {
-	next := &CopyProgress{Position: said.GetPosition(), Reached: said.GetReached(), Unread: said.GetUnread()}
+	next := &CopyProgress{Position: said.GetPosition(), Reached: said.GetReached(), Unread: said.GetUnread(), Missing: said.GetMissing()}
 	if next.Position == 0 {
 		next.Position = c.progress.Position
 	}
-	if next.Position != c.progress.Position || next.Reached != c.progress.Reached || next.Unread != c.progress.Unread {
+	if next.Position != c.progress.Position || next.Reached != c.progress.Reached || next.Unread != c.progress.Unread || !slices.Equal(next.Missing, c.progress.Missing) {
 		c.progress = next
 		s.Set(key(copyPrefix), msg.Encode(next))
 	}
+}
+
+// MissingStations lists the nation's stations that don't take its copy, by the leader's last word, if the others make no quorum.
+// A halted ledger sends none. The caller must not change the list.
+func (l *Ledger) MissingStations() []int32 {
+	if l.halted() {
+		return nil
+	}
+	return l.copier.progress.Missing
 }
 
 // beginCopy is the migration that gives the copy what is still of use from before there was one.
@@ -100,6 +112,37 @@ func beginCopy(l *Ledger) {
 	c.flush(l.store, l.totals, open)
 }
 
+// planRecopy is the migration that has recopyEnded go through all the orders so far. No record says which of them beginCopy left out.
+func planRecopy(l *Ledger) {
+	life := loadLife(l.store)
+	life.UncopiedThrough = l.totals.Orders
+	life.save(l.store)
+}
+
+// recopyEnded adds a few of those to the copy, unless the stations are behind. All at once would hold up every answer for minutes.
+func (l *Ledger) recopyEnded() {
+	const behindBy = 16
+	life := l.life
+	if life.UncopiedThrough == 0 || l.halted() {
+		return
+	}
+	if end, _ := ChangeLog(l.self).End(l.store); end > l.copier.progress.Position+behindBy {
+		return
+	}
+	var next []*Order
+	for k := range l.store.Scan(key(endedPrefix, life.UncopiedFrom), key(endedPrefix, life.UncopiedThrough+1)) {
+		if next = append(next, &Order{Serial: keyNumber(k, 0)}); len(next) == ordersPerChange {
+			break
+		}
+	}
+	if l.copier.flush(l.store, l.totals, next); len(next) == ordersPerChange {
+		life.UncopiedFrom = next[len(next)-1].Serial + 1
+	} else {
+		life.UncopiedFrom, life.UncopiedThrough = 0, 0
+	}
+	life.save(l.store)
+}
+
 // CopyLag says how many keepers answer, how many entries of the log of changes most stations lack, and when the first of those was made.
 func (a Archive) CopyLag(nation int) (reached int, unsent uint64, since int64) {
 	progress := loadCopier(a.Reader).progress
@@ -115,7 +158,7 @@ func (a Archive) CopyLag(nation int) (reached int, unsent uint64, since int64) {
 // reach. That is nil if nothing has changed.
 func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Records, *msg.Head) {
 	piece, has := new(Records), map[uint64]bool{}
-	return piece, ChangeLog(nation).Excerpt(a.Reader, after, func(entry []byte) bool {
+	head := ChangeLog(nation).Excerpt(a.Reader, after, func(entry []byte) bool {
 		if enoughBytes <= 0 || entries == 0 {
 			return false
 		}
@@ -144,7 +187,21 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		}
 		return true
 	})
+	if head != nil {
+		head.Life = loadLife(a.Reader).Mandate
+	}
+	return piece, head
 }
+
+// LacksChanges reports whether a head of the nation's copy covers entries that this ledger lacks, or comes from a later life.
+// A new life sends the history that it shares with an old site again, so a head's position alone would not stop that site.
+func (a Archive) LacksChanges(c *charter.Charter, nation int, head *msg.Signed, voice []ed25519.PublicKey) bool {
+	log := ChangeLog(nation)
+	return log.Lost(a.Reader, c, head, voice...) || log.SignedSince(loadLife(a.Reader).Mandate+1, c, head, voice...)
+}
+
+// CopiedThrough is the position in the log of changes that a majority of the stations had, by the leader's last word.
+func (a Archive) CopiedThrough() uint64 { return loadCopier(a.Reader).progress.Position }
 
 // takeRecords adds what the ledger lacks of a piece. A new life takes only a former life's orders. Pieces may come in any order, and any number of times.
 func (l *Ledger) takeRecords(piece *Records) {

@@ -50,6 +50,9 @@ func MarkRestored(s store.Store) error {
 // halt stops the nation from granting.
 func (l *Ledger) halt(why string) {
 	if l.totals.Halted == "" {
+		if !l.totals.Restored {
+			l.doubtLastChanges()
+		}
 		l.totals.Halted = why
 		l.touchAll() // so that the segments which are already signed go out no more
 		l.note("", "halt", "%s", why)
@@ -65,7 +68,7 @@ func (l *Ledger) checkOwnHead(head *msg.Signed) {
 			l.halt("a partner holds entries of this nation's log that its ledger lacks: it is an old copy, or its key is stolen")
 		}
 	}
-	if ChangeLog(l.self).Lost(l.store, l.charter, head, l.mandates.Voices().Of(l.self)...) {
+	if l.archive().LacksChanges(l.charter, l.self, head, l.mandates.Voices().Of(l.self)) {
 		l.halt("a station or a partner holds records of this nation that its ledger lacks: it is an old copy, or its key is stolen")
 	}
 }

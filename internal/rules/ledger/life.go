@@ -11,7 +11,10 @@ package ledger
 //   - They may have countersigned any partner's deed. So the nation is no witness for the hours that they could reach.
 //   - They may have saved an order under any id or serial. So no id is denied, and serials start afresh.
 //
-// spec/life.pml is the model.
+// Once it is voted, the life first seals a majority of the nation's stations, so that an old site can confirm no more, and
+// reads them to the end. So it begins with all that was ever confirmed.
+//
+// spec/life.pml and spec/quorum.pml are the models.
 
 import (
 	"bytes"
@@ -58,8 +61,11 @@ func firstFencedHour(by int64) int64 { return by/escrow.HourS + 2 }
 // Life says which life the ledger is. The caller must neither change nor keep it.
 func (l *Ledger) Life() *LifeState { return l.life }
 
-// AwaitsCopy reports whether the ledger has halted, and has yet to read what its keepers hold.
-func (l *Ledger) AwaitsCopy() bool { return l.halted() && !l.life.CopyRead }
+// AwaitsCopy reports whether the ledger has halted, and has yet to read the keepers within reach, and a quorum of its stations.
+// Until then it may lack a cancellation or a revocation that was confirmed. An administrator may accept that.
+func (l *Ledger) AwaitsCopy() bool {
+	return l.halted() && (!l.life.CopyRead || l.life.LacksQuorum && (l.life.Asked == 0 || l.life.Sealed != l.life.Asked))
+}
 
 // AwaitsCopy is the ledger's, as of this archive.
 func (a Archive) AwaitsCopy() bool {
@@ -166,6 +172,7 @@ func (l *Ledger) recover(r *Recover, by string) error {
 	case *Recover_Records:
 		l.takeRecords(step.Records)
 	case *Recover_ReadFrom:
+		l.life.LacksQuorum = r.LacksQuorum && (l.life.LacksQuorum || !l.life.CopyRead) // an earlier leader may have read one
 		l.life.CopyRead, l.life.ReadFrom = true, step.ReadFrom
 	case *Recover_Drained:
 		if !slices.Contains(l.life.Drained, step.Drained) {
@@ -175,6 +182,14 @@ func (l *Ledger) recover(r *Recover, by string) error {
 		if l.life.Asked == 0 {
 			l.life.Asked = step.Ask
 			l.note(by, "life", "asked for the new life %016x", step.Ask)
+		}
+		if r.AcceptLoss && l.life.Sealed != l.life.Asked {
+			l.life.Sealed, l.life.ReadWhole = l.life.Asked, false
+			l.note(by, "life", "let the new life %016x begin without a majority of the stations", l.life.Asked)
+		}
+	case *Recover_Sealed:
+		if step.Sealed == l.life.Asked {
+			l.life.Sealed, l.life.ReadWhole = step.Sealed, r.Whole
 		}
 	}
 	l.life.save(l.store)
@@ -242,6 +257,25 @@ func (l *Ledger) yieldToLife(ruling *escrow.Ruling) {
 	}
 }
 
+// VotedLife returns the mandate of the life that this ledger has been voted and has yet to begin, or 0.
+func (l *Ledger) VotedLife() uint32 {
+	if l.life.Asked == 0 {
+		return 0
+	}
+	if ruling := l.newestLife(); ruling != nil && ruling.Motion.Life == l.life.Asked {
+		return ruling.Motion.Mandate
+	}
+	return 0
+}
+
+// SealingLife returns the mandate that the keepers must be sealed with, or 0. If that life has yet to begin, it also returns its number.
+func (l *Ledger) SealingLife() (mandate uint32, asked uint64) {
+	if l.halted() {
+		return l.VotedLife(), l.life.Asked
+	}
+	return l.life.Mandate, 0
+}
+
 // tendLife begins the life that the partners have voted, and notes the satellites that have heard of it.
 func (l *Ledger) tendLife() {
 	life := l.life
@@ -249,8 +283,8 @@ func (l *Ledger) tendLife() {
 		return
 	}
 	ruling := l.newestLife()
-	if ruling != nil && ruling.Motion.Life == life.Asked && life.CopyRead {
-		l.beginLife(ruling.Motion.Mandate)
+	if mandate := l.VotedLife(); mandate != 0 && life.CopyRead && life.Sealed == life.Asked {
+		l.beginLife(mandate)
 	}
 	if l.halted() {
 		return
@@ -269,7 +303,9 @@ func (l *Ledger) tendLife() {
 
 func (l *Ledger) beginLife(mandate uint32) {
 	life, t := l.life, l.totals
-	*life = LifeState{Displaced: life.Displaced}
+	l.settleUnproven()
+	l.settleUnconfirmed()
+	*life = LifeState{Displaced: life.Displaced, UncopiedFrom: life.UncopiedFrom, UncopiedThrough: life.UncopiedThrough}
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
 	for _, serial := range l.queue.Keys() {
@@ -290,7 +326,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	l.testifyAgain()
 	t.BootstrapLife = min(t.BootstrapLife, mandate)
 	l.recopySettings() // a backup may have brought what the keepers lack
-	l.copier.changes() // so that every keeper is sent a piece, after which an old site can add none
+	l.copier.changes() // so that a keeper's head shows a disk from before the life to be old
 	l.note("", "life", "a new life began, under mandate %d", mandate)
 }
 

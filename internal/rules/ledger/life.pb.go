@@ -39,6 +39,7 @@ type Changes struct {
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,1300,opt,name=nonce,proto3" json:"nonce,omitempty"` // the batch's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +156,13 @@ func (x *Changes) GetBootstraps() *BootstrapRule {
 		return x.Bootstraps
 	}
 	return nil
+}
+
+func (x *Changes) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // Records are what a piece of the copy holds: all that some Changes name, as it stood when the piece was made.
@@ -346,9 +354,10 @@ func (x *BootstrapRule) GetLife() uint32 {
 // CopyProgress is the leader's word on the keepers.
 type CopyProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // in the log of changes, that most of the nation's stations have; 0 if that is not known
-	Reached       int32                  `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`   // how many keepers answer
-	Unread        bool                   `protobuf:"varint,1160,opt,name=unread,proto3" json:"unread,omitempty"`  // the ledger still wants the copy at some keeper
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`         // in the log of changes, that most of the nation's stations have; 0 if that is not known
+	Reached       int32                  `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`           // how many keepers answer
+	Unread        bool                   `protobuf:"varint,1160,opt,name=unread,proto3" json:"unread,omitempty"`          // the ledger still wants the copy at some keeper
+	Missing       []int32                `protobuf:"varint,1300,rep,packed,name=missing,proto3" json:"missing,omitempty"` // the nation's stations that don't take the copy, if the others make no quorum
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +413,13 @@ func (x *CopyProgress) GetUnread() bool {
 	return false
 }
 
+func (x *CopyProgress) GetMissing() []int32 {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
 // Recover is a step on a halted ledger's way to a new life, or in that life's reading of the copy.
 type Recover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +429,11 @@ type Recover struct {
 	//	*Recover_ReadFrom
 	//	*Recover_Ask
 	//	*Recover_Drained
+	//	*Recover_Sealed
 	Step          isRecover_Step `protobuf_oneof:"step"`
+	AcceptLoss    bool           `protobuf:"varint,1321,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`    // with ask: an administrator's word that the life may begin without that majority
+	LacksQuorum   bool           `protobuf:"varint,1323,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // with read_from: too few stations are among those
+	Whole         bool           `protobuf:"varint,1322,opt,name=whole,proto3" json:"whole,omitempty"`                                // with sealed: most of the stations had lost nothing, so all that was ever confirmed has been read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +511,36 @@ func (x *Recover) GetDrained() int32 {
 	return 0
 }
 
+func (x *Recover) GetSealed() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*Recover_Sealed); ok {
+			return x.Sealed
+		}
+	}
+	return 0
+}
+
+func (x *Recover) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
+}
+
+func (x *Recover) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
+}
+
+func (x *Recover) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 type isRecover_Step interface {
 	isRecover_Step()
 }
@@ -511,6 +561,10 @@ type Recover_Drained struct {
 	Drained int32 `protobuf:"zigzag32,4,opt,name=drained,proto3,oneof"` // a keeper that has been read to the end since it took a piece of this life's
 }
 
+type Recover_Sealed struct {
+	Sealed uint64 `protobuf:"fixed64,1320,opt,name=sealed,proto3,oneof"` // the life that was asked for, once a majority of the stations has been sealed for it and then read to the end
+}
+
 func (*Recover_Records) isRecover_Step() {}
 
 func (*Recover_ReadFrom) isRecover_Step() {}
@@ -518,6 +572,8 @@ func (*Recover_ReadFrom) isRecover_Step() {}
 func (*Recover_Ask) isRecover_Step() {}
 
 func (*Recover_Drained) isRecover_Step() {}
+
+func (*Recover_Sealed) isRecover_Step() {}
 
 // LifeState says which of the nation's lives a ledger is, and how far it is towards the next.
 type LifeState struct {
@@ -529,10 +585,16 @@ type LifeState struct {
 	ReadFrom int32                  `protobuf:"varint,5,opt,name=read_from,json=readFrom,proto3" json:"read_from,omitempty"`
 	// By satellite: the first hour that nothing of a former life can reach. It is beyond all hours until the satellite has heard of this one.
 	FencedFromHour []int64 `protobuf:"varint,6,rep,packed,name=fenced_from_hour,json=fencedFromHour,proto3" json:"fenced_from_hour,omitempty"`
-	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"` // as in Recover: a station's index, or -1 less a partner's
-	Displaced      uint64  `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`    // how many spare numbers all its lives have given to orders whose serials were taken
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"`                      // as in Recover: a station's index, or -1 less a partner's
+	Sealed         uint64  `protobuf:"fixed64,1320,opt,name=sealed,proto3" json:"sealed,omitempty"`                             // as in Recover
+	LacksQuorum    bool    `protobuf:"varint,1324,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // as in Recover
+	ReadWhole      bool    `protobuf:"varint,1321,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"`       // as Recover.whole
+	// The ended orders with serials in this range may be from before the nation kept a copy, and have yet to be added to it.
+	UncopiedFrom    uint64 `protobuf:"varint,1322,opt,name=uncopied_from,json=uncopiedFrom,proto3" json:"uncopied_from,omitempty"`
+	UncopiedThrough uint64 `protobuf:"varint,1323,opt,name=uncopied_through,json=uncopiedThrough,proto3" json:"uncopied_through,omitempty"`
+	Displaced       uint64 `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"` // how many spare numbers all its lives have given to orders whose serials were taken
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LifeState) Reset() {
@@ -614,6 +676,41 @@ func (x *LifeState) GetDrained() []int32 {
 	return nil
 }
 
+func (x *LifeState) GetSealed() uint64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
+}
+
+func (x *LifeState) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
+}
+
+func (x *LifeState) GetReadWhole() bool {
+	if x != nil {
+		return x.ReadWhole
+	}
+	return false
+}
+
+func (x *LifeState) GetUncopiedFrom() uint64 {
+	if x != nil {
+		return x.UncopiedFrom
+	}
+	return 0
+}
+
+func (x *LifeState) GetUncopiedThrough() uint64 {
+	if x != nil {
+		return x.UncopiedThrough
+	}
+	return 0
+}
+
 func (x *LifeState) GetDisplaced() uint64 {
 	if x != nil {
 		return x.Displaced
@@ -686,7 +783,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xf1\x03\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\x88\x04\n" +
 	"\aChanges\x122\n" +
 	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x0e\n" +
@@ -703,7 +800,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x06policy\x18\x88\t \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12=\n" +
 	"\n" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
-	"bootstraps\"\x8b\x04\n" +
+	"bootstraps\x12\x15\n" +
+	"\x05nonce\x18\x94\n" +
+	" \x01(\x06R\x05nonce\"\x8b\x04\n" +
 	"\aRecords\x122\n" +
 	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12,\n" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
@@ -723,17 +822,28 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\rBootstrapRule\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\tR\x04mark\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\tR\x04kept\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\rR\x04life\"]\n" +
+	"\x04life\x18\x03 \x01(\rR\x04life\"x\n" +
 	"\fCopyProgress\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
-	"\x06unread\x18\x88\t \x01(\bR\x06unread\"\x94\x01\n" +
+	"\x06unread\x18\x88\t \x01(\bR\x06unread\x12\x19\n" +
+	"\amissing\x18\x94\n" +
+	" \x03(\x05R\amissing\"\x8c\x02\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
 	"\x03ask\x18\x03 \x01(\x06H\x00R\x03ask\x12\x1a\n" +
-	"\adrained\x18\x04 \x01(\x11H\x00R\adrainedB\x06\n" +
-	"\x04step\"\xee\x01\n" +
+	"\adrained\x18\x04 \x01(\x11H\x00R\adrained\x12\x19\n" +
+	"\x06sealed\x18\xa8\n" +
+	" \x01(\x06H\x00R\x06sealed\x12 \n" +
+	"\vaccept_loss\x18\xa9\n" +
+	" \x01(\bR\n" +
+	"acceptLoss\x12\"\n" +
+	"\flacks_quorum\x18\xab\n" +
+	" \x01(\bR\vlacksQuorum\x12\x15\n" +
+	"\x05whole\x18\xaa\n" +
+	" \x01(\bR\x05wholeB\x06\n" +
+	"\x04step\"\x9d\x03\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -741,7 +851,18 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\tcopy_read\x18\x04 \x01(\bR\bcopyRead\x12\x1b\n" +
 	"\tread_from\x18\x05 \x01(\x05R\breadFrom\x12(\n" +
 	"\x10fenced_from_hour\x18\x06 \x03(\x03R\x0efencedFromHour\x12\x18\n" +
-	"\adrained\x18\a \x03(\x11R\adrained\x12\x1d\n" +
+	"\adrained\x18\a \x03(\x11R\adrained\x12\x17\n" +
+	"\x06sealed\x18\xa8\n" +
+	" \x01(\x06R\x06sealed\x12\"\n" +
+	"\flacks_quorum\x18\xac\n" +
+	" \x01(\bR\vlacksQuorum\x12\x1e\n" +
+	"\n" +
+	"read_whole\x18\xa9\n" +
+	" \x01(\bR\treadWhole\x12$\n" +
+	"\runcopied_from\x18\xaa\n" +
+	" \x01(\x04R\funcopiedFrom\x12*\n" +
+	"\x10uncopied_through\x18\xab\n" +
+	" \x01(\x04R\x0funcopiedThrough\x12\x1d\n" +
 	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"N\n" +
 	"\n" +
 	"EndedWrite\x12\x0e\n" +
@@ -819,6 +940,7 @@ func file_internal_rules_ledger_life_proto_init() {
 		(*Recover_ReadFrom)(nil),
 		(*Recover_Ask)(nil),
 		(*Recover_Drained)(nil),
+		(*Recover_Sealed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
