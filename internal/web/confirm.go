@@ -29,6 +29,11 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 		defer cancel()
 		_ = s.node.Confirm(soon, func() error { err = handle(); return err })
 		return err
+	case (to.id == "revoke-token" || to.id == "set-policy") && s.node.Status().Halted != "":
+		if err := handle(); err != nil {
+			return err
+		}
+		return halted.say("that is in force on these disks, but a halted nation sends no copy and so can't confirm it: do it again once the halt is over")
 	case !strings.HasPrefix(to.pattern, http.MethodGet) && !slices.Contains(urgentRoutes, to.id):
 		if err := s.node.CheckQuorum(); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,6 +17,8 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -224,6 +227,28 @@ func TestTheOldProcessesOfMovedStationsVouchForNoOldDisk(t *testing.T) {
 		stop()
 		if k.startOn(old); saved.Serial == 0 || k.answer("GET", "/v1/orders/a", "").Serial != saved.Serial {
 			k.Errorf("order %d is gone", saved.Serial)
+		}
+	})
+}
+
+func TestTheCopyHasTheNationsRoster(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, _, _ = k.startStation(0), k.startStation(1), k.found()
+		k.expect(http.StatusOK, "DELETE", "/v1/roster/stations/1", "")
+		var piece *ledger.Records
+		k.must(k.node.Browse(k.Context(), func(a ledger.Archive) error { piece, _ = a.Piece(0, 0, math.MaxUint64, math.MaxInt); return nil }))
+		disk := store.NewMemory()
+		apply := func(commands ...*ledger.Command) *ledger.Ledger {
+			l, err := ledger.Load(k.charter, 0, disk)
+			k.must(err)
+			l.Apply(disk, &ledger.Batch{Now: k.charter.Start.Unix(), Commands: commands})
+			return l
+		}
+		apply()
+		k.must(ledger.MarkRestored(disk))
+		read := &ledger.Recover{Step: &ledger.Recover_Records{Records: piece}}
+		if apply(&ledger.Command{Does: &ledger.Command_Recover{Recover: read}}).Rosters().Head(0).Version != 1 {
+			k.Error("a ledger that has read the copy lacks the change")
 		}
 	})
 }

@@ -161,3 +161,17 @@ func TestTheListsOfAHaltedNationSayThatTheyMayBeIncomplete(t *testing.T) {
 		expectMarks(true)
 	})
 }
+
+func TestAHaltedNationConfirmsNoSettingThatItsStationsLack(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, _ = k.startStation(0), k.startStation(1)
+		k.found()()
+		k.found()
+		k.expect(http.StatusServiceUnavailable, "PUT", "/v1/policy", `{"reserve_percent":1}`)
+		ask(k.Context(), k.handler, "POST", "/v1/tokens", `{"name":"desk","role":"task"}`)
+		k.expect(http.StatusServiceUnavailable, "DELETE", "/v1/tokens/desk", "")
+		if !strings.Contains(k.expect(http.StatusOK, "GET", "/v1/tokens", ""), `"revoked"`) {
+			k.Error("the token still works")
+		}
+	})
+}

@@ -30,6 +30,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
+| [805](bug-800-holes-in-the-quorum.md) | A nation that is founded again takes two empty stations for a quorum |
 
 ## Open, with no test
 
@@ -168,6 +169,11 @@ These have neither a whole fix nor a test that is expected to fail.
 | [783](bug-788-an-unchecked-ledger-ended-orders.md) | A nation on old disks answered reads before it had heard a station |
 | [788](bug-788-an-unchecked-ledger-ended-orders.md) | It said that an executed order never ran |
 | [789](bug-788-an-unchecked-ledger-ended-orders.md) | It confirmed a cancellation, and the order ran |
+| [800](bug-800-holes-in-the-quorum.md) | A new key hid a rollback from every station |
+| [801](bug-800-holes-in-the-quorum.md) | Both stations that held an order could be removed |
+| [802](bug-800-holes-in-the-quorum.md) | A halted nation confirmed revocations and policies that no station had |
+| [803](bug-800-holes-in-the-quorum.md) | A confirmed change of the roster was lost with the disks |
+| [804](bug-800-holes-in-the-quorum.md) | An emptied station of ledger 42 vouched for the old ledger that filled it |
 | [786](bug-786-a-watch-missed-a-halt.md) | A watch stayed open across a halt |
 | [745](bug-745-an-answer-to-a-short-hail.md) | An order that ran on time ended `time_unsure`, after a slow commit on board |
 | [746](bug-746-a-contact-within-another.md) | A contact within another cost that one its earlier seconds of downlink |

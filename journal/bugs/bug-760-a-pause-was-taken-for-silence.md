@@ -10,6 +10,7 @@ A model that checked the promises found both, on a machine that ran in fits and 
 **Cause.** The 2 s that a silent keeper is given ran on the wall clock.
 
 **Fix.** Both waits count only running time. And no right answer rests on them any more: all that is confirmed is at a majority of the stations ([bug 502](bug-502-the-last-second.md)), and a halted ledger now answers only once it has read such a majority, however long that takes.
+A cold start's wait for the time had the same mistake (`TestAColdStartTakesItsOwnPauseForNoStationsSilence`).
 
 **Cost.** A halted nation with most of its stations down shows no order, until they are back or `boreal recover --accept-loss` is run.
 

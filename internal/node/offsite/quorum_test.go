@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
@@ -55,12 +56,14 @@ func (r *rig) leaveOrderAtDeadStation() (old *store.Memory) {
 func TestAStationThatLostItsDiskVouchesForNoStart(t *testing.T) {
 	withRig(t, func(r *rig) {
 		old := r.leaveOrderAtDeadStation()
-		for start := range 2 { // the first one refills the station from the old disk
+		for start := range 2 {
 			c, stop := r.start(old)
 			if r.pass(time.Minute); c.HeardEnough() || c.Gate.Safe() > 0 {
 				r.Errorf("start %d takes the word of a station that has lost its disk", start)
 			}
-			stop()
+			if stop(); c.keepers().all[1].position.Load() > 0 {
+				r.Error("it fills the empty station from a ledger that may be old")
+			}
 			r.restart(1)
 		}
 		r.restart(2)
@@ -79,7 +82,7 @@ func TestARefilledStationCountsAgain(t *testing.T) {
 		r.wipe(1)
 		r.stops[2]()
 		_, stop = r.start(r.disk)
-		r.pass(time.Minute) // it is sent everything before the ledger is known to be current
+		r.pass(time.Minute)
 		r.restart(2)
 		r.pass(time.Minute)
 		stop()
@@ -200,6 +203,40 @@ func TestAPauseOfTheReplicaIsNoKeepersSilence(t *testing.T) {
 		tasks.Wait()
 		if r.pass(time.Minute); running() < time.Second || running() >= answerWithin {
 			r.Errorf("a second's running and a minute's pause count as %v", running())
+		}
+	})
+}
+
+// After one removal, the leader reports only what a majority of the rest has.
+func TestAStationIsNotSparedWhileMostLackWhatWasOnceConfirmed(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c, stop := r.start(store.NewMemory())
+		r.saveTwo(c)
+		stop()
+		r.restart(0)
+		r.stops[1]()
+		r.must(r.commit(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Copy: &ledger.CopyProgress{Position: 1}}}}))
+		if c.Gate.Forget(); c.CanSpare(r.Context(), 2) {
+			r.Error("the last station with an order may go")
+		}
+	})
+}
+
+// Station 0 has never run. Station 1 loses its disk with the replica, and station 2 is down.
+func TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum(t *testing.T) {
+	if knownbug.Open(t, 805, `it takes two empty stations for a quorum`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.stops[0]()
+		r.loseDisks(1)
+		r.restart(0)
+		r.wipe(1)
+		r.stops[2]()
+		c, stop := r.start(store.NewMemory())
+		defer stop()
+		if c.HeardEnough() {
+			r.Error("it takes two empty stations for a quorum")
 		}
 	})
 }

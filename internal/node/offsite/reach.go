@@ -31,6 +31,7 @@ func (c *Copy) CanSpare(ctx context.Context, station int) bool {
 	}
 	var confirmed uint64
 	c.View(func(r store.Reader) { confirmed = ledger.Archive{Reader: r}.CopiedThrough() })
+	confirmed = max(confirmed, c.Gate.Safe())
 	isUp := false
 	return c.askUntil(ctx, c.keepers().counted, func(a answer) bool {
 		if a.refused || a.absent {

@@ -159,11 +159,13 @@ func TestPiecesAreReadWhenTheirKeyIsFoundInTheNewLife(t *testing.T) {
 
 // damageFirstPiece leaves the copy at one station, in two pieces of five orders each, and then damages the first. It returns the nation's disk.
 func (r *rig) damageFirstPiece() *store.Memory {
+	_, stop := r.start(store.NewMemory())
 	r.stops[1]()
 	r.stops[2]()
-	_, stop := r.start(r.loseDisks(5))
-	r.save(5)
-	r.pass(2 * time.Second)
+	for range 2 {
+		r.save(5)
+		r.pass(2 * time.Second)
+	}
 	stop()
 	r.stops[0]()
 	path := filepath.Join(r.dirs[0], "copies", "nation-0-at-0", "0000000001")

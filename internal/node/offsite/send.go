@@ -122,6 +122,9 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 		k.awaitedSince.Store(nil)
 	}
 	s.hearClock(k, newest)
+	if head == nil && newest.BeyondDamage == nil && k.Role == wire.Station { // one of ledger 42 ignores Partial, and would then vouch for an old ledger
+		persist(ctx, c.HeardEnough)
+	}
 	pause, pieceBytes := clock.UntilBeat(sendEvery, 0), leastPieceBytes
 	if k.Role == wire.Replica && time.Since(calledAt) > answerWithin {
 		pause = partnersRest

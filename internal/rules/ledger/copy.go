@@ -72,7 +72,7 @@ func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 
 func (c *copier) noteProgress(s store.Store, said *CopyProgress) {
 	next := &CopyProgress{Position: said.GetPosition(), Reached: said.GetReached(), Unread: said.GetUnread(), Missing: said.GetMissing()}
-	if next.Position == 0 {
+	if next.Furthest = max(next.Position, c.progress.Position, c.progress.Furthest); next.Position == 0 {
 		next.Position = c.progress.Position
 	}
 	if next.Position != c.progress.Position || next.Reached != c.progress.Reached || next.Unread != c.progress.Unread || !slices.Equal(next.Missing, c.progress.Missing) {
@@ -149,6 +149,10 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 				piece.Orders, enoughBytes = append(piece.Orders, o), enoughBytes-o.SizeVT()
 			}
 		}
+		if changes.Roster && piece.Roster == nil {
+			value, _ := a.Reader.Get(key(rosterPrefix, uint64(nation)))
+			piece.Roster, enoughBytes = decode(value, new(msg.RosterChain)), enoughBytes-len(value)
+		}
 		for _, hour := range changes.Timetables {
 			if t := a.Timetable(nation, hour); t != nil {
 				piece.Timetables, enoughBytes = append(piece.Timetables, t), enoughBytes-t.SizeVT()
@@ -165,16 +169,23 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 // LacksChanges reports whether a head of the nation's copy covers entries that this ledger lacks, or comes from a later life.
 // A new life sends the history that it shares with an old site again, so a head's position alone would not stop that site.
 func (a Archive) LacksChanges(c *charter.Charter, nation int, head *msg.Signed, voice []ed25519.PublicKey) bool {
-	log := ChangeLog(nation)
-	return log.Lost(a.Reader, c, head, voice...) || log.SignedSince(loadLife(a.Reader).Mandate+1, c, head, voice...)
+	log, life := ChangeLog(nation), loadLife(a.Reader)
+	return log.Lost(a.Reader, c, head, voice...) || log.SignedSince(life.Mandate+1, c, head, voice...) ||
+		life.FormerVoice != nil && log.Lost(a.Reader, c, head, life.FormerVoice.voice()...)
 }
 
-// CopiedThrough is the position in the log of changes that a majority of the stations had, by the leader's last word.
-func (a Archive) CopiedThrough() uint64 { return loadCopier(a.Reader).progress.Position }
+// CopiedThrough is the furthest position in the log of changes that a leader has said a majority of the stations had.
+func (a Archive) CopiedThrough() uint64 {
+	progress := loadCopier(a.Reader).progress
+	return max(progress.Position, progress.Furthest)
+}
 
 // takeRecords adds what the ledger lacks of a piece. A new life takes only a former life's orders. Pieces may come in any order, and any number of times.
 func (l *Ledger) takeRecords(piece *Records) {
 	_ = l.changeFleet(piece.Fleet...) // it fails only for a thief's
+	if piece.Roster != nil {
+		_ = l.takeRoster(piece.Roster, "") // likewise, or for one that is outranked
+	}
 	orders := slices.DeleteFunc(slices.Clone(piece.Orders), func(o *Order) bool {
 		return !l.wellFormed(o) || !l.halted() && o.Serial > l.life.formerSerials()
 	})

@@ -27,6 +27,7 @@ const (
 // Changes is an entry in the nation's log of changes. It names the large records, and holds the small ones.
 type Changes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roster        bool                   `protobuf:"varint,1320,opt,name=roster,proto3" json:"roster,omitempty"` // the nation's own
 	Writes        []*EndedWrite          `protobuf:"bytes,1200,rep,name=writes,proto3" json:"writes,omitempty"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // so that two histories differ, though they change the same serials
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
@@ -72,6 +73,13 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
 	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Changes) GetRoster() bool {
+	if x != nil {
+		return x.Roster
+	}
+	return false
 }
 
 func (x *Changes) GetWrites() []*EndedWrite {
@@ -168,6 +176,7 @@ func (x *Changes) GetNonce() uint64 {
 // Records are what a piece of the copy holds: all that some Changes name, as it stood when the piece was made.
 type Records struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roster        *msg.RosterChain       `protobuf:"bytes,1320,opt,name=roster,proto3" json:"roster,omitempty"`
 	Writes        []*EndedWrite          `protobuf:"bytes,1200,rep,name=writes,proto3" json:"writes,omitempty"`
 	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
 	Timetables    []*msg.Timetable       `protobuf:"bytes,2,rep,name=timetables,proto3" json:"timetables,omitempty"`
@@ -211,6 +220,13 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
 	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Records) GetRoster() *msg.RosterChain {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
 }
 
 func (x *Records) GetWrites() []*EndedWrite {
@@ -354,6 +370,7 @@ func (x *BootstrapRule) GetLife() uint32 {
 // CopyProgress is the leader's word on the keepers.
 type CopyProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Furthest      uint64                 `protobuf:"varint,1320,opt,name=furthest,proto3" json:"furthest,omitempty"`      // only in the ledger: the highest position so far, which a change of the stations can lower
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`         // in the log of changes, that most of the nation's stations have; 0 if that is not known
 	Reached       int32                  `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`           // how many keepers answer
 	Unread        bool                   `protobuf:"varint,1160,opt,name=unread,proto3" json:"unread,omitempty"`          // the ledger still wants the copy at some keeper
@@ -390,6 +407,13 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
 	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CopyProgress) GetFurthest() uint64 {
+	if x != nil {
+		return x.Furthest
+	}
+	return 0
 }
 
 func (x *CopyProgress) GetPosition() uint64 {
@@ -589,11 +613,13 @@ type LifeState struct {
 	Sealed         uint64  `protobuf:"fixed64,1320,opt,name=sealed,proto3" json:"sealed,omitempty"`                             // as in Recover
 	LacksQuorum    bool    `protobuf:"varint,1324,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // as in Recover
 	ReadWhole      bool    `protobuf:"varint,1321,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"`       // as Recover.whole
-	Ended          *Recopy `protobuf:"bytes,1322,opt,name=ended,proto3" json:"ended,omitempty"`                                 // orders that may be from before the nation kept a copy
-	Open           *Recopy `protobuf:"bytes,1323,opt,name=open,proto3" json:"open,omitempty"`                                   // orders that the keepers would in time drop for room
-	Displaced      uint64  `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`                         // how many spare numbers all its lives have given to orders whose serials were taken
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The nation's voice before its last new keys, until a tick shows that the ledger is current. An old ledger's lost heads bear no newer one.
+	FormerVoice   *FormerVoice `protobuf:"bytes,1325,opt,name=former_voice,json=formerVoice,proto3" json:"former_voice,omitempty"`
+	Ended         *Recopy      `protobuf:"bytes,1322,opt,name=ended,proto3" json:"ended,omitempty"`         // orders that may be from before the nation kept a copy
+	Open          *Recopy      `protobuf:"bytes,1323,opt,name=open,proto3" json:"open,omitempty"`           // orders that the keepers would in time drop for room
+	Displaced     uint64       `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"` // how many spare numbers all its lives have given to orders whose serials were taken
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LifeState) Reset() {
@@ -696,6 +722,13 @@ func (x *LifeState) GetReadWhole() bool {
 	return false
 }
 
+func (x *LifeState) GetFormerVoice() *FormerVoice {
+	if x != nil {
+		return x.FormerVoice
+	}
+	return nil
+}
+
 func (x *LifeState) GetEnded() *Recopy {
 	if x != nil {
 		return x.Ended
@@ -717,6 +750,50 @@ func (x *LifeState) GetDisplaced() uint64 {
 	return 0
 }
 
+type FormerVoice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"` // none for the charter key
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerVoice) Reset() {
+	*x = FormerVoice{}
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerVoice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerVoice) ProtoMessage() {}
+
+func (x *FormerVoice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerVoice.ProtoReflect.Descriptor instead.
+func (*FormerVoice) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FormerVoice) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // A Recopy is the serials of the orders that have yet to be added to the copy again.
 type Recopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -728,7 +805,7 @@ type Recopy struct {
 
 func (x *Recopy) Reset() {
 	*x = Recopy{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +817,7 @@ func (x *Recopy) String() string {
 func (*Recopy) ProtoMessage() {}
 
 func (x *Recopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +830,7 @@ func (x *Recopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recopy.ProtoReflect.Descriptor instead.
 func (*Recopy) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{6}
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Recopy) GetFrom() uint64 {
@@ -782,7 +859,7 @@ type EndedWrite struct {
 
 func (x *EndedWrite) Reset() {
 	*x = EndedWrite{}
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +871,7 @@ func (x *EndedWrite) String() string {
 func (*EndedWrite) ProtoMessage() {}
 
 func (x *EndedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_life_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_life_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +884,7 @@ func (x *EndedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedWrite.ProtoReflect.Descriptor instead.
 func (*EndedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{7}
+	return file_internal_rules_ledger_life_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EndedWrite) GetId() []byte {
@@ -835,8 +912,10 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\x88\x04\n" +
-	"\aChanges\x122\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xa1\x04\n" +
+	"\aChanges\x12\x17\n" +
+	"\x06roster\x18\xa8\n" +
+	" \x01(\bR\x06roster\x122\n" +
 	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
@@ -854,8 +933,10 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
 	"bootstraps\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
-	" \x01(\x06R\x05nonce\"\x8b\x04\n" +
-	"\aRecords\x122\n" +
+	" \x01(\x06R\x05nonce\"\xb9\x04\n" +
+	"\aRecords\x12,\n" +
+	"\x06roster\x18\xa8\n" +
+	" \x01(\v2\x13.boreal.RosterChainR\x06roster\x122\n" +
 	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12,\n" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
 	"\n" +
@@ -874,8 +955,10 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\rBootstrapRule\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\tR\x04mark\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\tR\x04kept\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\rR\x04life\"x\n" +
-	"\fCopyProgress\x12\x1a\n" +
+	"\x04life\x18\x03 \x01(\rR\x04life\"\x95\x01\n" +
+	"\fCopyProgress\x12\x1b\n" +
+	"\bfurthest\x18\xa8\n" +
+	" \x01(\x04R\bfurthest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
 	"\x06unread\x18\x88\t \x01(\bR\x06unread\x12\x19\n" +
@@ -895,7 +978,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\xa5\x03\n" +
+	"\x04step\"\xe5\x03\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -910,12 +993,16 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x1e\n" +
 	"\n" +
 	"read_whole\x18\xa9\n" +
-	" \x01(\bR\treadWhole\x12,\n" +
+	" \x01(\bR\treadWhole\x12>\n" +
+	"\fformer_voice\x18\xad\n" +
+	" \x01(\v2\x1a.boreal.ledger.FormerVoiceR\vformerVoice\x12,\n" +
 	"\x05ended\x18\xaa\n" +
 	" \x01(\v2\x15.boreal.ledger.RecopyR\x05ended\x12*\n" +
 	"\x04open\x18\xab\n" +
 	" \x01(\v2\x15.boreal.ledger.RecopyR\x04open\x12\x1d\n" +
-	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"6\n" +
+	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"!\n" +
+	"\vFormerVoice\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"6\n" +
 	"\x06Recopy\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"N\n" +
@@ -937,52 +1024,56 @@ func file_internal_rules_ledger_life_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_life_proto_rawDescData
 }
 
-var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_rules_ledger_life_proto_goTypes = []any{
-	(*Changes)(nil),       // 0: boreal.ledger.Changes
-	(*Records)(nil),       // 1: boreal.ledger.Records
-	(*BootstrapRule)(nil), // 2: boreal.ledger.BootstrapRule
-	(*CopyProgress)(nil),  // 3: boreal.ledger.CopyProgress
-	(*Recover)(nil),       // 4: boreal.ledger.Recover
-	(*LifeState)(nil),     // 5: boreal.ledger.LifeState
-	(*Recopy)(nil),        // 6: boreal.ledger.Recopy
-	(*EndedWrite)(nil),    // 7: boreal.ledger.EndedWrite
-	(*msg.Signed)(nil),    // 8: boreal.Signed
-	(*Token)(nil),         // 9: boreal.ledger.Token
-	(*msg.Closures)(nil),  // 10: boreal.Closures
-	(*OrbitInUse)(nil),    // 11: boreal.ledger.OrbitInUse
-	(*msg.Assents)(nil),   // 12: boreal.Assents
-	(*Policy)(nil),        // 13: boreal.ledger.Policy
-	(*Order)(nil),         // 14: boreal.ledger.Order
-	(*msg.Timetable)(nil), // 15: boreal.Timetable
+	(*Changes)(nil),         // 0: boreal.ledger.Changes
+	(*Records)(nil),         // 1: boreal.ledger.Records
+	(*BootstrapRule)(nil),   // 2: boreal.ledger.BootstrapRule
+	(*CopyProgress)(nil),    // 3: boreal.ledger.CopyProgress
+	(*Recover)(nil),         // 4: boreal.ledger.Recover
+	(*LifeState)(nil),       // 5: boreal.ledger.LifeState
+	(*FormerVoice)(nil),     // 6: boreal.ledger.FormerVoice
+	(*Recopy)(nil),          // 7: boreal.ledger.Recopy
+	(*EndedWrite)(nil),      // 8: boreal.ledger.EndedWrite
+	(*msg.Signed)(nil),      // 9: boreal.Signed
+	(*Token)(nil),           // 10: boreal.ledger.Token
+	(*msg.Closures)(nil),    // 11: boreal.Closures
+	(*OrbitInUse)(nil),      // 12: boreal.ledger.OrbitInUse
+	(*msg.Assents)(nil),     // 13: boreal.Assents
+	(*Policy)(nil),          // 14: boreal.ledger.Policy
+	(*msg.RosterChain)(nil), // 15: boreal.RosterChain
+	(*Order)(nil),           // 16: boreal.ledger.Order
+	(*msg.Timetable)(nil),   // 17: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
-	7,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
-	8,  // 1: boreal.ledger.Changes.votes:type_name -> boreal.Signed
-	9,  // 2: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
-	10, // 3: boreal.ledger.Changes.closures:type_name -> boreal.Closures
-	11, // 4: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
-	12, // 5: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
-	13, // 6: boreal.ledger.Changes.policy:type_name -> boreal.ledger.Policy
+	8,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
+	9,  // 1: boreal.ledger.Changes.votes:type_name -> boreal.Signed
+	10, // 2: boreal.ledger.Changes.revoked:type_name -> boreal.ledger.Token
+	11, // 3: boreal.ledger.Changes.closures:type_name -> boreal.Closures
+	12, // 4: boreal.ledger.Changes.orbits:type_name -> boreal.ledger.OrbitInUse
+	13, // 5: boreal.ledger.Changes.fleet:type_name -> boreal.Assents
+	14, // 6: boreal.ledger.Changes.policy:type_name -> boreal.ledger.Policy
 	2,  // 7: boreal.ledger.Changes.bootstraps:type_name -> boreal.ledger.BootstrapRule
-	7,  // 8: boreal.ledger.Records.writes:type_name -> boreal.ledger.EndedWrite
-	14, // 9: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
-	15, // 10: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
-	8,  // 11: boreal.ledger.Records.votes:type_name -> boreal.Signed
-	9,  // 12: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
-	10, // 13: boreal.ledger.Records.closures:type_name -> boreal.Closures
-	11, // 14: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
-	12, // 15: boreal.ledger.Records.fleet:type_name -> boreal.Assents
-	13, // 16: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
-	2,  // 17: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
-	1,  // 18: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	6,  // 19: boreal.ledger.LifeState.ended:type_name -> boreal.ledger.Recopy
-	6,  // 20: boreal.ledger.LifeState.open:type_name -> boreal.ledger.Recopy
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 8: boreal.ledger.Records.roster:type_name -> boreal.RosterChain
+	8,  // 9: boreal.ledger.Records.writes:type_name -> boreal.ledger.EndedWrite
+	16, // 10: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
+	17, // 11: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
+	9,  // 12: boreal.ledger.Records.votes:type_name -> boreal.Signed
+	10, // 13: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
+	11, // 14: boreal.ledger.Records.closures:type_name -> boreal.Closures
+	12, // 15: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
+	13, // 16: boreal.ledger.Records.fleet:type_name -> boreal.Assents
+	14, // 17: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
+	2,  // 18: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
+	1,  // 19: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
+	6,  // 20: boreal.ledger.LifeState.former_voice:type_name -> boreal.ledger.FormerVoice
+	7,  // 21: boreal.ledger.LifeState.ended:type_name -> boreal.ledger.Recopy
+	7,  // 22: boreal.ledger.LifeState.open:type_name -> boreal.ledger.Recopy
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }
@@ -1006,7 +1097,7 @@ func file_internal_rules_ledger_life_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_life_proto_rawDesc), len(file_internal_rules_ledger_life_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,9 +1,11 @@
 package ledger_test
 
 import (
+	"crypto/ed25519"
 	"math"
 	"testing"
 
+	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -60,5 +62,22 @@ func TestALedgerThatMayBeOldSaysOfNoOrderThatItDidNotRun(t *testing.T) {
 			t.Errorf("%s, it ends the order as %v", stage, now.Reason)
 		}
 		w.readBack(0, elsewhere)
+	}
+}
+
+func TestANewKeyHidesNoRollbackFromALedgerThatIsYetToBeChecked(t *testing.T) {
+	for _, mayBeOld := range []bool{true, false} {
+		w := newWorld(t)
+		old := w.nations[0].store.Clone()
+		w.order(0, w.inHour(30, 1))
+		head := chain.SignHead(w.accord, w.copyOf(0).head, w.keys.Nations[0])
+		w.restore(0, old)
+		motion := w.motion(msg.Motion_GRANT, 0)
+		motion.Key = lifeKey.Public().(ed25519.PublicKey)
+		w.carry(w.nations[1].Propose(motion, false, false))
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{MayBeOld: mayBeOld}}})
+		if w.do(0, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}}); (w.nations[0].Halted() != "") != mayBeOld {
+			t.Errorf("unchecked: %v; after a head under the former key it is halted: %q", mayBeOld, w.nations[0].Halted())
+		}
 	}
 }

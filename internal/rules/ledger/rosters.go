@@ -45,6 +45,9 @@ func (l *Ledger) takeRoster(offered *msg.RosterChain, by string) error {
 	}
 	l.rosters, l.charter = after, after.Charter()
 	l.store.Set(key(rosterPrefix, uint64(nation)), msg.Encode(after.News(nil, nation, 0)[0]))
+	if nation == l.self {
+		l.copier.changes().Roster = true
+	}
 	had := before.Changes(nation)
 	for i, change := range after.Changes(nation) {
 		if i >= len(had) || !bytes.Equal(msg.Encode(had[i]), msg.Encode(change)) {

@@ -38,6 +38,10 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	l.copier.noteProgress(l.store, t.Copy)
 	l.tendLife()
 	l.recopySome()
+	if l.life.FormerVoice != nil && !t.MayBeOld {
+		l.life.FormerVoice = nil
+		l.life.save(l.store)
+	}
 	l.showVoice()
 	if t.Surveyed {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {

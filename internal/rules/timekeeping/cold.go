@@ -8,12 +8,16 @@ import "cmp"
 // stationsForMs is how long a cold start waits for stations that may know the time. It could grant little without them.
 const stationsForMs = 30_000
 
+// A replica without a time asks for it several times a second. Beyond pausedAfterMs, a gap is its own pause, and so nobody's silence.
+const pausedAfterMs = 1000
+
 // foundingMs is how long after the charter's start a new ledger still asks nobody for the time.
 const foundingMs = 600_000
 
 // A coldStart is the state of a replica that has had no time since it started.
 type coldStart struct {
-	sinceMs  int64  // the uptime at which it began to wait, or 0
+	sinceMs  int64  // the uptime at which it began to wait, plus its pauses since, or 0
+	askedMs  int64  // the uptime at which it was last asked for the time
 	hadTime  bool   // in an earlier process. Its ledger may not show that until its log has been replayed
 	restarts []bool // by station: it has answered, but has restarted too
 }
@@ -29,7 +33,10 @@ func (k *Keeper) startCold(m Moment, shown span) (waits bool) {
 	if m.LedgerS == 0 && !k.cold.hadTime && shown.earliest <= m.CharterS*1000+foundingMs {
 		return false
 	}
-	k.cold.sinceMs = cmp.Or(k.cold.sinceMs, m.UptimeMs)
+	if gapMs := m.UptimeMs - k.cold.askedMs; k.cold.sinceMs != 0 && gapMs > pausedAfterMs {
+		k.cold.sinceMs += gapMs - pausedAfterMs
+	}
+	k.cold.sinceMs, k.cold.askedMs = cmp.Or(k.cold.sinceMs, m.UptimeMs), m.UptimeMs
 	for _, p := range k.partners {
 		at := p.now(m, p.KeptMs)
 		if p.fresh(m) && at.latest < shown.earliest-m.toleranceMs() && !m.behindLedger(at) && k.partnersAt(m, at) > len(k.partners)/2 {

@@ -322,3 +322,17 @@ func TestANationThatIsFoundedWithItsAccordWaitsForNobody(t *testing.T) {
 	g.wait(1)
 	g.expect(0, 0)
 }
+
+func TestAColdStartTakesItsOwnPauseForNoStationsSilence(t *testing.T) {
+	g := withStations(t, 3)
+	g.powerCut(3600)
+	g.skew(yearS, 0, 1, 2)
+	g.stations = nil
+	g.wait(2)
+	r := g.replicas[0]
+	m := g.moment(r)
+	m.UptimeMs, m.ClockMs = m.UptimeMs+2*stationsForMs, m.ClockMs+2*stationsForMs
+	if !r.startCold(m, span{m.ClockMs, m.ClockMs}) {
+		t.Error("it believes its machine")
+	}
+}

@@ -1,0 +1,17 @@
+# Bugs 800 to 805: holes in the stations' quorum
+
+A model that tried to break the fix of [bug 502](bug-502-the-last-second.md) found them, each in 3 runs of 3.
+
+| bug | how it showed, and why | fix | test |
+|---|---|---|---|
+| 800 | An old ledger heard of its new key before it heard its stations. Their heads lacked that key and so proved nothing, and a window was granted twice. | The former key counts for the copy's heads until a tick shows that a quorum was read. | `TestANewKeyHidesNoRollbackFromALedgerThatIsYetToBeChecked` |
+| 801 | Both stations with an order could be removed. The guard went by what most of the present stations had, which the first removal lowered. | It goes by the furthest position that was ever safe. | `TestAStationIsNotSparedWhileMostLackWhatWasOnceConfirmed` |
+| 802 | A halted nation sends no copy, but confirmed a revocation and a policy. Putting the newer disks back undid them. | Both take effect, and are answered 503 `halted`. | `TestAHaltedNationConfirmsNoSettingThatItsStationsLack` |
+| 803 | A confirmed change of a replica's key went with the disks, since no piece held the roster. | The copy has it. | `TestTheCopyHasTheNationsRoster` |
+| 804 | An old ledger filled an emptied station of ledger 42, which can't mark that, and then took its word. | An empty station is sent nothing until a quorum is read. | `TestAStationThatLostItsDiskVouchesForNoStart` |
+
+A station of ledger 42 whose refill is cut short still counts in a reading, until it is upgraded and refilled.
+
+## 805 is open
+A ledger from `node found` counts empty stations, or no nation could be founded with one down. So if one station never ran, one lost its disk with the replicas, and the third and all partners are down, it grants a window again.
+Every disk within reach is then just as at a true founding. Only the operator could say which it is. No fix has been tried. `TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum` is expected to fail.
