@@ -1,5 +1,6 @@
 # Example Prometheus alerts for one nation. Scrape /metrics on each of its
 # replicas under one job. Durations suit a mission clock at real speed.
+# A follower that is not ready may export an old ledger, so no minimum counts it.
 groups:
   - name: boreal
     rules:
@@ -20,7 +21,7 @@ groups:
           runbook: docs/runbook.md#a-lost-disk
 
       - alert: BorealNoLeader
-        expr: max by (job) (boreal_raft_leader * boreal_ready) == 0
+        expr: max by (job) (boreal_raft_leader * boreal_ready) == 0 or max by (job) (up{job=~"boreal.*"}) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -50,7 +51,7 @@ groups:
           runbook: docs/runbook.md#a-halt
 
       - alert: BorealCopyLags
-        expr: min by (job) (boreal_copy_lag_seconds) > 60
+        expr: min by (job) (boreal_copy_lag_seconds unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 60
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -73,7 +74,7 @@ groups:
           runbook: docs/runbook.md#being-cut-off
 
       - alert: BorealPartnerStale
-        expr: min by (job, partner) (boreal_feed_lag_seconds) > 10
+        expr: min by (job, partner) (boreal_feed_lag_seconds unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 10
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -88,7 +89,7 @@ groups:
           runbook: docs/runbook.md#a-stolen-key
 
       - alert: BorealOwnStationUnreachable
-        expr: min by (job) (boreal_unreachable_stations{whose="own"}) > 0
+        expr: min by (job) (boreal_unreachable_stations{whose="own"} unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -96,7 +97,7 @@ groups:
           runbook: docs/runbook.md#a-missed-pass
 
       - alert: BorealSatelliteSilent
-        expr: min by (job) (boreal_silent_satellites) > 0
+        expr: min by (job) (boreal_silent_satellites unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} satellites have missed their last passes. Orders there run only if they come back."
@@ -124,7 +125,7 @@ groups:
           runbook: docs/runbook.md#a-missed-pass
 
       - alert: BorealQuotaShort
-        expr: min by (job) (boreal_quota_short_satellites) > 0 and on (job) max by (job) (rate(boreal_orders_ended_total{state="refused", reason=~"no_time|no_energy|no_storage"}[10m])) > 0
+        expr: min by (job) (boreal_quota_short_satellites unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 0 and on (job) max by (job) (rate(boreal_orders_ended_total{state="refused", reason=~"no_time|no_energy|no_storage"}[10m])) > 0
         for: 10m
         labels: {severity: info}
         annotations:

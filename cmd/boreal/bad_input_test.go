@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -44,5 +46,20 @@ func TestANodeSaysThatItsTokensFileHasAByteOrderMark(t *testing.T) {
 	}
 	if token, err := readToken(path); err == nil || !strings.Contains(err.Error(), "byte-order mark") {
 		t.Errorf("it read %q, %v", token, err)
+	}
+}
+
+func TestAnEarlierReleaseIsNotUpgradedWithoutMostOfItsStations(t *testing.T) {
+	for _, secondIsUp := range []bool{true, false} {
+		url, writes := stub(t, func(r *http.Request) string {
+			return cmp.Or(map[string]string{
+				"/v1/upgrade":  `{"ledger":42}`,
+				"/v1/rosters":  `{"items":[{"stations":[{"number":0,"address":"a:1"},{"number":1,"address":"b:1"},{"number":2,"address":"c:1"}]}]}`,
+				"/v1/stations": fmt.Sprintf(`{"items":[{"station":0,"reachable":true},{"station":1,"reachable":%t},{"station":2}]}`, secondIsUp),
+			}[r.URL.Path], `{"name":"a"}`)
+		})
+		if output, ok := runBoreal(t, []string{"BOREAL_ENDPOINT=" + url, "BOREAL_TOKEN=t"}, "upgrade", "apply"); ok != secondIsUp || (len(writes) > 0) != secondIsUp {
+			t.Errorf("it asked for %d upgrades: %s", len(writes), output)
+		}
 	}
 }

@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/release"
 )
 
@@ -23,8 +26,40 @@ func upgradeCommand() *cobra.Command {
 leave the replicas running. Then run this. They stop at one entry of their log,
 restart themselves, and go on under the release that most of them then run.
 Orders wait meanwhile. There is no way back from a new version of the ledger.`,
-	}, func(ctx context.Context, d *desk, _ []string) error { return d.showVersions(d.Upgrade(ctx)) }))
+	}, func(ctx context.Context, d *desk, _ []string) error {
+		if err := d.checkStationsForUpgrade(ctx); err != nil {
+			return err
+		}
+		return d.showVersions(d.Upgrade(ctx))
+	}))
 	return cmd
+}
+
+// checkStationsForUpgrade makes the check that replicas make themselves from ledger 43 on.
+func (d *desk) checkStationsForUpgrade(ctx context.Context) error {
+	const firstThatChecks = 43
+	if v, err := d.Versions(ctx); err != nil || v.Ledger >= firstThatChecks {
+		return err
+	}
+	all, err := d.Stations(ctx)
+	if err != nil {
+		return err
+	}
+	own, err := d.roster(ctx, "")
+	if err != nil {
+		return err
+	}
+	keepers := slices.DeleteFunc(own.Stations[:min(len(own.Stations), wire.KeepingStations)], func(s client.Listed) bool { return s.Address == "" })
+	var silent []int
+	for _, keeper := range keepers {
+		if slices.ContainsFunc(all, func(s client.Station) bool { return s.Station == keeper.Number && !s.Reachable }) {
+			silent = append(silent, keeper.Number)
+		}
+	}
+	if len(silent) > 0 && 2*len(silent) >= len(keepers) {
+		return fmt.Errorf("%w: bring back stations %v first", node.ErrStationsMissing, silent)
+	}
+	return nil
 }
 
 func (d *desk) showVersions(v client.Versions, err error) error {

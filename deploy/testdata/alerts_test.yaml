@@ -204,3 +204,44 @@ tests:
       - eval_time: 9m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="BorealStaleOrbits"}', value: 1}]
+
+  - name: a replica that is out of touch silences nothing
+    interval: 1m
+    input_series:
+      - {series: 'boreal_ready{job="boreal", instance="a0"}', values: 1x10}
+      - {series: 'boreal_ready{job="boreal", instance="a1"}', values: 0x10}
+      - {series: 'boreal_raft_leader{job="boreal", instance="a0"}', values: 1x10}
+      - {series: 'boreal_raft_leader{job="boreal", instance="a1"}', values: 0x10}
+      - {series: 'boreal_copy_lag_seconds{job="boreal", instance="a0"}', values: 200x10}
+      - {series: 'boreal_copy_lag_seconds{job="boreal", instance="a1"}', values: 0x10}
+      - {series: 'boreal_unreachable_stations{job="boreal", instance="a0", whose="own"}', values: 2x10}
+      - {series: 'boreal_unreachable_stations{job="boreal", instance="a1", whose="own"}', values: 0x10}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BorealCopyLags"}', value: 1}
+          - {labels: '{alertname="BorealOwnStationUnreachable"}', value: 1}
+          - {labels: '{alertname="BorealReplicaDown"}', value: 1}
+
+  - name: while no replica is ready, the leader still says why
+    interval: 1m
+    input_series:
+      - {series: 'boreal_ready{job="boreal", instance="a0"}', values: 0x10}
+      - {series: 'boreal_raft_leader{job="boreal", instance="a0"}', values: 1x10}
+      - {series: 'boreal_unreachable_stations{job="boreal", instance="a0", whose="own"}', values: 2x10}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: count by (alertname) (ALERTS{alertname="BorealOwnStationUnreachable", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BorealOwnStationUnreachable"}', value: 1}]
+
+  - name: a nation whose replicas are all dead has no leader
+    interval: 1m
+    input_series:
+      - {series: 'up{job="boreal", instance="a0"}', values: 0x10}
+      - {series: 'up{job="boreal", instance="a1"}', values: 1x4 0x5}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{severity="critical"}', exp_samples: []}
+      - eval_time: 7m
+        expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BorealNoLeader"}', value: 1}]

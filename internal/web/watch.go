@@ -38,7 +38,11 @@ type watchFilter struct {
 	data      bool
 }
 
-func (f watchFilter) matches(o *ledger.Order) bool {
+// matches takes the order that a watch of one id has last sent, if any. A former life's order under that id may be read late, and is no change of it.
+func (f watchFilter) matches(o, followed *ledger.Order) bool {
+	if followed != nil && f.id == o.Request.Id && o.YieldsTo(followed) {
+		return false
+	}
 	return (f.id == "" || f.id == o.Request.Id) && (f.satellite.matches(o.ListedOn()) || o.QueuedOn != nil && f.satellite.matches(int(*o.QueuedOn)))
 }
 
@@ -103,7 +107,7 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 	view := func(o *ledger.Order) client.Order { return s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())) }
 	for open := true; open; {
 		for _, o := range orders {
-			if !filter.matches(o) {
+			if !filter.matches(o, followed) {
 				continue
 			}
 			shown := view(o)

@@ -29,13 +29,14 @@ const (
 	// keptBytes is when an answer to Kept is full.
 	keptBytes = 256 << 10
 
-	keepingStations, keepingPartners = 9, 2
+	// KeepingStations is how many of a nation's stations keep its copy, at most.
+	KeepingStations, keepingPartners = 9, 2
 )
 
 // Keepers returns who keeps a nation's copy: its first stations, and one replica each of the nations after it in the charter.
 func Keepers(c *charter.Charter, nation int) (stations, partners []Identity) {
 	for i, station := range c.StationsInService() {
-		if station.Nation == nation && len(stations) < keepingStations {
+		if station.Nation == nation && len(stations) < KeepingStations {
 			stations = append(stations, Identity{Role: Station, Nation: nation, Index: i})
 		}
 	}

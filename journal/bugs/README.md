@@ -41,7 +41,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
-| [664](bug-551-what-the-held-back-work-showed.md#bug-664) | Earmarks stood for up to 2.8 s on a starved machine |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 
 ## Fixed
@@ -150,6 +149,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [662](bug-662-a-large-share-ran-out-of-room.md) | A nation with a large share ran out of room for deeds |
 | [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
 | [680](bug-680-a-restore-keeps-what-never-committed.md) | A restore from a deposed leader's folder kept writes that were never committed |
+| [664](bug-551-what-the-held-back-work-showed.md#bug-664) | Earmarks stood for up to 2.8 s on a starved machine |
 | [681](bug-681-the-migration-kept-records-of-doubles.md) | The first migration for bug 651 left deeds, blackouts and ended orders |
 | [682](bug-682-an-old-backup-outranked-the-copy.md) | A second life's backup of ledger 42 outranked the copy |
 | [684](bug-684-a-late-policy-undoes-the-new-lifes.md) | A policy that was read late undid what the new life had set |
@@ -181,6 +181,12 @@ These have neither a whole fix nor a test that is expected to fail.
 | [772](bug-772-a-missed-lifting.md) | A nation that had missed a lifting refused its own quota for good |
 | [775](bug-775-a-lifted-outage-closes-a-lane.md) | An outage that was lifted left a lane closed 50 minutes early |
 | [780](bug-780-a-moved-station-jams-its-contacts.md) | A moved station's old process jammed its contacts |
+| [773](bug-773-a-floor-after-a-retirement.md) | A lender kept its floor on seconds after a retirement |
+| [774](bug-774-a-floor-counts-a-closed-station.md) | A lender's floor counted contacts that its own outage had called off |
+| [782](bug-782-a-wait-ends-on-a-namesake.md) | `order submit --wait` said that an order did not run, and then it ran |
+| [784](bug-784-an-upgrade-from-42-without-the-stations.md) | `upgrade apply` still stopped a nation of ledger 42 whose stations were down |
+| [785](bug-785-one-replica-silences-alerts.md) | One replica that was out of touch silenced alerts |
+| [787](bug-787-a-second-press-closes-twice.md) | A second press of the console's Announce was a second write |
 
 ## Not a bug
 

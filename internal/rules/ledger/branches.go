@@ -159,6 +159,11 @@ func (o *Order) stage() int {
 	return stage
 }
 
+// YieldsTo reports whether their common id stands for another order rather than this one.
+func (o *Order) YieldsTo(namesake *Order) bool {
+	return o.Serial != namesake.Serial && compareNamesakes(o, namesake) < 0
+}
+
 // compareNamesakes ranks the orders under one id: the latest life's first, then the latest use of the id, and then by how surely each has run.
 func compareNamesakes(a, b *Order) int {
 	ran := func(o *Order) int {

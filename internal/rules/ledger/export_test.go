@@ -31,3 +31,6 @@ func PutEarmarks(s store.Store, borrower int, all *Earmarked) {
 
 // PutOrder writes an open order straight to a store.
 func PutOrder(s store.Store, o *Order) { s.Set(key(livePrefix, o.Serial), msg.Encode(o)) }
+
+// PutWire writes straight to a store which wire version a nation has said that it reads.
+var PutWire = saveWire

@@ -13,6 +13,7 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/release"
 )
 
 // A lenderLedger is one nation's ledger with several satellites of each kind, all of which pass over its station every hour.
@@ -233,5 +234,47 @@ func TestNoRunOfPartLoansLeavesANationLessThanItsFloor(t *testing.T) {
 				t.Errorf("seed %d: room is left for %d of %d orders of %d s", seed, left, all, durationS)
 			}
 		}
+	}
+}
+
+func TestAContactThatIsCalledOffGivesNoRoomTowardsTheFloor(t *testing.T) {
+	c, _, err := charter.Reference(charter.Size{Nations: 2, Stations: 4, Satellites: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &lenderLedger{t: t, store: store.NewMemory(), now: c.Start.Unix(), hour: escrow.Hour(c.Start.Unix()/hourS + 1)}
+	ledger.PutWire(f.store, 1, release.Wire)
+	if f.Ledger, err = ledger.Load(c, 0, f.store); err != nil {
+		t.Fatal(err)
+	}
+	// Before the borrowed hour, only station 2 sees satellite 1.
+	for hour, contacts := range [][]*msg.Contact{{{}, {Satellite: 1, Station: 2}}, nil, {{Satellite: 1}}} {
+		from := f.now + int64(hour)*hourS
+		for _, contact := range contacts {
+			contact.Start, contact.End = from+600, from+1200
+		}
+		f.do(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: from / hourS, Contacts: contacts}}})
+	}
+	if err := f.lend(0, &ledger.Give{Trial: true}); err != nil {
+		t.Fatalf("with two imagers in reach, it keeps some of one: %v", err)
+	}
+	f.do(&ledger.Command{Does: &ledger.Command_Close{Close: &ledger.Close{Kind: msg.Closures_OUTAGES, Subject: 2}}})
+	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, ledger.ErrFloor) {
+		t.Errorf("it would lend all of the only imager that it can reach: %v", err)
+	}
+}
+
+func TestNoFloorOrReserveIsKeptAfterARetirement(t *testing.T) {
+	w := fourUpgraded(t)
+	slot := escrow.Slot{Hour: w.now/hourS + 5}
+	after := escrow.Run{Start: slot.Hour*hourS + 1800, End: escrow.Hour(slot.Hour).End}
+	w.changeFleet(&msg.FleetChange{Number: 1, Retire: []int32{0}, RetireAt: after.Start}, 0, 1, 2)
+	if room, binds := errors.AsType[*ledger.Headroom](w.give(0, &ledger.Give{Receiver: 1, Hour: slot.Hour, Trial: true}).Err); !binds || len(room.Kept.Within(after)) > 0 {
+		t.Errorf("its floor is %#v", room)
+	}
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 25}}}).Err)
+	free := w.nations[0].Free(0, slot.Hour)
+	if reserved := free.Time.Minus(w.nations[0].Unreserved(0, slot, free).Time); len(reserved) == 0 || len(reserved.Within(after)) > 0 {
+		t.Errorf("it reserves %v", reserved)
 	}
 }

@@ -38,7 +38,7 @@ func (l *Ledger) Unreserved(nation int, slot escrow.Slot, quota escrow.Bundle) e
 	if percent == 0 {
 		return quota
 	}
-	dealt := l.book.Dealt(slot, nation)
+	dealt := l.book.Dealt(slot, nation).Within(l.inService(slot))
 	own := quota.Time.Intersect(dealt).Intersect(l.book.Owned(slot, nation).Time)
 	reserved := own.Minus(own.First(own.Len() - dealt.Len()*percent/100))
 	beyondShare := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, nation), l.charter.Share(slot.Satellite, nation))

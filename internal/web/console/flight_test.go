@@ -19,3 +19,22 @@ func TestTheFlightPageClosesOpensAndLoads(t *testing.T) {
 	b.click(t, ".orbits form button")
 	b.see(t, ".orbits .wrong", "ends in the middle of a TLE")
 }
+
+func TestASecondPressOfAnnounceIsTheSameWrite(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "(window.confirm = () => true, window.sent = [], location.hash = 'flight')")
+	b.see(t, ".closures select", "Aldmark-1")
+	b.eval(t, `(real => window.fetch = (path, options) => options.method !== 'POST' ? real(path, options) :
+		(sent.push(options.headers['Boreal-Write-Id'] + options.body), Promise.reject(new Error('the answer is lost'))))(fetch)`)
+	const press = "(f => { f.path.value = 'satellites/3'; f.requestSubmit(); })(document.querySelector('.closures form'))"
+	b.eval(t, press)
+	b.see(t, ".closures .wrong", "does not answer")
+	// The trial's clock stands still, so the page is told of a later time.
+	b.eval(t, `(real => window.fetch = (path, options) => !path.startsWith('/v1/status') ? real(path, options) :
+		real(path, options).then(r => r.json()).then(status => Response.json({ ...status, mission_time: new Date(Date.parse(status.mission_time) + 60000) })))(fetch)`)
+	b.eval(t, `import('./live.js').then(async ({ now }) => {
+		while (now() < Date.parse(sent[0].match(/"start":"(.*?)"/)[1]) / 1000 + 2) await new Promise(wake => setTimeout(wake, 20));
+	})`)
+	b.eval(t, press)
+	b.expect(t, "sent.length + ' presses, ' + new Set(sent).size + ' write'", "2 presses, 1 write")
+}

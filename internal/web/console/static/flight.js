@@ -38,10 +38,19 @@ export function open(root, _, signal) {
     if (!confirm(`Open ${name} for that time again?`)) return;
     attempt(closed, () => post(`${path}/open`, { only: { nation, start, end, reason } }).then(() => `Lifted. Orders that it has spoiled stay so.`));
   }
+  let unanswered; // the last announcement, until it has a final answer. A second press must not work out another start
   function close({ path, start, hours, reason }) {
-    const name = subjects.selectedOptions[0].text, fromS = start ? seconds(`${start}Z`) : now();
+    const name = subjects.selectedOptions[0].text, asked = JSON.stringify([path, start, hours, reason]);
     if (!confirm(`Close ${name}? Every nation loses the orders that need it in that time.`)) return;
-    attempt(closed, () => post(`${path}/close`, { start: stamp(fromS), end: hours ? stamp(fromS + 3600 * hours) : undefined, reason }).then(() => `Announced for ${name}.`));
+    if (unanswered?.asked !== asked) unanswered = { asked, fromS: start ? seconds(`${start}Z`) : now() };
+    const { fromS } = unanswered;
+    attempt(closed, () => post(`${path}/close`, { start: stamp(fromS), end: hours ? stamp(fromS + 3600 * hours) : undefined, reason }).then(() => {
+      unanswered = undefined;
+      return `Announced for ${name}.`;
+    }, problem => {
+      if (problem.final) unanswered = undefined;
+      throw problem;
+    }));
   }
   function load({ file, force }) {
     show(loaded, 'Loading…');

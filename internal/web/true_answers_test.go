@@ -64,3 +64,14 @@ func TestATokenMayKeepTheByteOrderMarkOfItsFile(t *testing.T) {
 		t.Error(wrong)
 	}
 }
+
+func TestAWatchOfOneOrderPassesOverAFormerLifesNamesake(t *testing.T) {
+	order := func(serial uint64, state msg.State) *ledger.Order {
+		return &ledger.Order{Serial: serial, State: state, Request: &ledger.Request{Id: "a"}, History: []*ledger.Event{{}}}
+	}
+	const ofALaterLife = 1 << 50
+	filter, followed := watchFilter{id: "a"}, order(ofALaterLife, msg.State_ACCEPTED)
+	if filter.matches(order(1, msg.State_EXPIRED), followed) || !filter.matches(order(ofALaterLife, msg.State_EXPIRED), followed) {
+		t.Error("it doesn't send just its own order's ending")
+	}
+}
