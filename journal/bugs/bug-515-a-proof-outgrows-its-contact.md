@@ -1,14 +1,18 @@
-# Bug 515: a granted order's proof outgrows its last contact (open)
+# Bug 515: a granted order's proof outgrows its last contact (mostly fixed)
 
-A model found it by reading the limits and `ledger/promises.go`. Room on the uplink is checked only as an order is granted (`provable`).
-In each of these cases a granted order is still on the ground after its last contact:
+A model found it by reading the limits and `ledger/promises.go`. Room on the uplink is checked only as an order is granted (`provable`), and three things could use more afterwards.
+The order was then still on the ground after its last contact. The tests take over 50 deeds, and send only the nation's own share of one contact. It has not been seen on real processes.
 
-| cause | expected to fail |
-|---|---|
-| A deed that brings one order's seconds also proves another's energy. Once the first is cancelled, `pickBudget` chooses by amount, and can take a deed that rests on a long chain. | `TestACancellationMakesNoOtherOrdersProofGrow` |
-| A ruling's certificate goes up first, in the same share. | `TestARulingTakesNoGrantedOrdersRoomInTheLastContact` |
-| A promised deed is not in the book, so a later grant leaves no room for it, or for those that it rests on. | `TestAPromisedLoanKeepsItsRoomInTheLastContact` |
+| cause | fix | test |
+|---|---|---|
+| Orders were proved jointly, so one's deed could stand in for another's. After a cancellation, the rest could need a long chain. | A grant counts on the proof in which each order picks its own credits (`SeparateProofs`). That never grows as orders drop out. A segment has the joint proof if that fits, and otherwise this one. | `TestACancellationMakesNoOtherOrdersProofGrow`, `TestACancellationDoesNotBringBackAnEarlierOrdersLongProof` |
+| A ruling's certificate goes up first, in the same share. `crowded` even left out those that were known. | Grants leave room for the known ones, and for about two more (`grantableBytes`). | `TestARulingTakesNoGrantedOrdersRoomInTheLastContact`, `TestARevocationAndAReinstatementFitBesideAFullLastContact` |
+| A promised deed is not in the book, so a later grant left no room for it. | No order is granted on one [any more](bug-584-a-grant-on-a-promise.md). Beside one of ledger 42's, a grant leaves the most that its deeds can need. | `TestAPromisedLoanKeepsItsRoomInTheLastContact` |
 
-Each passes with its trigger left out. They take over 50 deeds, and send only the nation's own share of one contact. An earlier contact or spare room would save the order, and it has not been seen on real processes.
+**Cost.** Among seven nations, 2,560 bytes of each share, or 28 commands. That is about 1% at 32 kbit/s, and an eighth on the thinnest uplinks.
+An order whose energy could be proved cheaply only by another order's deed gets a later window, or `no_pass`.
 
-**No fix has been tried.** A booking could keep the deeds that it was granted on, and count those that it awaits. A ruling needs room that no grant may take.
+**Not taken.** To have each order store the deeds that it was granted on would refuse fewer, but adds a list to every record.
+
+**Still open.** Any number of rulings can come between a grant and its last contact, and a contact is finite. So either a certificate waits, and the satellite may run a revoked nation's order, or a command does.
+No reserve ends that. `TestManyRulingsTakeNoGrantedOrdersRoomInTheLastContact` is expected to fail.

@@ -140,20 +140,29 @@ func (f *funding) pickSeconds(time Runs) {
 // pickBudget picks credits until they total some budget. It picks the largest first, since anyone
 // can send a nation many tiny gifts.
 func (f *funding) pickBudget(from []*Deed, need charter.Budget) {
-	energy := func(b charter.Budget) int64 { return b.EnergyJ }
-	storage := func(b charter.Budget) int64 { return b.StorageMB }
-	for _, amount := range []func(charter.Budget) int64{energy, storage} {
+	for _, amount := range amounts {
 		if amount(f.total) >= amount(need) {
 			continue
 		}
-		useful := slices.DeleteFunc(slices.Clone(from), func(d *Deed) bool {
-			return d.Receiver != f.nation || amount(f.worth(d)) == 0
-		})
-		slices.SortStableFunc(useful, func(a, b *Deed) int { return cmp.Compare(amount(f.worth(b)), amount(f.worth(a))) })
-		for i := 0; i < len(useful) && amount(f.total) < amount(need); i++ {
-			f.pick(useful[i])
+		ranked := f.largestFirst(from, amount)
+		for i := 0; i < len(ranked) && amount(f.total) < amount(need); i++ {
+			f.pick(from[ranked[i]])
 		}
 	}
+}
+
+// amounts are the two parts of a budget.
+var amounts = []func(charter.Budget) int64{func(b charter.Budget) int64 { return b.EnergyJ }, func(b charter.Budget) int64 { return b.StorageMB }}
+
+// largestFirst returns the indexes of the credits that have any of some amount.
+func (f *funding) largestFirst(from []*Deed, amount func(charter.Budget) int64) (ranked []int) {
+	for i, d := range from {
+		if d.Receiver == f.nation && amount(f.worth(d)) > 0 {
+			ranked = append(ranked, i)
+		}
+	}
+	slices.SortStableFunc(ranked, func(i, j int) int { return cmp.Compare(amount(f.worth(from[j])), amount(f.worth(from[i]))) })
+	return ranked
 }
 
 // pickRepayment picks credits for as much of a budget as the nation owes to a lender: that lender's

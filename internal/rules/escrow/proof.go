@@ -103,6 +103,31 @@ func (b *Book) Proof(nation int, slot Slot, time Runs, backing Backing, aboard A
 	return p.closure(needed, aboard)
 }
 
+// SeparateProofs is like Proof, for several backings that each pick their credits alone. It may be the larger of the two. But
+// it never grows if some of the seconds or backings are left out, as Proof can.
+func (b *Book) SeparateProofs(nation int, slot Slot, time Runs, backings []Backing, aboard Aboard) []*Deed {
+	p := b.pages[slot]
+	if p == nil {
+		return nil
+	}
+	needed, funds := map[DeedID]bool{}, funding{page: p, nation: nation, worth: func(d *Deed) charter.Budget { return d.Budget }}
+	funds.pickSeconds(time)
+	for _, credit := range funds.credits {
+		needed[credit.ID] = true
+	}
+	for _, amount := range amounts {
+		ranked := funds.largestFirst(p.applied, amount)
+		for _, backing := range backings {
+			for i, lacking := 0, amount(backing.Credit); i < len(ranked) && lacking > 0; i++ {
+				if credit := p.applied[ranked[i]]; ranked[i] < backing.Deeds {
+					needed[credit.ID], lacking = true, lacking-amount(credit.Budget)
+				}
+			}
+		}
+	}
+	return p.closure(needed, aboard)
+}
+
 // Grounds returns some of a slot's deeds and all that they rest on, except those that are pending, and those that someone has.
 // Each comes after those that it rests on.
 func (b *Book) Grounds(slot Slot, has Aboard, of func(*Deed) bool) []*Deed {

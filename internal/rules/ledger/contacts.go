@@ -240,7 +240,7 @@ func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64) 
 // crowded reports whether a contact is already the last chance of as many commands as the nation's
 // share of it can carry.
 func (l *Ledger) crowded(ln *lane, c Contact, until int64) bool {
-	room := (l.roomBytes(c) - l.ownBlackouts(ln.satellite).SizeVT()) / ln.commandBytes
+	room := l.grantableBytes(ln, c) / ln.commandBytes
 	if ln.unconfirmed < room || until-ln.opens(c) < int64(room) {
 		return false
 	}

@@ -85,6 +85,22 @@ func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
 	return escrow.Excess(l.lanes[slot.Satellite].used(slot.Hour), l.book.Balance(slot.Satellite, slot.Hour, l.self))
 }
 
+// awaitedBytes is the most that awaited deeds can add to the proof of a lane's orders in some span, with all that those deeds rest on.
+func (l *Ledger) awaitedBytes(ln *lane, span escrow.Run) (most int) {
+	const chainBytes = 4 << 10 // ledger 42 granted on no more than this of one lender's deeds in a slot
+	var counted []source
+	for slot, d := range l.Awaited() {
+		if slot.Satellite != ln.satellite || span.Clip(escrow.Hour(slot.Hour)).Len() <= 0 {
+			continue
+		}
+		most += l.leastDeedBytes() + escrow.MaxRollBytes
+		if from := (source{int(d.Lender), slot}); !slices.Contains(counted, from) {
+			counted, most = append(counted, from), most+chainBytes+l.book.MostProofBytes(slot)
+		}
+	}
+	return most
+}
+
 // honours reports whether the book honours the deed with some digest.
 func (l *Ledger) honours(slot escrow.Slot, id escrow.DeedID, digest []byte) bool {
 	d := l.book.Find(slot, id)

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
@@ -30,11 +31,11 @@ func (w *world) chain(giver, receiver int, hour int64, deeds int, energyJ int64)
 
 // lastChance sends nation 0's share of the contact at 0:45, and no other. Every
 // order that was granted must then be on board.
-func (w *world) lastChance() {
+func (w *world) lastChance(cancelled ...uint64) {
 	w.tick(0)
 	w.downlink(0, w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact()))))
 	for _, o := range w.orders(0) {
-		if o.Start != 0 && o.Start < w.start+hourS+600 && o.State != msg.State_ON_BOARD {
+		if o.Start != 0 && o.Start < w.start+hourS+600 && o.State != msg.State_ON_BOARD && !slices.Contains(cancelled, o.Serial) {
 			w.t.Fatalf("order %d was granted for %s, and after its last contact is %v %v", o.Serial, w.clock(o.Start), o.State, o.Reason)
 		}
 	}

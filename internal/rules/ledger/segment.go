@@ -212,12 +212,16 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld [][]
 	}
 	unsent := l.unsent(ln)
 	try := func(load []booking) (d Draft, fits bool) {
-		d = l.blank(ln, certificatesHeld)
-		l.fill(&d, ln, load)
-		if len(load) == len(unsent) && len(unsent) < maxSegmentCommands && !l.halted() {
-			d.Segment.Partial = false
+		for _, how := range []proving{jointly, separately} {
+			d = l.blank(ln, certificatesHeld)
+			l.fill(&d, ln, load, how)
+			if len(load) == len(unsent) && len(unsent) < maxSegmentCommands && !l.halted() {
+				d.Segment.Partial = false
+			}
+			if fits = d.bytes() <= roomBytes && d.Segment.WithinCounts(); fits || len(d.Segment.Deeds) == 0 {
+				break
+			}
 		}
-		fits = d.bytes() <= roomBytes && d.Segment.WithinCounts()
 		d.Whole = fits && len(load) == len(unsent)
 		return d, fits
 	}
@@ -240,7 +244,7 @@ func (l *Ledger) draft(ln *lane, c Contact, roomBytes int, certificatesHeld [][]
 			if loaded := len(load) > 0 && load[0].Start <= b.Start && b.Start <= load[len(load)-1].Start; loaded {
 				return false
 			}
-			proof, _ := l.proof(ln, []booking{b})
+			proof, _ := l.proof(ln, []booking{b}, jointly)
 			return escrow.UplinkBytes(proof) > heavy
 		})
 		if len(light) < len(unsent) {
@@ -333,7 +337,7 @@ func urgent(unsent []booking, opens int64, n int) []booking {
 }
 
 // fill adds commands to a draft, with their targets and the deeds that they rest on.
-func (l *Ledger) fill(d *Draft, ln *lane, load []booking) {
+func (l *Ledger) fill(d *Draft, ln *lane, load []booking, how proving) {
 	for _, b := range load {
 		d.Segment.Commands = append(d.Segment.Commands, &msg.Command{
 			Order: b.serial, Mandate: b.mandate, LaneNumber: b.number, Start: b.Start, AheadS: int64(b.aheadS), DurationS: b.Len(),
@@ -348,7 +352,7 @@ func (l *Ledger) fill(d *Draft, ln *lane, load []booking) {
 			d.Targets.Targets = append(d.Targets.Targets, target)
 		}
 	}
-	proof, given := l.proof(ln, load)
+	proof, given := l.proof(ln, load, how)
 	d.Segment.Given = given
 	for _, deed := range proof {
 		d.Segment.Deeds = append(d.Segment.Deeds, deed.Signed)

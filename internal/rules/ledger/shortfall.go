@@ -79,7 +79,7 @@ func (l *Ledger) fallShort(ln *lane, r *Request, p Placement, passed []int64, q 
 func (l *Ledger) afterFullContacts(ln *lane, starts escrow.Run) (full escrow.Runs) {
 	starts.End = min(starts.End, l.hopedEnd(ln))
 	fits := func(c Contact, commands int) bool {
-		return (commands+1)*ln.commandBytes+l.leastDeedBytes()+envelopeBytes <= l.roomBytes(c)
+		return (commands+1)*ln.commandBytes+l.leastDeedBytes()+envelopeBytes <= l.grantableBytes(ln, c)
 	}
 	check := func(start int64) int64 {
 		last, until := l.lastContact(ln, start)
