@@ -16,6 +16,7 @@ import (
 )
 
 // deliver sends a witness's countersignatures to the nations that a plea names. It doesn't wait, or try again.
+// A nation that seems down is called too: it has just asked the giver for a loan, so its cut is probably ending.
 func (n *Node) deliver(panel *escrow.Panel, plea *msg.Signed, signatures [][]byte) {
 	for to, delivery := range control.Deliveries(len(n.charter.Nations), plea, signatures) {
 		if delivery == nil {
@@ -23,7 +24,8 @@ func (n *Node) deliver(panel *escrow.Panel, plea *msg.Signed, signatures [][]byt
 		}
 		if to == n.Nation() {
 			n.driver.events.put(control.Delivered{Witness: to, Panel: panel, Deeds: delivery.Deeds})
-		} else if partner := n.Partners()[to]; partner.State == health.Up {
+		} else {
+			partner := n.Partners()[to]
 			go func() { // the call ends when the node closes its connections
 				ctx, cancel := context.WithTimeout(context.Background(), health.CallTimeout(partner.RoundTrip))
 				defer cancel()

@@ -6,16 +6,21 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 )
 
 // A lender's answer brings the deeds that its loan rests on, so a loan needs no log to have caught up.
 func TestAReturningNationBorrowsBeforeItsBacklogOfDeedsIsIn(t *testing.T) {
-	if knownbug.Racy(t, 370, `the last order is|the first loan took`) {
-		return
-	}
+	borrowBehindABacklog(t, nil)
+}
+
+// Only the link to nation 3 comes back. The order is sent once the other two logs are under way through that nation.
+func TestANationOnADetourBorrowsBeforeItsBacklogOfDeedsIsIn(t *testing.T) {
+	borrowBehindABacklog(t, []links.Way{{From: 0, To: 1}, {From: 1, To: 0}, {From: 0, To: 2}, {From: 2, To: 0}})
+}
+
+func borrowBehindABacklog(t *testing.T, stillCut []links.Way) {
 	inVirtualTime(t, 4, 1, func(a *virtualAccord) {
 		const hours, each = 60, 20
 		time.Sleep(15 * time.Second) // until all timetables are out
@@ -35,8 +40,11 @@ func TestAReturningNationBorrowsBeforeItsBacklogOfDeedsIsIn(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		time.Sleep(2 * time.Second)
+		a.fault(a.Cut(stillCut, links.Silent))
+		if heal(); stillCut != nil {
+			time.Sleep(5 * time.Second)
+		}
 		healed := time.Now()
-		heal()
 		from := a.charter.Start.Unix() + 5*escrow.HourS
 		for order := new(ledger.Order); order.GetStart() == 0; time.Sleep(100 * time.Millisecond) {
 			if time.Since(healed) > 20*time.Second {
@@ -48,6 +56,7 @@ func TestAReturningNationBorrowsBeforeItsBacklogOfDeedsIsIn(t *testing.T) {
 				a.Log(time.Since(healed), err)
 			}
 		}
+		a.Log("the first loan came after", time.Since(healed))
 		a.nodes[0][0].look(func(l *ledger.Ledger) {
 			if took := time.Since(healed); took > 2*time.Second || l.LastDeed(1) >= hours*each {
 				a.Errorf("the first loan took %v, with %d of a partner's %d deeds in", took, l.LastDeed(1), hours*each)

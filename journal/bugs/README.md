@@ -16,7 +16,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [129](bug-129-deeds-that-nobody-signs.md) | A gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever |
 | [201](bug-201-a-change-of-key-undoes-a-reinstatement.md) | A change of key undid a reinstatement that was open beside it |
 | [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
-| [370](bug-370-asks-behind-a-backlog.md) | A returning nation's asks go unanswered |
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
 | [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
 | [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
@@ -50,6 +49,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
 | [284](bug-284-two-branches.md) | A rollback that a start did not notice |
 | [303](bug-303-a-rollback-past-a-delivered-loan.md) | A lender that is rolled back past a delivered loan grants its seconds again |
+| [370](bug-370-asks-behind-a-backlog.md) | A returning nation's asks went unanswered |
 | [375](bug-375-elections-that-feed-themselves.md) | Each election caused the next |
 | [380](bug-380-a-deed-that-only-a-third-nation-has.md) | A deed counted at a third nation, and stayed pending at its giver |
 | [381](bug-381-a-late-timetable-in-the-simulator.md) | The simulator gave a station a timetable that had been replanned |

@@ -42,7 +42,7 @@ func TestAPartnerIsNotCarriedToAnAddressOfItsChoice(t *testing.T) {
 			}()
 			redirect(r, carrier, private.Addr().String())
 			through := r.replicas[1][1].nations[0].direct[0]
-			if conn, err := through.tunnel(wire.Identity{Role: wire.Replica, Nation: 1})(r.Context()); err == nil {
+			if conn, err := tunnel(through.conn, wire.Identity{Role: wire.Replica, Nation: 1})(r.Context()); err == nil {
 				defer conn.Close()
 				_, _ = conn.Write(words)
 			}

@@ -31,6 +31,10 @@ type partner struct {
 
 // A detour is a link through a go-between. The zero value is none.
 type detour struct {
+	// streams has a tunnel of its own, over a connection of its own to the go-between. On a thin link,
+	// the answers of the partner, and of the go-between, would otherwise wait behind a log's backlog.
+	streams *grpc.ClientConn
+
 	*link
 	through *link
 	stop    context.CancelFunc
@@ -125,14 +129,31 @@ func (r *partner) startDetour(ctx context.Context, through *link) {
 	if leader == nil {
 		return // the go-between has become overdue since it was chosen
 	}
-	l, err := r.newLink(through.tunnel(identityOf(leader)), identityOf(leader), &r.inflow)
+	l, err := r.newLink(tunnel(through.conn, identityOf(leader)), identityOf(leader), &r.inflow)
 	if err != nil {
 		return // the go-between has named a replica that the charter lacks
 	}
+	// Neither connects until the first stream. They fail only as the links to the same two replicas would have.
+	endpoint := r.peers.config.Endpoint
+	carrier, err := endpoint.DialOver(endpoint.Path(through.to), through.to, nil)
+	if err != nil {
+		l.conn.Close()
+		return
+	}
+	streams, err := endpoint.DialOver(tunnel(carrier, l.to), l.to, &r.inflow)
+	if err != nil {
+		l.conn.Close()
+		carrier.Close()
+		return
+	}
 	ctx, stop := context.WithCancel(ctx)
 	roundTrip := through.roundTripTo(r.nation)
-	r.detour = detour{link: l, through: through, stop: stop, usedAt: r.peers.now(), patience: handshakeTrips*roundTrip + health.CallTimeout(roundTrip)}
-	r.peers.running.Go(func() { l.run(ctx) })
+	r.detour = detour{link: l, streams: streams, through: through, stop: stop, usedAt: r.peers.now(), patience: handshakeTrips*roundTrip + health.CallTimeout(roundTrip)}
+	r.peers.running.Go(func() {
+		defer carrier.Close()
+		defer streams.Close()
+		l.run(ctx)
+	})
 }
 
 var errNoRoute = status.Error(codes.Unavailable, "no route to the partner's leader is known")
@@ -176,8 +197,10 @@ type detourStreams struct{ *partner }
 var errNoDetour = status.Error(codes.Unavailable, "the partner's leader is not being reached by a detour")
 
 func (r detourStreams) NewStream(ctx context.Context, kind *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	conn, _, _ := r.current()
-	if conn == nil || slices.Contains(r.peers.Replicas(r.nation), conn) {
+	r.peers.mu.Lock()
+	conn, inUse := r.detour.streams, r.route != nil && r.route == r.detour.link
+	r.peers.mu.Unlock()
+	if !inUse {
 		return nil, errNoDetour
 	}
 	return conn.NewStream(ctx, kind, method, options...)

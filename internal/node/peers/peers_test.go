@@ -203,7 +203,7 @@ func TestAPartnerIsCarriedOnlyToALeader(t *testing.T) {
 			{Role: wire.Replica, Nation: -1, Index: 9}: codes.FailedPrecondition,
 			{Role: wire.Station, Index: 2}:             codes.FailedPrecondition,
 		} {
-			conn, err := through.tunnel(to)(r.Context())
+			conn, err := tunnel(through.conn, to)(r.Context())
 			if status.Code(err) != want {
 				r.Errorf("a tunnel to %v: %v", to, err)
 			} else if err == nil {

@@ -39,7 +39,7 @@ func (p *Peers) FindStation(ctx context.Context, station int, answered func()) (
 	to := wire.Identity{Role: wire.Station, Index: station}
 	paths := []wire.Path{p.config.Endpoint.Path(to)}
 	for _, sibling := range p.nations[p.self.Nation].direct {
-		paths = append(paths, sibling.tunnel(to))
+		paths = append(paths, tunnel(sibling.conn, to))
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/wire"
 )
@@ -12,8 +13,8 @@ import (
 // parcelBytes holds a whole TLS record.
 const parcelBytes = 17 << 10
 
-// tunnel returns a path through the replica at the link's end.
-func (l *link) tunnel(to wire.Identity) wire.Path {
+// tunnel returns a path through the replica at a connection's end.
+func tunnel(through grpc.ClientConnInterface, to wire.Identity) wire.Path {
 	first := &wire.Parcel{About: &wire.Parcel_ToLeader{ToLeader: &wire.Leader{Nation: int32(to.Nation), Replica: int32(to.Index)}}}
 	if to.Role == wire.Station {
 		first.About = &wire.Parcel_ToStation{ToStation: int32(to.Index)}
@@ -21,7 +22,7 @@ func (l *link) tunnel(to wire.Identity) wire.Path {
 	return func(dialling context.Context) (net.Conn, error) {
 		ctx, hangUp := context.WithCancel(context.Background())
 		defer context.AfterFunc(dialling, hangUp)()
-		stream, err := wire.NewRouteClient(l.conn).Carry(ctx)
+		stream, err := wire.NewRouteClient(through).Carry(ctx)
 		if err == nil {
 			_ = stream.Send(first) // Recv says why that failed
 			_, err = stream.Recv()

@@ -192,3 +192,16 @@ func TestNoRefusalIsFinalForSecondsWhoseLoanHasJustStalled(t *testing.T) {
 		t.Errorf("with %d deeds pending, the order is %v", len(a.leaders[1].ledger.Pending()), d.Order)
 	}
 }
+
+// The witnesses deliver nothing, and the lender's log doesn't come.
+func TestAReminderDoesNotWaitOutARoundTripThatACutHasInflated(t *testing.T) {
+	a := newAccordOf(t, 4)
+	a.leaders[1].keeps, a.leaders[2].behind, a.leaders[3].behind = true, true, true
+	a.Partners[1].RoundTrip = time.Second
+	d := a.send(0, false, a.fromLender(1))[0]
+	a.run(2 * roundTrip)
+	a.Partners[1].RoundTrip = roundTrip
+	if a.await(d); !d.granted() || d.waited > 500*time.Millisecond {
+		t.Errorf("after %v, the order is %v", d.waited, d.Order)
+	}
+}
