@@ -16,7 +16,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [129](bug-129-deeds-that-nobody-signs.md) | A gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever |
 | [201](bug-201-a-change-of-key-undoes-a-reinstatement.md) | A change of key undid a reinstatement that was open beside it |
 | [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
-| [370](bug-370-asks-behind-a-backlog.md) | A returning nation's asks go unanswered |
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
 | [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
 | [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
@@ -42,7 +41,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
-| [664](bug-551-what-the-held-back-work-showed.md#bug-664) | Earmarks stood for up to 2.8 s on a starved machine |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 
 ## Fixed
@@ -52,6 +50,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
 | [284](bug-284-two-branches.md) | A rollback that a start did not notice |
 | [303](bug-303-a-rollback-past-a-delivered-loan.md) | A lender that is rolled back past a delivered loan grants its seconds again |
+| [370](bug-370-asks-behind-a-backlog.md) | A returning nation's asks went unanswered |
 | [375](bug-375-elections-that-feed-themselves.md) | Each election caused the next |
 | [380](bug-380-a-deed-that-only-a-third-nation-has.md) | A deed counted at a third nation, and stayed pending at its giver |
 | [381](bug-381-a-late-timetable-in-the-simulator.md) | The simulator gave a station a timetable that had been replanned |
@@ -151,6 +150,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [662](bug-662-a-large-share-ran-out-of-room.md) | A nation with a large share ran out of room for deeds |
 | [663](bug-663-the-copy-lacks-orders-of-ledger-40.md) | The copy lacks the orders that ended under ledger 40 |
 | [680](bug-680-a-restore-keeps-what-never-committed.md) | A restore from a deposed leader's folder kept writes that were never committed |
+| [664](bug-551-what-the-held-back-work-showed.md#bug-664) | Earmarks stood for up to 2.8 s on a starved machine |
 | [681](bug-681-the-migration-kept-records-of-doubles.md) | The first migration for bug 651 left deeds, blackouts and ended orders |
 | [682](bug-682-an-old-backup-outranked-the-copy.md) | A second life's backup of ledger 42 outranked the copy |
 | [684](bug-684-a-late-policy-undoes-the-new-lifes.md) | A policy that was read late undid what the new life had set |
@@ -187,6 +187,12 @@ These have neither a whole fix nor a test that is expected to fail.
 | [772](bug-772-a-missed-lifting.md) | A nation that had missed a lifting refused its own quota for good |
 | [775](bug-775-a-lifted-outage-closes-a-lane.md) | An outage that was lifted left a lane closed 50 minutes early |
 | [780](bug-780-a-moved-station-jams-its-contacts.md) | A moved station's old process jammed its contacts |
+| [773](bug-773-a-floor-after-a-retirement.md) | A lender kept its floor on seconds after a retirement |
+| [774](bug-774-a-floor-counts-a-closed-station.md) | A lender's floor counted contacts that its own outage had called off |
+| [782](bug-782-a-wait-ends-on-a-namesake.md) | `order submit --wait` said that an order did not run, and then it ran |
+| [784](bug-784-an-upgrade-from-42-without-the-stations.md) | `upgrade apply` still stopped a nation of ledger 42 whose stations were down |
+| [785](bug-785-one-replica-silences-alerts.md) | One replica that was out of touch silenced alerts |
+| [787](bug-787-a-second-press-closes-twice.md) | A second press of the console's Announce was a second write |
 
 ## Not a bug
 
