@@ -102,8 +102,9 @@ func (k *keptNation) expect(status int, method, target, body string) string {
 	return w.Body.String()
 }
 
-// revokeAndStop revokes the bootstrap secret, and stops everything once a station has that.
+// revokeAndStop revokes the bootstrap secret, and stops everything once the stations have that.
 func (k *keptNation) revokeAndStop() {
+	defer k.startStation(1)()
 	stopStation, stop := k.startStation(0), k.found()
 	revoked := ledger.BootstrapToken(testToken)
 	revoked.Revoked = true
