@@ -43,3 +43,20 @@ A snapshot of running machines can also show an order's earlier state, until its
 - *Sending sooner, without waiting,* only narrows the gap.
 - *Stations as Raft voters* would hold the whole log, partners' deeds too, and a majority of voters could still be all replicas.
 - *Writing to one of two stations, and reading both,* would bear one dead station. But two sites could then each confirm at their own.
+
+## Cost
+Each answer waits for one more fsync and a round trip to the median station. A loan pays that at the lender, at the witnesses and at the borrower.
+These are median waits for a grant at the leader, with three replicas, nine stations and no delay between them. All shared one disk of a busy 32-core virtual machine, so they are rough. A follower added 1 to 8 ms.
+
+| load | before | after |
+|---|---|---|
+| 200 orders with pauses, while a full-size drill loaded the machine | 43 ms | 83 ms |
+| 400 orders, each sent as the last was answered | 3 ms | 20 ms |
+
+The second row is the bound of 50 rounds a second. A round goes only to a bare majority, so 60 stations flush about 1,750 more times a second at most. A desk that needs more sends batches, or orders side by side.
+
+Without a majority of its stations a nation confirms nothing, and soon answers no read, since its ticks go on changing the ledger. It also sends nothing, even of orders that were safe: the gate knows the log's end, and not what each message rests on.
+So such orders can expire, where partners' stations used to carry them. A second station that is listed and not yet started stops a nation in the same way.
+
+The copy now travels on the leader's line to each station. On a connection of its own, one lost link at the leader would have stopped the nation (`TestALeaderThatAloneHasLostItsStationSendsTheCopyThroughASibling`).
+Building the gate also showed bugs [730](bug-730-two-branches-with-one-hash.md) and [731](bug-731-a-halted-ledger-confirmed-a-retry.md).
