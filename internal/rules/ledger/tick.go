@@ -37,7 +37,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	l.totals.Backlogged, l.totals.Behind = t.Backlogged, t.Behind
 	l.copier.noteProgress(l.store, t.Copy)
 	l.tendLife()
-	l.recopyEnded()
+	l.recopySome()
 	l.showVoice()
 	if t.Surveyed {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
@@ -55,6 +55,10 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	}
 	l.notePasses(t.Passes)
 	l.noteReaders()
+	if t.MayBeOld && !l.halted() { // it would expire orders that its lost entries had sent up
+		l.outcome.Ticked = true
+		return false
+	}
 	moreSpoiled := l.tendSpoilage()
 	l.tendQueue()
 	work, pressing, first := tickOrders, pressingOrders, int(l.totals.NextLane)
@@ -252,6 +256,7 @@ func (l *Ledger) turnHour(was int64) {
 		l.republishTerms()
 		l.republishFlight()
 		l.recopySettings()
+		l.planRecopyOfOpen()
 		l.testifyAgain()
 		l.republishLastDeed()
 		sayWire(l.store, l.self)
