@@ -69,6 +69,18 @@ func (r *ration) committed(began, ended time.Time) {
 	defer r.mu.Unlock()
 	const memory = 64 // commits
 	r.usual += (min(ended.Sub(began), 4*quickCommit) - r.usual) / memory
+	r.noteDelay(began, ended)
+}
+
+// secured is told of each wait for the stations. A grant's segment will wait as long.
+func (r *ration) secured(began, ended time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.noteDelay(began, ended)
+}
+
+// noteDelay needs mu.
+func (r *ration) noteDelay(began, ended time.Time) {
 	took := min(ended.Sub(began), mostDelay)
 	if took > quickCommit {
 		if began.After(r.stalledTo) { // or it waited out the same stall

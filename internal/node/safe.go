@@ -84,8 +84,11 @@ func (n *Node) awaitSafe(ctx context.Context, hold offsite.Hold) error {
 	}
 	soon, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	began := time.Now()
 	err := hold.AwaitPosition(soon, position)
-	if errors.Is(err, offsite.ErrOvertaken) {
+	if err == nil {
+		n.ration.secured(began, time.Now())
+	} else if errors.Is(err, offsite.ErrOvertaken) {
 		return fmt.Errorf("%w, or %w", ErrUnavailable, err)
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		return &QuorumError{Missing: *n.machine.missing.Load()}

@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/internal/node/offsite"
 	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 )
@@ -165,4 +166,26 @@ func TestNoDeedCountsWhileTheStationOfItsGiverOrItsWitnessLacksIt(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestPartnersTakeANationWithoutItsStationsForDown(t *testing.T) {
+	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
+		heal := a.loseStation(a.nodes[1][0])
+		for _, want := range []health.State{health.Down, health.Up} {
+			if time.Sleep(10 * time.Second); a.nodes[0][0].Partners()[1].State != want {
+				a.Errorf("it is %v, not %v", a.nodes[0][0].Partners()[1].State, want)
+			}
+			heal()
+		}
+	})
+}
+
+func TestSlowStationsLengthenAGrantsNotice(t *testing.T) {
+	withFreezableNation(t, func(f *freezable) {
+		f.stopStation[0]()
+		time.AfterFunc(time.Second, f.stopStation[1]())
+		if _, err := f.order(f.nodes[0], "slow"); err != nil || f.nodes[0].ration.delay(time.Now()) < time.Second {
+			f.Errorf("after a wait of a second the notice is longer by %v (%v)", f.nodes[0].ration.delay(time.Now()), err)
+		}
+	})
 }

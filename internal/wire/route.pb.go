@@ -80,7 +80,7 @@ type Echo struct {
 	SentUs        int64                  `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
 	Leader        int32                  `protobuf:"zigzag32,2,opt,name=leader,proto3" json:"leader,omitempty"`           // the replica that leads the server's nation, or -1
 	Hears         []*Leader              `protobuf:"bytes,3,rep,name=hears,proto3" json:"hears,omitempty"`                // those that the server hears without a go-between
-	Halted        bool                   `protobuf:"varint,4,opt,name=halted,proto3" json:"halted,omitempty"`             // the server's ledger is, so it neither lends nor countersigns
+	Halted        bool                   `protobuf:"varint,4,opt,name=halted,proto3" json:"halted,omitempty"`             // the server's ledger is, or lacks its stations, so it neither lends nor countersigns
 	Term          uint64                 `protobuf:"varint,580,opt,name=term,proto3" json:"term,omitempty"`               // Raft's. Of two replicas that both say that they lead, the one with the later term does
 	Unasked       bool                   `protobuf:"varint,581,opt,name=unasked,proto3" json:"unasked,omitempty"`         // it answers no Ping
 	Unwitnessed   bool                   `protobuf:"varint,582,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // too many of the server's witnesses are down for it to lend

@@ -169,6 +169,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [788](bug-788-an-unchecked-ledger-ended-orders.md) | It said that an executed order never ran |
 | [789](bug-788-an-unchecked-ledger-ended-orders.md) | It confirmed a cancellation, and the order ran |
 | [786](bug-786-a-watch-missed-a-halt.md) | A watch stayed open across a halt |
+| [790](bug-790-a-nation-without-stations-seemed-up.md) | A lender debited loans for a witness that lacked its stations |
+| [791](bug-790-a-nation-without-stations-seemed-up.md) | Orders waited for a lender that lacked its stations |
 | [745](bug-745-an-answer-to-a-short-hail.md) | An order that ran on time ended `time_unsure`, after a slow commit on board |
 | [746](bug-746-a-contact-within-another.md) | A contact within another cost that one its earlier seconds of downlink |
 | [750](bug-750-stations-by-name.md) | A station's name failed for a namesake, and in a repeated removal |

@@ -60,3 +60,6 @@ So such orders can expire, where partners' stations used to carry them. A second
 
 The copy now travels on the leader's line to each station. On a connection of its own, one lost link at the leader would have stopped the nation (`TestALeaderThatAloneHasLostItsStationSendsTheCopyThroughASibling`).
 Building the gate also showed bugs [730](bug-730-two-branches-with-one-hash.md) and [731](bug-731-a-halted-ledger-confirmed-a-retry.md).
+
+A segment waits at the gate too, which a grant's notice at first left out. On a starved machine `TestAFloodOfGrantsLosesNoneOfThem` then missed 47 windows of 118,441, probably for that reason.
+A slow wait now lengthens the notice as a slow commit does (`TestSlowStationsLengthenAGrantsNotice`).

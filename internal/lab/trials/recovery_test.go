@@ -15,6 +15,7 @@ import (
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -179,6 +180,15 @@ func TestBothOrdersUnderOneSerialAreFoundWhenTheLastStationReturns(t *testing.T)
 	long(t)
 	tr := start(t, launch.Config{Size: charter.Size{Nations: 1, Stations: 3, Replicas: 1}})
 	tr.awaitCopy(0)
+	for station := range 3 { // so far only a majority is sure to have any of it
+		conn, err := tr.endpoint(0, 0).Dial(launch.Station(station).Identity())
+		tr.must(err)
+		tr.await(func(ctx context.Context) error {
+			newest, err := wire.NewStationClient(conn).Keep(ctx, new(wire.KeepRequest))
+			return unless(newest.Whole(), err, "station %d has not been filled", station)
+		})
+		conn.Close()
+	}
 	old, err := tr.accord.Snapshot(tr.ctx(), launch.AllReplicas(0))
 	tr.must(err)
 	oldStation, err := tr.accord.Snapshot(tr.ctx(), launch.Station(1))

@@ -28,7 +28,7 @@ type Config struct {
 	Charter  *charter.Charter
 	Endpoint *wire.Endpoint
 	Leader   func() int    // the replica that leads this nation, or -1. It is called often
-	Halted   func() bool   // whether the ledger is; may be nil. It is called as often
+	Halted   func() bool   // whether the ledger is, or lacks its stations; may be nil. It is called as often
 	Term     func() uint64 // Raft's; likewise
 	// Witnessed reports whether the nation hears enough witnesses to lend. It may be nil, and may call Partners.
 	Witnessed func() bool
