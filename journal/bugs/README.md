@@ -164,6 +164,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [731](bug-731-a-halted-ledger-confirmed-a-retry.md) | A halted ledger confirmed what its stations never took |
 | [760](bug-760-a-pause-was-taken-for-silence.md) | A pause at a start hid a rollback |
 | [761](bug-760-a-pause-was-taken-for-silence.md) | A pause ended a halted nation's wait for its copy |
+| [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
+| [776](bug-776-a-reserve-keeps-a-loan-after-a-gift.md) | After a gift, a reserve withheld an idle loan from its lender |
 | [781](bug-781-a-moved-station-vouched.md) | A moved station's old process vouched for a disk from before the move |
 | [783](bug-788-an-unchecked-ledger-ended-orders.md) | A nation on old disks answered reads before it had heard a station |
 | [788](bug-788-an-unchecked-ledger-ended-orders.md) | It said that an executed order never ran |

@@ -13,6 +13,7 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/wire"
 )
@@ -41,9 +42,13 @@ var errCopyRests = errors.New("the last copy broke off a moment ago")
 func (fo *follower) refillAndFollow(ctx context.Context) {
 	begun := time.Now()
 	fo.track.begin(begun)
-	if level, _, vouched := fo.refill(ctx); level && vouched {
-		fo.track.fill()
-	}
+	retryAfterPauses(ctx, func() time.Duration { return time.Since(begun) }, func() bool {
+		level, all, vouched := fo.refill(ctx)
+		if level && vouched {
+			fo.track.fill()
+		}
+		return level && (vouched || all) || fo.feed.end(fo.log) > 0 // only an empty mirror is worth keeping the partner waiting
+	})
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { fo.follow(ctx) })
@@ -59,6 +64,30 @@ func (fo *follower) refillAndFollow(ctx context.Context) {
 		overdue := time.Since(begun) > longestRefill && fo.feed.config.Current()
 		if level && (vouched || all && quiet || overdue) {
 			fo.track.fill()
+		}
+	}
+}
+
+// retryAfterPauses calls try once. A pause of this process runs out the timeouts of its calls, and is no sibling's silence.
+// So after the first it goes on trying, for long enough that a copy which broke off can begin again.
+func retryAfterPauses(ctx context.Context, wall func() time.Duration, try func() (done bool)) {
+	watch, beat, tried := health.NewStopwatch(wall()), time.NewTicker(health.TickEvery), make(chan bool, 1)
+	defer beat.Stop()
+	go func() { tried <- try() }()
+	for until := time.Duration(0); ; {
+		var ended, done bool
+		select {
+		case done, ended = <-tried:
+		case <-beat.C:
+		}
+		running, pause := watch.Read(wall())
+		if pause > 0 && until == 0 {
+			until = running + 2*quietAfter
+		}
+		if ended && (done || running >= until) {
+			return
+		} else if ended {
+			go func() { tried <- !clock.Pause(ctx, refillEvery) || try() }()
 		}
 	}
 }

@@ -105,3 +105,19 @@ func TestNoRaceAroundARevocationEndsInAFalseRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterAGiftAReserveWithholdsNoIdleLoanFromItsLender(t *testing.T) {
+	a := newAccordOf(t, 3)
+	shareJ := a.Charter.Share(0, 0).EnergyJ
+	a.setPolicy(2, &ledger.Policy{RefusedSatellites: []int32{0}})
+	a.giveByHand(0, &ledger.Give{Receiver: 2, EnergyJ: shareJ * 3 / 4})
+	a.setPolicy(0, &ledger.Policy{ReservePercent: 50})
+	r := a.Request(5, shareJ/2)
+	if !a.order(0, r).granted() {
+		t.Fatal("nation 1 did not lend")
+	}
+	a.cancelOrder(0, r)
+	if d := a.order(1, a.Request(5, shareJ)); !d.granted() {
+		t.Errorf("the lender is refused its own share: %v", d.Order.Reason)
+	}
+}

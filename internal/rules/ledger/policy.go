@@ -39,9 +39,11 @@ func (l *Ledger) Unreserved(nation int, slot escrow.Slot, quota escrow.Bundle) e
 		return quota
 	}
 	dealt := l.book.Dealt(slot, nation).Within(l.inService(slot))
-	own := quota.Time.Intersect(dealt).Intersect(l.book.Owned(slot, nation).Time)
+	owned := l.book.Owned(slot, nation)
+	own := quota.Time.Intersect(dealt).Intersect(owned.Time)
 	reserved := own.Minus(own.First(own.Len() - dealt.Len()*percent/100))
-	beyondShare := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, nation), l.charter.Share(slot.Satellite, nation))
+	share := escrow.Least(l.charter.Share(slot.Satellite, nation), escrow.NotNegative(owned.Budget)) // no loan makes up for what it has given away
+	beyondShare := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, nation), share)
 	kept := escrow.Least(l.Reserve(slot.Satellite, nation), escrow.Excess(quota.Budget, beyondShare))
 	return escrow.Bundle{Time: quota.Time.Minus(reserved), Budget: escrow.Minus(quota.Budget, kept)}
 }
