@@ -3,6 +3,7 @@ package audit
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"accord.example/boreal/internal/lab/record"
 )
@@ -19,7 +20,7 @@ func ownOrdersAtOnce(e *evidence, f *Finding) {
 				continue
 			}
 			f.Judged++
-			if j := slices.IndexFunc(s.exchanges[:i], func(known *record.Exchange) bool { return lags(x, known) }); j >= 0 {
+			if j := slices.IndexFunc(s.exchanges[:i], func(known *record.Exchange) bool { return lags(x, s.askedAt(x), known) }); j >= 0 {
 				known := s.exchanges[j]
 				f.violate("%v: replica %d said %q after replica %d had said %q", e.tell(s), x.Replica, answerOf(x), known.Replica, answerOf(known))
 				break
@@ -28,8 +29,24 @@ func ownOrdersAtOnce(e *evidence, f *Finding) {
 	}
 }
 
-func lags(x, known *record.Exchange) bool {
-	if known.Order == nil || known.Answered >= x.Sent {
+// askedAt is when the question that an exchange answers was first sent. Every copy of a cancellation gets the
+// refusal of the first, so one that was sent while that was unanswered may tell of that moment.
+func (s *story) askedAt(x *record.Exchange) time.Duration {
+	first := x.Sent
+	for _, earlier := range s.exchanges {
+		if x.Verb != record.Cancel || x.Order != nil || earlier.Verb != x.Verb || earlier.Due != x.Due {
+			continue
+		}
+		if earlier.Status == http.StatusNotFound && earlier.Answered < x.Sent {
+			return x.Sent
+		}
+		first = min(first, earlier.Sent)
+	}
+	return first
+}
+
+func lags(x *record.Exchange, asked time.Duration, known *record.Exchange) bool {
+	if known.Order == nil || known.Answered >= asked {
 		return false
 	}
 	return x.Order == nil || progress(x.Order.State) < progress(known.Order.State) || x.Order.LaneNumber < known.Order.LaneNumber

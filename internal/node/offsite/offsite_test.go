@@ -34,6 +34,7 @@ type rig struct {
 	network memnet.Network
 	dirs    [3]string
 	stops   [3]func()
+	flush   atomic.Int64 // how long each station takes over a piece, as a Duration
 
 	mu     sync.Mutex
 	disk   *store.Memory
@@ -83,9 +84,11 @@ type station struct {
 	wire.UnimplementedStationServer
 	keeper *wire.Keeper
 	alter  func(*wire.KeptPieces)
+	flush  *atomic.Int64
 }
 
 func (s station) Keep(ctx context.Context, request *wire.KeepRequest) (*wire.Newest, error) {
+	clock.Pause(ctx, time.Duration(s.flush.Load()))
 	return s.keeper.Keep(ctx, request)
 }
 
@@ -100,7 +103,7 @@ func (r *rig) serve(i int, alter func(*wire.KeptPieces)) {
 	listener, err := e.Listen("")
 	r.must(err)
 	server, keeper := e.NewServer(grpc.WaitForHandlers(true)), wire.NewKeeper(e, r.dirs[i])
-	wire.RegisterStationServer(server, station{keeper: keeper, alter: alter})
+	wire.RegisterStationServer(server, station{keeper: keeper, alter: alter, flush: &r.flush})
 	go server.Serve(listener)
 	synctest.Wait()
 	r.stops[i] = sync.OnceFunc(func() { server.Stop(); r.must(keeper.Close()) })

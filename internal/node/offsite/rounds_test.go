@@ -71,3 +71,21 @@ func TestWhatWasReadBeforeAHaltOrASnapshotNeverPasses(t *testing.T) {
 		}
 	}
 }
+
+func TestStationsWithSlowDisksKeepUpWithABusyNation(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.flush.Store(int64(600 * time.Millisecond))
+		c, stop := r.start(store.NewMemory())
+		defer stop()
+		var took time.Duration
+		for range 4 {
+			var err error
+			r.save(600)
+			_, took, err = r.confirm(c)
+			r.must(err)
+		}
+		if took > 2*time.Second {
+			r.Errorf("the fourth 600 orders still took %v", took)
+		}
+	})
+}

@@ -126,6 +126,8 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 	if k.Role == wire.Replica && time.Since(calledAt) > answerWithin {
 		pause = partnersRest
 	}
+	// Answers wait for a station, so what its disk or distance adds to any piece must not make pieces smaller.
+	var fixedCost time.Duration
 	for s.flushed(k, position); s.awaitTurn(ctx, k, pause) && !c.Halted(); {
 		next := s.pieces.after(position, pieceBytes)
 		if pause = clock.UntilBeat(sendEvery, 0); next.Piece == nil && time.Since(calledAt) < callEvery {
@@ -153,7 +155,10 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 			pause = backlogEvery
 		}
 		pause = max(pause, restPerSending*took)
-		if took > sendEvery {
+		if slices.Contains(s.to.quorum, k) && (!next.full || pieceBytes == leastPieceBytes) {
+			fixedCost = took
+		}
+		if took > fixedCost+sendEvery {
 			pieceBytes = max(pieceBytes/2, leastPieceBytes)
 		} else if next.full {
 			pieceBytes = min(2*pieceBytes, mostPieceBytes)
