@@ -164,6 +164,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [731](bug-731-a-halted-ledger-confirmed-a-retry.md) | A halted ledger confirmed what its stations never took |
 | [760](bug-760-a-pause-was-taken-for-silence.md) | A pause at a start hid a rollback |
 | [761](bug-760-a-pause-was-taken-for-silence.md) | A pause ended a halted nation's wait for its copy |
+| [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
+| [776](bug-776-a-reserve-keeps-a-loan-after-a-gift.md) | After a gift, a reserve withheld an idle loan from its lender |
 | [781](bug-781-a-moved-station-vouched.md) | A moved station's old process vouched for a disk from before the move |
 | [783](bug-788-an-unchecked-ledger-ended-orders.md) | A nation on old disks answered reads before it had heard a station |
 | [788](bug-788-an-unchecked-ledger-ended-orders.md) | It said that an executed order never ran |
@@ -178,6 +180,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [752](bug-752-far-dates.md) | A closure until the year 9999 got a misleading error, and a retirement could lie years back |
 | [753](bug-753-a-token-with-a-byte-order-mark.md) | A token from a file with a byte-order mark was only "not a token" |
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
+| [756](bug-756-slow-stations-got-smaller-pieces.md) | A busy nation with slow stations confirmed nothing |
+| [757](bug-756-slow-stations-got-smaller-pieces.md#bug-757-the-auditor-blamed-a-repeated-cancellation) | The auditor blamed a repeated cancellation |
 | [770](bug-770-a-lifted-blackout-in-a-backlog.md) | A returning nation lost its orders to a blackout that was lifted long before |
 | [771](bug-771-a-reinstatement-swaps-blackouts.md) | A pilot's reinstatement dropped its stand-in's blackout, and brought back one that nobody could lift |
 | [772](bug-772-a-missed-lifting.md) | A nation that had missed a lifting refused its own quota for good |
