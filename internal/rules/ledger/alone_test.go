@@ -8,6 +8,7 @@ import (
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -97,9 +98,6 @@ func (w *world) ruleBehindACut(kinds ...msg.Motion_Kind) {
 }
 
 func TestANationThatIsReinstatedDuringACutGoesOnTasking(t *testing.T) {
-	if knownbug.Open(t, 583, `nation 0's order is refused \(uncleared\)`) {
-		return
-	}
 	w := newWorld(t)
 	w.ruleBehindACut(msg.Motion_REVOKE, msg.Motion_GRANT)
 	w.expectToRun(0, 0)
@@ -118,4 +116,31 @@ func TestANationThatIsHaltedAfterARestoreKeepsNoSatelliteInSafeMode(t *testing.T
 	w := newWorld(t)
 	w.restoreMarked(1, w.nations[1].store)
 	w.expectSafeModeToEndWithoutNation2()
+}
+
+func TestRelayedTestimonyClearsNoHourThatAThiefHasUsed(t *testing.T) {
+	w := newWorld(t)
+	w.steal(w.start/hourS+2, nil, 1)
+	w.ruleBehindACut(msg.Motion_REVOKE, msg.Motion_GRANT)
+	if used, other := w.tryHour(0, 2, false), w.tryHour(0, 3, false); used.Reason != msg.Reason_UNCLEARED || other.Start == 0 {
+		t.Errorf("the order in the thief's hour is %v, and that in the next %v", used, other)
+	}
+	w.compareTwins()
+}
+
+// Only nation 1 has a contact before the satellite loses its disk.
+func TestTestimonyIsRelayedAgainAfterARestart(t *testing.T) {
+	w := newWorld(t)
+	for _, kind := range []msg.Motion_Kind{msg.Motion_REVOKE, msg.Motion_GRANT} {
+		w.voteFor(1, w.motion(kind, 0))
+		w.voteFor(2, w.motion(kind, 0))
+		w.must(w.hear(1, 2, false))
+		w.must(w.hear(2, 1, false))
+	}
+	w.passes(1, 0)
+	w.fetchKey()
+	w.expectRetryable(w.tryHour(0, 2, false), msg.Reason_UNCLEARED)
+	w.reboot(onboard.Disk{})
+	w.passes(0, 2, 0)
+	w.expectToRun(0, 0)
 }

@@ -26,6 +26,7 @@ const (
 	shelvedPrefix        = 'H' // hour: the nation's own Timetable, published before the time was set back
 	stalledPrefix        = 'S' // number of an own deed that is stalled: one more than the nation whose earmark bars it, if any
 	testimonyPrefix      = 'V' // satellite, witness: its Testimony, less the deeds that the nation has published
+	testifiedPrefix      = '.' // satellite, giver: the nation's own latest Testimony
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
 	earmarkPrefix        = '1' // borrower: Earmarked
 	epochPrefix          = '2' // nothing: the WordID that the nation's words begin from

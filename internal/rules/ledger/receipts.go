@@ -21,6 +21,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	for _, certificate := range report.Certificates {
 		_ = l.rule(certificate) // the satellite has checked it too
 	}
+	l.takeRelayed(ln, report)
 	mandate, live := l.mandates.Current(l.self, ln.satellite)
 	if live && report.HighestOrderMandate == mandate && report.HighestOrder > l.totals.Orders {
 		l.halt(fmt.Sprintf("satellite %d has seen order %d, but this ledger ends at %d: it is an old copy, or its key is stolen",
@@ -79,7 +80,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		l.saveLane(ln)
 		l.touch(ln)
 	}
-	return Result{Reply: !current || !report.Heard || report.WantsTime || retry, Aside: !current || retry}
+	return Result{Reply: !current || !report.Heard || report.WantsTime || retry || l.askedTestimonies(report) != nil, Aside: !current || retry}
 }
 
 // restart voids what a satellite confirmed under its last boot.

@@ -123,9 +123,9 @@ func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
 	if l.overflows(ln, held, l.roomBytes(c)/2) {
 		return l.instalment(ln, report.CertificatesHeld, l.roomBytes(c)/2)
 	}
-	// Such a satellite wants only the time. Commands would lengthen the reply's way up, and so age it.
+	// Such a satellite wants only the time, or testimony. Commands would lengthen the reply's way up, and so age it.
 	if report.Boot == ln.Boot && report.Heard {
-		return l.blank(ln, held)
+		return l.withTestimonies(l.blank(ln, held), report, l.roomBytes(c)/4)
 	}
 	return l.draft(ln, c, min(l.roomBytes(c), msg.MaxSegmentBytes/2), held) // the shorter ones share its message
 }
@@ -150,7 +150,7 @@ func (l *Ledger) Shorter(answer Draft, report *msg.Report, c Contact) (shorter [
 	case len(answer.Segment.Commands) > 0:
 		shorter = append(shorter, l.draft(ln, c, room, held))
 	}
-	if len(answer.Segment.Commands) > 0 {
+	if len(answer.Segment.Commands)+len(answer.Segment.Testimonies) > 0 {
 		shorter = append(shorter, l.blank(ln, held))
 	}
 	return shorter
@@ -173,6 +173,7 @@ func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
 		Written: l.Now(), Era: l.Era(), Gap: l.totals.Gap, LeewayS: l.leewayS(ln), EarlierBootsTo: l.earlierBootsTo(ln),
 		Certificates: l.certificates(ln, certificatesHeld), OpenVotes: l.votesToEnd(ln), Partial: mandate > escrow.FirstMandate,
 		Blackouts: l.ownBlackouts(ln.satellite), BlackoutsSeen: pilot.Edition(ln.BlackoutsAboard), SafeModeSeen: ln.SafeModeTo != 0,
+		WitnessesAwaited: l.unheardWitnesses(ln),
 	}
 	// A time that no majority has borne out may have been ahead, and be right now only because of a freeze.
 	if ln.ReportedDoubtS > msg.LeastLeewayS && !l.totals.AloneSinceGap {

@@ -77,6 +77,7 @@ func (l *Ledger) testify(giver int) {
 		t := &msg.Testimony{Giver: int32(giver), Satellite: int32(satellite), Floor: l.mandates.Floor(giver, satellite), Newest: hours, FromHour: from}
 		if t.Floor > escrow.FirstMandate && len(hours) <= mostTestifiedHours {
 			said.Testimonies, saidBytes = append(said.Testimonies, t), saidBytes+t.SizeVT()
+			l.keepTestified(t)
 		}
 		if saidBytes >= testimoniesBytes || saidBytes > 0 && satellite == len(newest)-1 {
 			l.publish(&msg.Notice{About: &msg.Notice_Testimonies{Testimonies: said}})
@@ -139,6 +140,9 @@ func (l *Ledger) takeTestimonies(witness int, said *msg.Testimonies) error {
 			}
 		}
 		l.keepTestimony(ln, witness, kept)
+		if ln.ReinstatedAs != 0 {
+			l.touch(ln) // its segment names those that are awaited
+		}
 	}
 	return nil
 }
@@ -231,6 +235,7 @@ func (l *Ledger) keepTestimony(ln *lane, witness int, t *msg.Testimony) {
 }
 
 func (l *Ledger) loadTestimonies(r store.Reader) {
+	l.loadTestified(r)
 	for k, value := range scan(r, testimonyPrefix) {
 		l.lanes[keyNumber(k, 0)].testimonies[int(keyNumber(k, 1))] = decode(value, new(msg.Testimony))
 	}

@@ -32,7 +32,11 @@ func (c *Computer) takeCertificates(certificates []*msg.Certificate) {
 		case msg.Motion_GRANT:
 			event = MandateGranted
 			_, was := before.Current(nation, c.config.Satellite)
-			if _, is := c.mandates.Current(nation, c.config.Satellite); is && !was || c.live(nation, ruling.Motion.Mandate) {
+			_, is := c.mandates.Current(nation, c.config.Satellite)
+			if is && !was {
+				c.awaitAllWitnesses(nation)
+			}
+			if is && !was || c.live(nation, ruling.Motion.Mandate) {
 				c.owners[nation].generation = 0 // a stolen key may have raised it out of reach
 			}
 		}

@@ -187,7 +187,8 @@ func (c *Computer) HailThrough(m Moment, saved []uint64) Output {
 	for nation := range c.owners {
 		owner := &c.owners[nation]
 		owner.hailedSinceHeard = owner.hailedSinceHeard || c.heard(nation)
-		if len(owner.receipts) > 0 || !c.heard(nation) || c.wantsTime(nation) || owner.keptInSafeMode() || c.misinformed(nation) {
+		if len(owner.receipts) > 0 || !c.heard(nation) || c.wantsTime(nation) || owner.keptInSafeMode() || c.misinformed(nation) ||
+			c.testifyFor(nation) != nil || c.relayed(nation) != nil {
 			most := maxReportReceipts
 			if confirmed := owner.confirmed; saved != nil {
 				most = min(most, int(max(saved[nation], confirmed)-confirmed))

@@ -23,6 +23,8 @@ type owner struct {
 	putOff bool
 	// hailedSinceHeard says that a contact has begun or ended since the owner was heard.
 	hailedSinceHeard bool
+	// testimonies has an entry for each witness that the owner awaits, which is nil until that has testified.
+	testimonies map[int]*msg.RelayedTestimony
 	// wholeFromS is the uptime since which no report has left out a receipt that was not saved yet.
 	wholeFromS int64
 	// What the owner may believe of the satellite; see msg.Segment.
@@ -157,6 +159,7 @@ func (c *Computer) reportFirst(nation, most int) {
 		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)), AnsweredWatchS: owner.lane(mandate).answeredWholeS,
 		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
 		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS), Blackouts: c.reportedBlackouts(), SafeMode: owner.keptInSafeMode(),
+		TestifyFor: c.testifyFor(nation), Testimonies: c.relayed(nation),
 	}
 	owner.safeModeSeen = owner.safeModeSeen || report.SafeMode
 	if era := owner.lane(mandate).era; era > 0 {

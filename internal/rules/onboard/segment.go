@@ -127,6 +127,8 @@ func (c *Computer) listen(s *msg.Segment) {
 	owner.knowsRulings = live && !superseded
 	if owner.knowsRulings {
 		c.takeBlackouts(s)
+		c.takeTestimonies(s)
+		c.awaitWitnesses(nation, s.WitnessesAwaited)
 		owner.blackoutsSeen, owner.safeModeSeen = s.BlackoutsSeen, s.SafeModeSeen
 		c.lastWritten = max(c.lastWritten, min(s.Written, c.notBefore()))
 	}

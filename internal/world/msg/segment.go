@@ -37,7 +37,7 @@ func DecodeSegment(signed *Signed) (*Segment, error) {
 	if signed.WireBytes() > MaxSegmentBytes {
 		return nil, fmt.Errorf("%w: more than %d bytes", ErrSegmentTooLarge, MaxSegmentBytes)
 	}
-	const certificates, deeds, commands, openVotes, given = 8, 9, 10, 14, 17 // Segment's field numbers
+	const certificates, deeds, commands, openVotes, given, testimonies = 8, 9, 10, 14, 17, 1363 // Segment's field numbers
 	var counts [openVotes + 1]int
 	nested := 0
 	countNested := func(protowire.Number, []byte) error { nested++; return nil }
@@ -48,6 +48,9 @@ func DecodeSegment(signed *Signed) (*Segment, error) {
 			return eachRecord(record, countNested)
 		case given:
 			nested++
+		case testimonies:
+			nested++
+			return eachRecord(record, countNested)
 		}
 		return nil
 	})
@@ -72,6 +75,9 @@ func (s *Segment) WithinCounts() bool {
 	}
 	for _, certificate := range s.Certificates {
 		nested += max(len(certificate.Votes), 1)
+	}
+	for _, t := range s.Testimonies {
+		nested += 1 + len(t.Newest)
 	}
 	for _, command := range s.Commands {
 		nested += len(command.Epochs)

@@ -250,7 +250,7 @@ func (x Data_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Data_Fate.Descriptor instead.
 func (Data_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // A Segment is all that one owner has to tell one satellite. It is signed with
@@ -293,10 +293,12 @@ type Segment struct {
 	Given            []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                                  // for the hours in which its commands need more than the owner's share
 	Partial          bool     `protobuf:"varint,360,opt,name=partial,proto3" json:"partial,omitempty"`                                            // it may lack commands that an earlier mandate has loaded; never set under the first
 	// What the last report that the owner took in said. The satellite reports again while that is out of date.
-	BlackoutsSeen uint64 `protobuf:"fixed64,1360,opt,name=blackouts_seen,json=blackoutsSeen,proto3" json:"blackouts_seen,omitempty"` // the sum of their versions
-	SafeModeSeen  bool   `protobuf:"varint,1361,opt,name=safe_mode_seen,json=safeModeSeen,proto3" json:"safe_mode_seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlackoutsSeen    uint64       `protobuf:"fixed64,1360,opt,name=blackouts_seen,json=blackoutsSeen,proto3" json:"blackouts_seen,omitempty"` // the sum of their versions
+	SafeModeSeen     bool         `protobuf:"varint,1361,opt,name=safe_mode_seen,json=safeModeSeen,proto3" json:"safe_mode_seen,omitempty"`
+	WitnessesAwaited []int32      `protobuf:"varint,1362,rep,packed,name=witnesses_awaited,json=witnessesAwaited,proto3" json:"witnesses_awaited,omitempty"` // those whose testimony the owner lacks since its reinstatement
+	Testimonies      []*Testimony `protobuf:"bytes,1363,rep,name=testimonies,proto3" json:"testimonies,omitempty"`                                           // the owner's own, that a report has asked for
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -502,6 +504,20 @@ func (x *Segment) GetSafeModeSeen() bool {
 		return x.SafeModeSeen
 	}
 	return false
+}
+
+func (x *Segment) GetWitnessesAwaited() []int32 {
+	if x != nil {
+		return x.WitnessesAwaited
+	}
+	return nil
+}
+
+func (x *Segment) GetTestimonies() []*Testimony {
+	if x != nil {
+		return x.Testimonies
+	}
+	return nil
 }
 
 // A Given says how much the owner's deeds for an hour had taken of what it had from one source,
@@ -1028,10 +1044,12 @@ type Report struct {
 	Gap   uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
 	LeadS int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
 	// The latest era under the owner's newest mandate, during this boot. Commands from an earlier one are not taken.
-	Era           uint64             `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`
-	EraMandate    uint32             `protobuf:"varint,44,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"`
-	Blackouts     []*BlackoutsAboard `protobuf:"bytes,1360,rep,name=blackouts,proto3" json:"blackouts,omitempty"`                // of each nation whose word counts. Wire 12 sends none
-	SafeMode      bool               `protobuf:"varint,1361,opt,name=safe_mode,json=safeMode,proto3" json:"safe_mode,omitempty"` // a contact has gone by since it heard the owner, and it still awaits other nations
+	Era           uint64              `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`
+	EraMandate    uint32              `protobuf:"varint,44,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"`
+	Blackouts     []*BlackoutsAboard  `protobuf:"bytes,1360,rep,name=blackouts,proto3" json:"blackouts,omitempty"`                             // of each nation whose word counts. Wire 12 sends none
+	SafeMode      bool                `protobuf:"varint,1361,opt,name=safe_mode,json=safeMode,proto3" json:"safe_mode,omitempty"`              // a contact has gone by since it heard the owner, and it still awaits other nations
+	TestifyFor    []int32             `protobuf:"varint,1362,rep,packed,name=testify_for,json=testifyFor,proto3" json:"testify_for,omitempty"` // the nations that await this owner's testimony
+	Testimonies   []*RelayedTestimony `protobuf:"bytes,1363,rep,name=testimonies,proto3" json:"testimonies,omitempty"`                         // those that this owner awaits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1238,81 @@ func (x *Report) GetSafeMode() bool {
 	return false
 }
 
+func (x *Report) GetTestifyFor() []int32 {
+	if x != nil {
+		return x.TestifyFor
+	}
+	return nil
+}
+
+func (x *Report) GetTestimonies() []*RelayedTestimony {
+	if x != nil {
+		return x.Testimonies
+	}
+	return nil
+}
+
+// A RelayedTestimony came to a satellite in a witness's segment.
+type RelayedTestimony struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Witness       int32                  `protobuf:"varint,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"` // of that segment
+	Testimony     *Testimony             `protobuf:"bytes,3,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedTestimony) Reset() {
+	*x = RelayedTestimony{}
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedTestimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedTestimony) ProtoMessage() {}
+
+func (x *RelayedTestimony) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedTestimony.ProtoReflect.Descriptor instead.
+func (*RelayedTestimony) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RelayedTestimony) GetWitness() int32 {
+	if x != nil {
+		return x.Witness
+	}
+	return 0
+}
+
+func (x *RelayedTestimony) GetMandate() uint32 {
+	if x != nil {
+		return x.Mandate
+	}
+	return 0
+}
+
+func (x *RelayedTestimony) GetTestimony() *Testimony {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
 // DeedsHeld says which of an hour's deeds are on board, whoever brought them.
 type DeedsHeld struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1232,7 +1325,7 @@ type DeedsHeld struct {
 
 func (x *DeedsHeld) Reset() {
 	*x = DeedsHeld{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[9]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1337,7 @@ func (x *DeedsHeld) String() string {
 func (*DeedsHeld) ProtoMessage() {}
 
 func (x *DeedsHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[9]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1350,7 @@ func (x *DeedsHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedsHeld.ProtoReflect.Descriptor instead.
 func (*DeedsHeld) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{9}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeedsHeld) GetHour() int64 {
@@ -1299,7 +1392,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[10]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1404,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[10]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1417,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{10}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipt) GetOrder() uint64 {
@@ -1431,7 +1524,7 @@ type Data struct {
 
 func (x *Data) Reset() {
 	*x = Data{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1536,7 @@ func (x *Data) String() string {
 func (*Data) ProtoMessage() {}
 
 func (x *Data) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1549,7 @@ func (x *Data) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Data.ProtoReflect.Descriptor instead.
 func (*Data) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Data) GetFate() Data_Fate {
@@ -1499,7 +1592,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1604,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1617,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{12}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Run) GetWatchS() int64 {
@@ -1552,7 +1645,7 @@ var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xf5\x06\n" +
+	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xd9\a\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1585,7 +1678,11 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x0eblackouts_seen\x18\xd0\n" +
 	" \x01(\x06R\rblackoutsSeen\x12%\n" +
 	"\x0esafe_mode_seen\x18\xd1\n" +
-	" \x01(\bR\fsafeModeSeen\"m\n" +
+	" \x01(\bR\fsafeModeSeen\x12,\n" +
+	"\x11witnesses_awaited\x18\xd2\n" +
+	" \x03(\x05R\x10witnessesAwaited\x124\n" +
+	"\vtestimonies\x18\xd3\n" +
+	" \x03(\v2\x11.boreal.TestimonyR\vtestimonies\"m\n" +
 	"\x05Given\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x05R\x06source\x12\x19\n" +
@@ -1627,7 +1724,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\f_min_sun_deg\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\x81\x06\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xe0\x06\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -1658,7 +1755,16 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\tblackouts\x18\xd0\n" +
 	" \x03(\v2\x17.boreal.BlackoutsAboardR\tblackouts\x12\x1c\n" +
 	"\tsafe_mode\x18\xd1\n" +
-	" \x01(\bR\bsafeMode\"G\n" +
+	" \x01(\bR\bsafeMode\x12 \n" +
+	"\vtestify_for\x18\xd2\n" +
+	" \x03(\x05R\n" +
+	"testifyFor\x12;\n" +
+	"\vtestimonies\x18\xd3\n" +
+	" \x03(\v2\x18.boreal.RelayedTestimonyR\vtestimonies\"w\n" +
+	"\x10RelayedTestimony\x12\x18\n" +
+	"\awitness\x18\x01 \x01(\x05R\awitness\x12\x18\n" +
+	"\amandate\x18\x02 \x01(\rR\amandate\x12/\n" +
+	"\ttestimony\x18\x03 \x01(\v2\x11.boreal.TestimonyR\ttestimony\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
 	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xb4\x03\n" +
@@ -1763,55 +1869,60 @@ func file_internal_world_msg_uplink_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_world_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_world_msg_uplink_proto_goTypes = []any{
-	(Reason)(0),             // 0: boreal.Reason
-	(Data_Fate)(0),          // 1: boreal.Data.Fate
-	(*Segment)(nil),         // 2: boreal.Segment
-	(*Given)(nil),           // 3: boreal.Given
-	(*OpenVote)(nil),        // 4: boreal.OpenVote
-	(*Command)(nil),         // 5: boreal.Command
-	(*Stretch)(nil),         // 6: boreal.Stretch
-	(*Targets)(nil),         // 7: boreal.Targets
-	(*Target)(nil),          // 8: boreal.Target
-	(*Point)(nil),           // 9: boreal.Point
-	(*Report)(nil),          // 10: boreal.Report
-	(*DeedsHeld)(nil),       // 11: boreal.DeedsHeld
-	(*Receipt)(nil),         // 12: boreal.Receipt
-	(*Data)(nil),            // 13: boreal.Data
-	(*Run)(nil),             // 14: boreal.Run
-	(*Certificate)(nil),     // 15: boreal.Certificate
-	(*Signed)(nil),          // 16: boreal.Signed
-	(*Closures)(nil),        // 17: boreal.Closures
-	(*BlackoutsAboard)(nil), // 18: boreal.BlackoutsAboard
-	(*DeedID)(nil),          // 19: boreal.DeedID
-	(State)(0),              // 20: boreal.State
+	(Reason)(0),              // 0: boreal.Reason
+	(Data_Fate)(0),           // 1: boreal.Data.Fate
+	(*Segment)(nil),          // 2: boreal.Segment
+	(*Given)(nil),            // 3: boreal.Given
+	(*OpenVote)(nil),         // 4: boreal.OpenVote
+	(*Command)(nil),          // 5: boreal.Command
+	(*Stretch)(nil),          // 6: boreal.Stretch
+	(*Targets)(nil),          // 7: boreal.Targets
+	(*Target)(nil),           // 8: boreal.Target
+	(*Point)(nil),            // 9: boreal.Point
+	(*Report)(nil),           // 10: boreal.Report
+	(*RelayedTestimony)(nil), // 11: boreal.RelayedTestimony
+	(*DeedsHeld)(nil),        // 12: boreal.DeedsHeld
+	(*Receipt)(nil),          // 13: boreal.Receipt
+	(*Data)(nil),             // 14: boreal.Data
+	(*Run)(nil),              // 15: boreal.Run
+	(*Certificate)(nil),      // 16: boreal.Certificate
+	(*Signed)(nil),           // 17: boreal.Signed
+	(*Closures)(nil),         // 18: boreal.Closures
+	(*Testimony)(nil),        // 19: boreal.Testimony
+	(*BlackoutsAboard)(nil),  // 20: boreal.BlackoutsAboard
+	(*DeedID)(nil),           // 21: boreal.DeedID
+	(State)(0),               // 22: boreal.State
 }
 var file_internal_world_msg_uplink_proto_depIdxs = []int32{
-	15, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
-	16, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
+	16, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
+	17, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
 	5,  // 2: boreal.Segment.commands:type_name -> boreal.Command
 	4,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
-	17, // 4: boreal.Segment.blackouts:type_name -> boreal.Closures
+	18, // 4: boreal.Segment.blackouts:type_name -> boreal.Closures
 	3,  // 5: boreal.Segment.given:type_name -> boreal.Given
-	6,  // 6: boreal.Command.epochs:type_name -> boreal.Stretch
-	8,  // 7: boreal.Targets.targets:type_name -> boreal.Target
-	9,  // 8: boreal.Target.point:type_name -> boreal.Point
-	12, // 9: boreal.Report.receipts:type_name -> boreal.Receipt
-	15, // 10: boreal.Report.certificates:type_name -> boreal.Certificate
-	11, // 11: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
-	18, // 12: boreal.Report.blackouts:type_name -> boreal.BlackoutsAboard
-	19, // 13: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
-	20, // 14: boreal.Receipt.state:type_name -> boreal.State
-	0,  // 15: boreal.Receipt.reason:type_name -> boreal.Reason
-	14, // 16: boreal.Receipt.run:type_name -> boreal.Run
-	13, // 17: boreal.Receipt.data:type_name -> boreal.Data
-	1,  // 18: boreal.Data.fate:type_name -> boreal.Data.Fate
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 6: boreal.Segment.testimonies:type_name -> boreal.Testimony
+	6,  // 7: boreal.Command.epochs:type_name -> boreal.Stretch
+	8,  // 8: boreal.Targets.targets:type_name -> boreal.Target
+	9,  // 9: boreal.Target.point:type_name -> boreal.Point
+	13, // 10: boreal.Report.receipts:type_name -> boreal.Receipt
+	16, // 11: boreal.Report.certificates:type_name -> boreal.Certificate
+	12, // 12: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
+	20, // 13: boreal.Report.blackouts:type_name -> boreal.BlackoutsAboard
+	11, // 14: boreal.Report.testimonies:type_name -> boreal.RelayedTestimony
+	19, // 15: boreal.RelayedTestimony.testimony:type_name -> boreal.Testimony
+	21, // 16: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	22, // 17: boreal.Receipt.state:type_name -> boreal.State
+	0,  // 18: boreal.Receipt.reason:type_name -> boreal.Reason
+	15, // 19: boreal.Receipt.run:type_name -> boreal.Run
+	14, // 20: boreal.Receipt.data:type_name -> boreal.Data
+	1,  // 21: boreal.Data.fate:type_name -> boreal.Data.Fate
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_uplink_proto_init() }
@@ -1822,14 +1933,14 @@ func file_internal_world_msg_uplink_proto_init() {
 	file_internal_world_msg_authority_proto_init()
 	file_internal_world_msg_flight_proto_init()
 	file_internal_world_msg_uplink_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_world_msg_uplink_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_world_msg_uplink_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_uplink_proto_rawDesc), len(file_internal_world_msg_uplink_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
