@@ -1,10 +1,10 @@
 package station_test
 
 import (
+	"net"
 	"path/filepath"
 	"testing"
 
-	"accord.example/boreal/internal/lab/ports/portstest"
 	"accord.example/boreal/internal/lab/rostertest"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
@@ -22,7 +22,9 @@ func TestAStationThatIsMovedFliesOnlyIfAnOwnerStillCallsIt(t *testing.T) {
 
 	s := must(station.Open(station.Config{Charter: r.charter, Key: r.keys.Stations[0], Clock: r.clock, DataDir: filepath.Join(r.dir, "station")}))
 	r.run(s.Run, must(s.Listen("")))
-	move := &msg.RosterChange{Does: &msg.RosterChange_Station{Station: &msg.Listing{Address: portstest.Addresses(t, 1)[0]}}}
+	host, port, _ := net.SplitHostPort(r.charter.Stations[0].Address)
+	alias := net.JoinHostPort("::ffff:"+host, port) // another address, which leads to the same process
+	move := &msg.RosterChange{Does: &msg.RosterChange_Station{Station: &msg.Listing{Address: alias}}}
 	if err := s.Learn(rostertest.New(t, r.charter, r.keys, 0).Make(move)); err != nil {
 		t.Fatal(err)
 	}
