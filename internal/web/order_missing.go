@@ -42,8 +42,8 @@ func adviseRetry(o *ledger.Order) string {
 // adviseOnAngle says why a granted order for the best angle may not have that, if so.
 func adviseOnAngle(o *ledger.Order) string {
 	switch {
-	case len(o.PassedOver) > 0:
-		return "There may be a steeper window, on the quota of a partner that could not be asked."
+	case o.PassedOver != nil:
+		return "There may be a steeper window, which could not be had for want of an answer."
 	case o.Request.Image.GetBestAngle() && o.Start != 0 && slices.ContainsFunc(o.History, func(e *ledger.Event) bool { return e.State == msg.State_QUEUED }):
 		return "It was queued, and got the first window that came free, which may not be the steepest."
 	}

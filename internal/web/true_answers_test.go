@@ -50,7 +50,7 @@ func TestAGrantThatMayLackTheBestAngleSaysSo(t *testing.T) {
 	if view := viewOrder(o, 0, 0); !strings.Contains(view.Advice, "may not be the steepest") {
 		t.Errorf("one that was queued shows %+v", view)
 	}
-	o.PassedOver = []int32{1}
+	o.PassedOver = &ledger.Missing{Partners: []int32{1}}
 	if view := viewOrder(o, 0, 0); view.Retryable || view.Missing == nil || !slices.Equal(view.Missing.Partners, []int{1}) || !strings.Contains(view.Advice, "steeper") {
 		t.Errorf("one that passed over a lender shows %+v", view)
 	}

@@ -40,6 +40,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
+| [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 
 ## Fixed
 
@@ -164,7 +165,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [731](bug-731-a-halted-ledger-confirmed-a-retry.md) | A halted ledger confirmed what its stations never took |
 | [760](bug-760-a-pause-was-taken-for-silence.md) | A pause at a start hid a rollback |
 | [761](bug-760-a-pause-was-taken-for-silence.md) | A pause ended a halted nation's wait for its copy |
-| [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 | [776](bug-776-a-reserve-keeps-a-loan-after-a-gift.md) | After a gift, a reserve withheld an idle loan from its lender |
 | [781](bug-781-a-moved-station-vouched.md) | A moved station's old process vouched for a disk from before the move |
 | [783](bug-788-an-unchecked-ledger-ended-orders.md) | A nation on old disks answered reads before it had heard a station |
@@ -191,6 +191,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [784](bug-784-an-upgrade-from-42-without-the-stations.md) | `upgrade apply` still stopped a nation of ledger 42 whose stations were down |
 | [785](bug-785-one-replica-silences-alerts.md) | One replica that was out of touch silenced alerts |
 | [787](bug-787-a-second-press-closes-twice.md) | A second press of the console's Announce was a second write |
+| [792](bug-792-a-silent-station-cost-the-best-angle.md) | A silent station cost an order its best angle, and the grant didn't say so |
 
 ## Not a bug
 

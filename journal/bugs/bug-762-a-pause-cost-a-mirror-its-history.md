@@ -7,3 +7,6 @@ Its own pause ran out the timeout of its one question to the siblings, and it th
 The cost is that such a replica, if no sibling answers, hears its partners' claims 6 s later. The finder suggested copying any sibling whose history reaches further back. That would also cover siblings that were down, but needs a new field, and would empty a mirror that is in use.
 
 Test: `TestSiblingsAreAskedAgainOnlyAfterAPauseOfTheReplica`.
+
+**Still open.** With this fix the script failed in 1 run of 3, on starved cores, and the replica lacked one partner's history. We did not trace that.
+The 6 s may have run out while a broken copy rested. A whole fix probably needs the finder's idea.

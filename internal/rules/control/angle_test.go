@@ -1,10 +1,13 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // steepestAtALender returns an order whose steepest sighting lies in nation 1's seconds, and the next in nation 0's.
@@ -33,5 +36,23 @@ func TestAnOrderForTheBestAngleWaitsUntilASilentLenderIsUpOrDown(t *testing.T) {
 		if d := a.order(0, r); d.Order.GetStart() < want.Start || d.Order.GetStart() >= want.End || d.waited > time.Second {
 			t.Errorf("after %v, the order is %v; want it within %v", d.waited, d.Order, want)
 		}
+	}
+}
+
+// Only station 0 has a contact before the steeper sighting.
+func TestAnOrderForTheBestAngleNamesASilentStation(t *testing.T) {
+	a := newAccordOf(t, 2)
+	r, next := a.place(0, 0), escrow.Hour(a.Slot.Hour+1).Start
+	r.Image = &ledger.Image{BestAngle: true}
+	a.Wait(next - 600 - a.Now)
+	for i := range 2 {
+		start := next + 1800*int64(i)
+		contacts := []*msg.Contact{{Station: int32(i), Start: start, End: start + 600}}
+		a.Do(i, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: a.Slot.Hour + 1, Contacts: contacts}}})
+		a.sightings = append(a.sightings, &ledger.Sighting{Start: start + 700, End: start + 1000})
+	}
+	a.command(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Surveyed: true, Unreachable: []int32{0}}}})
+	if d := a.order(0, r); d.Order.Start < a.sightings[1].Start || !slices.Equal(d.Order.PassedOver.GetStations(), []int32{0}) {
+		t.Errorf("the order is %v", d.Order)
 	}
 }

@@ -62,7 +62,7 @@ func TestAnOrderForTheBestAngleNamesALenderThatItPassedOver(t *testing.T) {
 	a, r := steepestAtALender(t)
 	a.cutOff(1)
 	a.run(5 * time.Second)
-	if d := a.order(0, r); !d.granted() || !slices.Equal(d.Order.PassedOver, []int32{1}) {
+	if d := a.order(0, r); !d.granted() || !slices.Equal(d.Order.PassedOver.GetPartners(), []int32{1}) {
 		t.Errorf("the order got a worse angle, and names no lender: %v", d.Order)
 	}
 	a, r = steepestAtALender(t)

@@ -73,12 +73,12 @@ type search struct {
 	found  []*ledger.Sighting
 	judged int // of those
 
-	best     prospect
-	nearest  ledger.Placement // to a grant, while the best is hopeless
-	picked   []*ledger.Sighting
-	passed   []*ledger.Sighting // they come before those, and need a loan
-	doubtful []*ledger.Sighting // they hang on a station, a timetable or a key
-	unasked  lending.Nations    // that might have lent for a steeper one than those picked
+	best       prospect
+	nearest    ledger.Placement // to a grant, while the best is hopeless
+	picked     []*ledger.Sighting
+	passed     []*ledger.Sighting // they come before those, and need a loan
+	doubtful   []*ledger.Sighting // they hang on a station, a timetable or a key
+	passedOver *ledger.Missing    // whose silence ruled out a steeper one than those picked
 }
 
 func (ss *searches) add(now time.Duration, w *waiter) {
@@ -154,7 +154,7 @@ func (ss *searches) begin(p *pass) {
 func (ss *searches) finish(p *pass, s *search) *waiter {
 	w := s.waiter
 	w.sightings, w.prospect, w.surveyed = append(s.passed, s.picked...), max(s.best, hopeless), false
-	w.ranked, w.unaskedInSearch = nil, s.unasked
+	w.ranked, w.passedInSearch = nil, s.passedOver
 	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {
 		w.sightings = append(w.sightings, s.doubtful...)
 	}
@@ -214,8 +214,8 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
 		prospect = p.loanProspect(s.waiter, hoped, placed, s.best < silentLender)
 	}
-	if s.request.Image.GetBestAngle() && placed.Short() && max(prospect, s.best) < lendable {
-		s.unasked = s.unasked.Plus(p.unasked(hoped, s.waiter, placed.Shortfalls(s.request)))
+	if s.request.Image.GetBestAngle() && placed.Reason != msg.Reason_NO_REASON && max(prospect, s.best) < lendable {
+		s.passedOver = s.passedOver.Join(p.passedOver(hoped, s.waiter, one, placed.Shortfalls(s.request)))
 	}
 	if max(prospect, s.best) == hopeless && len(s.doubtful) < ledger.FewSightings && p.Ledger.MissingFor(s.request, one) != nil {
 		s.doubtful = append(s.doubtful, sighting)

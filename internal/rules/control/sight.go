@@ -65,7 +65,7 @@ func (p *pass) steepen(w *waiter) (chosen bool) {
 	if w.ranked == nil {
 		w.ranked = w.sightings
 	}
-	w.sightings, w.unaskedInRanked = w.ranked, lending.Nations{}
+	w.sightings, w.passedInRanked = w.ranked, nil
 	inDoubt := w.turn != 0 && p.lenders(w, expected) != p.lenders(w, askable)
 	for i, sighting := range w.ranked {
 		satellite, one := int(sighting.Satellite), w.ranked[i:i+1:i+1]
@@ -82,25 +82,21 @@ func (p *pass) steepen(w *waiter) (chosen bool) {
 				return false
 			}
 		}
-		w.unaskedInRanked = w.unaskedInRanked.Plus(p.unasked(p.quoted, w, chances))
+		w.passedInRanked = w.passedInRanked.Join(p.passedOver(p.quoted, w, one, chances))
 	}
 	return true
 }
 
-// unasked returns the lenders that can't be asked now, and with which one of an order's chances could be covered.
-func (p *pass) unasked(m *lending.Market, w *waiter, chances []ledger.Demand) lending.Nations {
+// passedOver names those whose silence may be all that keeps an order from one sighting, in which it has some chances.
+func (p *pass) passedOver(m *lending.Market, w *waiter, one []*ledger.Sighting, chances []ledger.Demand) *ledger.Missing {
+	lenders := new(ledger.Missing)
 	if b, ok := p.find(m, w, chances, anybody); ok {
-		return m.Witnessed().Others(b, p.lenders(w, askable))
-	}
-	return lending.Nations{}
-}
-
-// passedOver lists the lenders without which an order for the best angle has had to do.
-func (w *waiter) passedOver(nations int) (lenders []int32) {
-	for nation := range nations {
-		if w.unaskedInSearch.Has(nation) || w.unaskedInRanked.Has(nation) {
-			lenders = append(lenders, int32(nation))
+		unasked := m.Witnessed().Others(b, p.lenders(w, askable))
+		for nation := range p.Partners {
+			if unasked.Has(nation) {
+				lenders.Partners = append(lenders.Partners, int32(nation))
+			}
 		}
 	}
-	return lenders
+	return lenders.Join(p.Ledger.MissingFor(w.request, one))
 }

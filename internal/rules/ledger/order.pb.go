@@ -615,7 +615,7 @@ type Order struct {
 	QueuedOn     *int32     `protobuf:"varint,41,opt,name=queued_on,json=queuedOn,proto3,oneof" json:"queued_on,omitempty"`              // the satellite that it showed while queued, if it was granted on another
 	SetBackTo    int64      `protobuf:"varint,40,opt,name=set_back_to,json=setBackTo,proto3" json:"set_back_to,omitempty"`               // if the ledger's time was set back after it was sealed
 	Missing      *Missing   `protobuf:"bytes,25,opt,name=missing,proto3" json:"missing,omitempty"`                                       // for one that is refused or queued for want of an answer
-	PassedOver   []int32    `protobuf:"varint,1380,rep,packed,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`     // lenders that could not be asked, and might have given it a steeper window
+	PassedOver   *Missing   `protobuf:"bytes,1380,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`             // those whose silence may have cost it a steeper window
 	Lack         msg.Reason `protobuf:"varint,740,opt,name=lack,proto3,enum=boreal.Reason" json:"lack,omitempty"`                        // while it is queued: as in Decide
 	// If another branch of the nation's history had its serial or its window: the number under which it is stored. It holds no quota.
 	DisplacedTo   uint64 `protobuf:"varint,580,opt,name=displaced_to,json=displacedTo,proto3" json:"displaced_to,omitempty"`
@@ -835,7 +835,7 @@ func (x *Order) GetMissing() *Missing {
 	return nil
 }
 
-func (x *Order) GetPassedOver() []int32 {
+func (x *Order) GetPassedOver() *Missing {
 	if x != nil {
 		return x.PassedOver
 	}
@@ -1333,7 +1333,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xde\b\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xf6\b\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1365,9 +1365,9 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +
 	"\tqueued_on\x18) \x01(\x05H\x01R\bqueuedOn\x88\x01\x01\x12\x1e\n" +
 	"\vset_back_to\x18( \x01(\x03R\tsetBackTo\x120\n" +
-	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12 \n" +
+	"\amissing\x18\x19 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x128\n" +
 	"\vpassed_over\x18\xe4\n" +
-	" \x03(\x05R\n" +
+	" \x01(\v2\x16.boreal.ledger.MissingR\n" +
 	"passedOver\x12#\n" +
 	"\x04lack\x18\xe4\x05 \x01(\x0e2\x0e.boreal.ReasonR\x04lack\x12\"\n" +
 	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\x10\n" +
@@ -1488,16 +1488,17 @@ var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	19, // 17: boreal.ledger.Order.data:type_name -> boreal.Data
 	10, // 18: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
 	9,  // 19: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	16, // 20: boreal.ledger.Order.lack:type_name -> boreal.Reason
-	16, // 21: boreal.ledger.Missing.barred_for:type_name -> boreal.Reason
-	2,  // 22: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	15, // 23: boreal.ledger.Event.state:type_name -> boreal.State
-	13, // 24: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	9,  // 20: boreal.ledger.Order.passed_over:type_name -> boreal.ledger.Missing
+	16, // 21: boreal.ledger.Order.lack:type_name -> boreal.Reason
+	16, // 22: boreal.ledger.Missing.barred_for:type_name -> boreal.Reason
+	2,  // 23: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	15, // 24: boreal.ledger.Event.state:type_name -> boreal.State
+	13, // 25: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }

@@ -218,8 +218,8 @@ type Decide struct {
 	// could not grant just that window, the order goes on waiting.
 	Start      int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	Within     *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
-	Promised   *Promised `protobuf:"bytes,520,opt,name=promised,proto3" json:"promised,omitempty"`                                // ignored: only ledger 42 granted on it
-	PassedOver []int32   `protobuf:"varint,1380,rep,packed,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"` // as in Order
+	Promised   *Promised `protobuf:"bytes,520,opt,name=promised,proto3" json:"promised,omitempty"`                        // ignored: only ledger 42 granted on it
+	PassedOver *Missing  `protobuf:"bytes,1380,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"` // as in Order
 	// Without a start, the order is answered as by a Submit of these sightings.
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	Missing   *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped
@@ -289,7 +289,7 @@ func (x *Decide) GetPromised() *Promised {
 	return nil
 }
 
-func (x *Decide) GetPassedOver() []int32 {
+func (x *Decide) GetPassedOver() *Missing {
 	if x != nil {
 		return x.PassedOver
 	}
@@ -459,14 +459,14 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05short\x18\x06 \x01(\bR\x05short\x12$\n" +
-	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\x9d\x03\n" +
+	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\xb5\x03\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
 	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x124\n" +
-	"\bpromised\x18\x88\x04 \x01(\v2\x17.boreal.ledger.PromisedR\bpromised\x12 \n" +
+	"\bpromised\x18\x88\x04 \x01(\v2\x17.boreal.ledger.PromisedR\bpromised\x128\n" +
 	"\vpassed_over\x18\xe4\n" +
-	" \x03(\x05R\n" +
+	" \x01(\v2\x16.boreal.ledger.MissingR\n" +
 	"passedOver\x125\n" +
 	"\tsightings\x18\x04 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x120\n" +
 	"\amissing\x18\x05 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\x1c\n" +
@@ -516,17 +516,18 @@ var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	6,  // 5: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
 	6,  // 6: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
 	8,  // 7: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
-	6,  // 8: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 9: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	3,  // 10: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	10, // 11: boreal.ledger.Decide.lack:type_name -> boreal.Reason
-	9,  // 12: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	10, // 13: boreal.ledger.Restate.lack:type_name -> boreal.Reason
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 8: boreal.ledger.Decide.passed_over:type_name -> boreal.ledger.Missing
+	6,  // 9: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 10: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	3,  // 11: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	10, // 12: boreal.ledger.Decide.lack:type_name -> boreal.Reason
+	9,  // 13: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	10, // 14: boreal.ledger.Restate.lack:type_name -> boreal.Reason
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
