@@ -24,7 +24,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
 | [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
 | [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
-| [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
@@ -42,6 +41,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
+| [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 
 ## Fixed
 
@@ -114,6 +114,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [579](bug-579-a-failed-recover-halted.md) | A `boreal recover` that failed had halted the nation |
 | [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
 | [582](bug-582-a-fleet-change-before-the-partners-are-heard.md) | A change of the fleet was refused just after the founding |
+| [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [584](bug-584-a-grant-on-a-promise.md) | An order was granted on a loan that was only promised |
 | [600](bug-600-a-lost-best-angle.md) | A moment's silence cost a desk its best angle |
 | [605](bug-605-a-watch-test-raced-the-leader.md) | A test of watches failed on a busy machine |
@@ -165,6 +166,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [731](bug-731-a-halted-ledger-confirmed-a-retry.md) | A halted ledger confirmed what its stations never took |
 | [760](bug-760-a-pause-was-taken-for-silence.md) | A pause at a start hid a rollback |
 | [761](bug-760-a-pause-was-taken-for-silence.md) | A pause ended a halted nation's wait for its copy |
+| [776](bug-776-a-reserve-keeps-a-loan-after-a-gift.md) | After a gift, a reserve withheld an idle loan from its lender |
 | [781](bug-781-a-moved-station-vouched.md) | A moved station's old process vouched for a disk from before the move |
 | [783](bug-788-an-unchecked-ledger-ended-orders.md) | A nation on old disks answered reads before it had heard a station |
 | [788](bug-788-an-unchecked-ledger-ended-orders.md) | It said that an executed order never ran |
@@ -175,6 +177,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [803](bug-800-holes-in-the-quorum.md) | A confirmed change of the roster was lost with the disks |
 | [804](bug-800-holes-in-the-quorum.md) | An emptied station of ledger 42 vouched for the old ledger that filled it |
 | [786](bug-786-a-watch-missed-a-halt.md) | A watch stayed open across a halt |
+| [790](bug-790-a-nation-without-stations-seemed-up.md) | A lender debited loans for a witness that lacked its stations |
+| [791](bug-790-a-nation-without-stations-seemed-up.md) | Orders waited for a lender that lacked its stations |
 | [745](bug-745-an-answer-to-a-short-hail.md) | An order that ran on time ended `time_unsure`, after a slow commit on board |
 | [746](bug-746-a-contact-within-another.md) | A contact within another cost that one its earlier seconds of downlink |
 | [750](bug-750-stations-by-name.md) | A station's name failed for a namesake, and in a repeated removal |
@@ -182,6 +186,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [752](bug-752-far-dates.md) | A closure until the year 9999 got a misleading error, and a retirement could lie years back |
 | [753](bug-753-a-token-with-a-byte-order-mark.md) | A token from a file with a byte-order mark was only "not a token" |
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
+| [756](bug-756-slow-stations-got-smaller-pieces.md) | A busy nation with slow stations confirmed nothing |
+| [757](bug-756-slow-stations-got-smaller-pieces.md#bug-757-the-auditor-blamed-a-repeated-cancellation) | The auditor blamed a repeated cancellation |
 | [770](bug-770-a-lifted-blackout-in-a-backlog.md) | A returning nation lost its orders to a blackout that was lifted long before |
 | [771](bug-771-a-reinstatement-swaps-blackouts.md) | A pilot's reinstatement dropped its stand-in's blackout, and brought back one that nobody could lift |
 | [772](bug-772-a-missed-lifting.md) | A nation that had missed a lifting refused its own quota for good |
@@ -193,6 +199,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [784](bug-784-an-upgrade-from-42-without-the-stations.md) | `upgrade apply` still stopped a nation of ledger 42 whose stations were down |
 | [785](bug-785-one-replica-silences-alerts.md) | One replica that was out of touch silenced alerts |
 | [787](bug-787-a-second-press-closes-twice.md) | A second press of the console's Announce was a second write |
+| [792](bug-792-a-silent-station-cost-the-best-angle.md) | A silent station cost an order its best angle, and the grant didn't say so |
 
 ## Not a bug
 

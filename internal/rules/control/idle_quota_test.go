@@ -62,7 +62,7 @@ func TestAnOrderForTheBestAngleNamesALenderThatItPassedOver(t *testing.T) {
 	a, r := steepestAtALender(t)
 	a.cutOff(1)
 	a.run(5 * time.Second)
-	if d := a.order(0, r); !d.granted() || !slices.Equal(d.Order.PassedOver, []int32{1}) {
+	if d := a.order(0, r); !d.granted() || !slices.Equal(d.Order.PassedOver.GetPartners(), []int32{1}) {
 		t.Errorf("the order got a worse angle, and names no lender: %v", d.Order)
 	}
 	a, r = steepestAtALender(t)
@@ -103,5 +103,21 @@ func TestNoRaceAroundARevocationEndsInAFalseRefusal(t *testing.T) {
 		if len(before)+len(during) > 0 {
 			t.Errorf("seed %d: seconds that were neither claimed nor frozen were refused for good: %v before the revocation, and %v during it", seed, before, during)
 		}
+	}
+}
+
+func TestAfterAGiftAReserveWithholdsNoIdleLoanFromItsLender(t *testing.T) {
+	a := newAccordOf(t, 3)
+	shareJ := a.Charter.Share(0, 0).EnergyJ
+	a.setPolicy(2, &ledger.Policy{RefusedSatellites: []int32{0}})
+	a.giveByHand(0, &ledger.Give{Receiver: 2, EnergyJ: shareJ * 3 / 4})
+	a.setPolicy(0, &ledger.Policy{ReservePercent: 50})
+	r := a.Request(5, shareJ/2)
+	if !a.order(0, r).granted() {
+		t.Fatal("nation 1 did not lend")
+	}
+	a.cancelOrder(0, r)
+	if d := a.order(1, a.Request(5, shareJ)); !d.granted() {
+		t.Errorf("the lender is refused its own share: %v", d.Order.Reason)
 	}
 }
