@@ -10,3 +10,4 @@ Test: `TestSiblingsAreAskedAgainOnlyAfterAPauseOfTheReplica`.
 
 **Still open.** With this fix the script failed in 1 run of 3, on starved cores, and the replica lacked one partner's history. We did not trace that.
 The 6 s may have run out while a broken copy rested. A whole fix probably needs the finder's idea.
+`TestAnEmptyMirrorGetsItsHistoryThoughItsSiblingsAnswerLate` is expected to fail.
