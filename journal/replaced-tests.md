@@ -1,5 +1,8 @@
 # Tests that were replaced
 
+## Since `5803657b`
+[Those changes have their own file](replaced-tests-quorum.md), with a second model's verdict on each. Several are weaker.
+
 ## Since `a16cec8c`
 A second model, which wrote none of these changes, checked each of them. It went by the diff of every test, story and model, the auditor, the simulator,
 the check of promises and `.ci/run`, and only then read the authors' lists. No Spin model changed. Of the wholly new tests it judged only [these](#new-tests-without-their-fixes).

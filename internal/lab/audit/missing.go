@@ -39,16 +39,30 @@ func refusalsNameTheMissing(e *evidence, f *Finding) {
 // lastSeenInSafeMode reports whether a satellite had been in safe mode for a nation by one time, and the nation had had no contact
 // between the end of that and another time.
 func (e *evidence) lastSeenInSafeMode(nation, satellite int, from, to time.Duration) bool {
-	seenTo := -never
+	seenTo, resumed := -never, true
 	for _, entry := range e.logs[satellite] {
 		switch at := e.logged(entry); {
 		case entry.Event == onboard.Booted && at <= to && !e.resumedBy(entry, nation, 0):
-			seenTo = never
-		case entry.Event == onboard.OwnerResumed && entry.Nation == nation && seenTo == never:
-			seenTo = e.heardFrom(nation, satellite, at)
+			seenTo, resumed = e.heardFrom(nation, satellite, e.safeModeEndsBy(satellite, at)), false
+		case entry.Event == onboard.OwnerResumed && entry.Nation == nation && !resumed:
+			seenTo, resumed = min(seenTo, e.heardFrom(nation, satellite, at)), true
 		}
 	}
 	return from <= seenTo
+}
+
+// safeModeEndsBy is when every nation has had two undisturbed contacts since a boot: one to learn of it, and one to answer.
+// Votes may rightly hold safe mode for longer, and so does a nation that has lost its ledger (bug 710).
+func (e *evidence) safeModeEndsBy(satellite int, booted time.Duration) (by time.Duration) {
+	for nation := range e.Charter.Nations {
+		by = max(by, e.heardFrom(nation, satellite, e.heardFrom(nation, satellite, booted)))
+	}
+	if e.Run.Shared || slices.ContainsFunc(e.losses, func(l loss) bool { return l.from <= by }) ||
+		slices.ContainsFunc(e.Faults, func(f record.Fault) bool { return f.Do == record.Revoke && f.From <= by }) ||
+		slices.ContainsFunc(e.Votes, func(v record.Vote) bool { return v.Sent <= by }) {
+		return never
+	}
+	return by
 }
 
 func misnamed(o *record.Order) string {

@@ -30,6 +30,13 @@ var plantedMissing = []violation{
 		sc.log(0, 2*sec, onboard.Entry{Event: onboard.OwnerResumed, Boot: 7})
 		refusedFor("safe_mode", true, record.Missing{Satellites: []int{0}})(sc)
 	}},
+	{namesTheMissing, "a safe mode that never ends", "blames a safe mode", func(sc *scene) {
+		sc.log(0, sec, onboard.Entry{Event: onboard.Booted, Disk: "kept", Boot: 7})
+		a := sc.draft(0, 0, sc.dealt(0, 0, 9000))
+		a.Retryable, a.Missing.Satellites = true, []int{0}
+		a.refuse(95*sec).becomes(record.Refused, "safe_mode")
+		*a.answer().Order = a.Order
+	}},
 	{namesTheMissing, "nobody", "names nobody", refusedFor("partner_unreachable", true, record.Missing{})},
 	{namesTheMissing, "a silence that is final", "retryable false", refusedFor("partner_unreachable", false, record.Missing{Partners: []int{1}})},
 	{namesTheMissing, "a lack that is retryable", "retryable true", refusedFor("no_time", true, record.Missing{})},

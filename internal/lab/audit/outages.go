@@ -150,7 +150,7 @@ func newOutages(r *record.Record, stalls ...record.Stall) *outages {
 		o.weighNation(nation, len(r.Charter.Nations[nation].Replicas), faults)
 		o.nationShaken[nation] = union(o.nationShaken[nation], o.nationOut[nation])
 	}
-	o.pauseAll(r, stalls)
+	o.pauseAll(stalls)
 	o.weighLinks(r.Faults)
 	return o
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"sync"
+	"time"
 
 	"accord.example/boreal/internal/lab/record"
 )
@@ -31,20 +32,27 @@ func (e *evidence) weighStalls(r *record.Record, findings []Finding) {
 	}
 }
 
-// pauseAll puts every replica and station out of order for the stalls. Satellites are left in order, since one that
+// pauseAll puts every nation and station out of order for the stalls. Satellites are left in order, since one that
 // was out may cut its work short. Their checks look at the stalls themselves.
-func (o *outages) pauseAll(r *record.Record, stalls []record.Stall) {
+//
+// An outage begins each deadline anew. So stalls count as one only where they come to a second in ten.
+func (o *outages) pauseAll(stalls []record.Stall) {
+	var paused spans
 	for _, s := range stalls {
-		o.stalled = union(o.stalled, spans{{s.From, s.To + restart}})
+		var nearby time.Duration
+		for _, other := range stalls {
+			nearby += max(0, min(other.To, s.To+promised/2)-max(other.From, s.From-promised/2))
+		}
+		during := span{s.From, s.To}
+		if nearby >= time.Second {
+			during.to += restart
+			paused = union(paused, spans{during})
+		}
+		o.stalled = union(o.stalled, spans{during})
 	}
 	for _, parts := range [][]spans{o.nationOut, o.nationUpset, o.nationShaken, o.stationOut, o.stationUpset} {
 		for i := range parts {
-			parts[i] = union(parts[i], o.stalled)
-		}
-	}
-	for i, nation := range r.Charter.Nations {
-		for replica := range nation.Replicas {
-			o.replicaOut[[2]int{i, replica}] = union(o.replicaOut[[2]int{i, replica}], o.stalled)
+			parts[i] = union(parts[i], paused)
 		}
 	}
 }

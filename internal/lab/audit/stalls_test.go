@@ -10,11 +10,15 @@ import (
 
 func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 	var explained []string
+	var brief []record.Stall
+	for at := time.Duration(0); at < 200*sec; at += 8 * sec {
+		brief = append(brief, record.Stall{From: at, To: at + sec/4})
+	}
 	for _, p := range allPlanted() {
-		caughtDespite := func(stall record.Stall) bool {
+		caughtDespite := func(stalls ...record.Stall) bool {
 			sc := newScene(t)
 			p.plant(sc)
-			sc.Run.Stalls = []record.Stall{stall}
+			sc.Run.Stalls = stalls
 			return sc.blames(t, p.check, p.says)
 		}
 		if !caughtDespite(record.Stall{From: -20 * sec, To: -19 * sec}) {
@@ -22,6 +26,12 @@ func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 		}
 		if !caughtDespite(record.Stall{To: 200 * sec}) {
 			explained = append(explained, p.what)
+		}
+		if !caughtDespite(brief...) {
+			t.Errorf("a quarter of a second in every eight hides that %s", p.what)
+		}
+		if p.check == "partners_within_10s" && !caughtDespite(record.Stall{From: 96 * sec, To: 98 * sec}) {
+			t.Errorf("a stall long after the deadline hides that %s", p.what)
 		}
 	}
 	want := []string{

@@ -37,6 +37,9 @@ func TestAFewSeedsOfThePhysicalFleet(t *testing.T) {
 	}
 }
 
+// This seed showed bug 627.
+func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) { play(t, 730051605, 1) }
+
 // TestNewSeeds also makes sure that the runs still reach what they are meant to try.
 func TestNewSeeds(t *testing.T) {
 	if !long() {
