@@ -188,6 +188,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [755](bug-755-the-host-took-the-processors.md) | CI failed while its host withheld the processors |
 | [756](bug-756-slow-stations-got-smaller-pieces.md) | A busy nation with slow stations confirmed nothing |
 | [757](bug-756-slow-stations-got-smaller-pieces.md#bug-757-the-auditor-blamed-a-repeated-cancellation) | The auditor blamed a repeated cancellation |
+| [758](bug-756-slow-stations-got-smaller-pieces.md#bug-758-a-piece-of-the-copy-silenced-a-partner-on-a-thin-link) | A piece of the copy silenced a partner on a thin link |
 | [770](bug-770-a-lifted-blackout-in-a-backlog.md) | A returning nation lost its orders to a blackout that was lifted long before |
 | [771](bug-771-a-reinstatement-swaps-blackouts.md) | A pilot's reinstatement dropped its stand-in's blackout, and brought back one that nobody could lift |
 | [772](bug-772-a-missed-lifting.md) | A nation that had missed a lifting refused its own quota for good |

@@ -89,3 +89,19 @@ func TestStationsWithSlowDisksKeepUpWithABusyNation(t *testing.T) {
 		}
 	})
 }
+
+func TestNoPieceForAPartnerGrowsToHoldUpAHeartbeat(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	for least := 10 * time.Millisecond; least < 100*time.Millisecond; least += time.Millisecond {
+		size := pieceSize{bytes: leastPieceBytes}
+		crossing := func() time.Duration { return least * time.Duration(size.bytes/leastPieceBytes) }
+		for range 10 {
+			if size.note(roundTrip+crossing(), true); crossing() > 400*time.Millisecond {
+				t.Fatalf("where the least piece takes %v, one took %v", least, crossing())
+			}
+		}
+		if crossing() < sendEvery/4 {
+			t.Errorf("where the least piece takes %v, they stay at %v", least, crossing())
+		}
+	}
+}

@@ -125,14 +125,12 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 	if head == nil && newest.BeyondDamage == nil && k.Role == wire.Station { // one of ledger 42 ignores Partial, and would then vouch for an old ledger
 		persist(ctx, c.HeardEnough)
 	}
-	pause, pieceBytes := clock.UntilBeat(sendEvery, 0), leastPieceBytes
+	pause, size := clock.UntilBeat(sendEvery, 0), pieceSize{bytes: leastPieceBytes, awaited: slices.Contains(s.to.quorum, k)}
 	if k.Role == wire.Replica && time.Since(calledAt) > answerWithin {
 		pause = partnersRest
 	}
-	// Answers wait for a station, so what its disk or distance adds to any piece must not make pieces smaller.
-	var fixedCost time.Duration
 	for s.flushed(k, position); s.awaitTurn(ctx, k, pause) && !c.Halted(); {
-		next := s.pieces.after(position, pieceBytes)
+		next := s.pieces.after(position, size.bytes)
 		if pause = clock.UntilBeat(sendEvery, 0); next.Piece == nil && time.Since(calledAt) < callEvery {
 			continue
 		}
@@ -158,16 +156,29 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 			pause = backlogEvery
 		}
 		pause = max(pause, restPerSending*took)
-		if slices.Contains(s.to.quorum, k) && (!next.full || pieceBytes == leastPieceBytes) {
-			fixedCost = took
-		}
-		if took > fixedCost+sendEvery {
-			pieceBytes = max(pieceBytes/2, leastPieceBytes)
-		} else if next.full {
-			pieceBytes = min(2*pieceBytes, mostPieceBytes)
-		}
+		size.note(took, next.full)
 	}
 	return ctx.Err()
+}
+
+// A pieceSize suits one keeper's pieces to its link.
+type pieceSize struct {
+	bytes     int
+	awaited   bool          // answers wait for this keeper
+	smallTook time.Duration // by the last small piece, which is what the keeper's disk and distance add to any
+}
+
+// note takes in how long a piece took. One that nobody awaits grows only while twice its size would hold up no heartbeat.
+func (p *pieceSize) note(took time.Duration, full bool) {
+	if !full || p.bytes == leastPieceBytes {
+		p.smallTook = took
+	}
+	switch crossing := took - p.smallTook; {
+	case crossing > sendEvery, took > sendEvery && !p.awaited:
+		p.bytes = max(p.bytes/2, leastPieceBytes)
+	case full && (p.awaited || crossing < sendEvery/4):
+		p.bytes = min(2*p.bytes, mostPieceBytes)
+	}
 }
 
 // hearClock must come before the gate opens. A replica that has just thawed then knows so before it answers.
