@@ -34,7 +34,11 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 			return err
 		}
 		return halted.say("that is in force on these disks, but a halted nation sends no copy and so can't confirm it: do it again once the halt is over")
-	case !strings.HasPrefix(to.pattern, http.MethodGet) && !slices.Contains(urgentRoutes, to.id):
+	case strings.HasPrefix(to.pattern, http.MethodGet): // a halt opens the gate
+		if err := s.awaitCopy(ctx); err != nil {
+			return err
+		}
+	case !slices.Contains(urgentRoutes, to.id):
 		if err := s.node.CheckQuorum(); err != nil {
 			return err
 		}

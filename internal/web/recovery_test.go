@@ -158,6 +158,7 @@ func TestTheListsOfAHaltedNationSayThatTheyMayBeIncomplete(t *testing.T) {
 		stopStation()
 		k.found()
 		k.expect(http.StatusServiceUnavailable, "GET", "/v1/orders", "") // one station of two is no quorum
+		k.expect(http.StatusServiceUnavailable, "GET", "/v1/policy", "")
 		k.expect(http.StatusOK, "POST", "/v1/recover?accept_loss=true", "")
 		expectMarks(true)
 	})

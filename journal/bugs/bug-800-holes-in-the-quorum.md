@@ -1,4 +1,4 @@
-# Bugs 800 to 805: holes in the stations' quorum
+# Bugs 800 to 807: holes in the stations' quorum
 
 A model that tried to break the fix of [bug 502](bug-502-the-last-second.md) found them, each in 3 runs of 3.
 
@@ -9,9 +9,14 @@ A model that tried to break the fix of [bug 502](bug-502-the-last-second.md) fou
 | 802 | A halted nation sends no copy, but confirmed a revocation and a policy. Putting the newer disks back undid them. | Both take effect, and are answered 503 `halted`. | `TestAHaltedNationConfirmsNoSettingThatItsStationsLack` |
 | 803 | A confirmed change of a replica's key went with the disks, since no piece held the roster. | The copy has it. | `TestTheCopyHasTheNationsRoster` |
 | 804 | An old ledger filled an emptied station of ledger 42, which can't mark that, and then took its word. | An empty station is sent nothing until a quorum is read. | `TestAStationThatLostItsDiskVouchesForNoStart` |
+| 806 | A halted nation with no quorum showed its old policy and blackouts, since only some reads waited for the copy. | Every read that the gate holds waits for it. | `TestTheListsOfAHaltedNationSayThatTheyMayBeIncomplete` |
 
 A station of ledger 42 whose refill is cut short still counts in a reading, until it is upgraded and refilled.
 
 ## 805 is open
 A ledger from `node found` counts empty stations, or no nation could be founded with one down. So if one station never ran, one lost its disk with the replicas, and the third and all partners are down, it grants a window again.
 Every disk within reach is then just as at a true founding. Only the operator could say which it is. No fix has been tried. `TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum` is expected to fail.
+
+## 807 is open
+A station takes damage at the very end of its copy for a torn write, and still counts in a reading. With old replicas' disks, and the other holder down, a window was granted again.
+Such a station should count as being refilled. No fix has been tried. `TestAStationWhoseCopyHasADamagedEndVouchesForNoStart` is expected to fail.

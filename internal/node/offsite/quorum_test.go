@@ -5,6 +5,8 @@ package offsite
 import (
 	"context"
 	"crypto/ed25519"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -237,6 +239,31 @@ func TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum(t *testing.T) {
 		defer stop()
 		if c.HeardEnough() {
 			r.Error("it takes two empty stations for a quorum")
+		}
+	})
+}
+
+func TestAStationWhoseCopyHasADamagedEndVouchesForNoStart(t *testing.T) {
+	if knownbug.Open(t, 807, `it takes the damaged station's word`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		c, stop := r.start(store.NewMemory())
+		old := r.saveTwo(c)
+		stop()
+		r.stops[1]()
+		r.stops[2]()
+		path := filepath.Join(r.dirs[1], "copies", "nation-0-at-1", "0000000001")
+		data, err := os.ReadFile(path)
+		r.must(err)
+		data[len(data)-1]++
+		r.must(os.WriteFile(path, data, 0o600))
+		r.restart(0)
+		r.restart(1)
+		c, stop = r.start(old)
+		defer stop()
+		if c.HeardEnough() && !c.Halted() {
+			r.Error("it takes the damaged station's word")
 		}
 	})
 }
