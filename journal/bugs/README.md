@@ -28,6 +28,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
+| [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
 | [805](bug-800-holes-in-the-quorum.md) | A nation that is founded again takes two empty stations for a quorum |
 | [807](bug-800-holes-in-the-quorum.md) | A station whose copy has a damaged end counts as whole |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |

@@ -1,0 +1,45 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func TestASilentSatelliteGivesNoRoomTowardsTheFloor(t *testing.T) {
+	if knownbug.Open(t, 793, `the only imager that answers`) {
+		return
+	}
+	c, _, err := charter.Reference(charter.Size{Nations: 2, Stations: 2, Satellites: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &lenderLedger{t: t, store: store.NewMemory(), now: c.Start.Unix(), hour: escrow.Hour(c.Start.Unix()/hourS + 1)}
+	if f.Ledger, err = ledger.Load(c, 0, f.store); err != nil {
+		t.Fatal(err)
+	}
+	timetable := &msg.Timetable{Hour: f.now / hourS}
+	var missed []*ledger.PassOutcome
+	for i, satellite := range []int32{1, 1, 1, 0} {
+		start := f.now + 300 + 600*int64(i)
+		timetable.Contacts = append(timetable.Contacts, &msg.Contact{Satellite: satellite, Start: start, End: start + 300})
+		missed = append(missed, &ledger.PassOutcome{Satellite: satellite, Start: start})
+	}
+	f.do(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})
+	if err := f.lend(0, &ledger.Give{Trial: true}); err != nil {
+		t.Fatalf("with two imagers in reach, it keeps some of one: %v", err)
+	}
+	f.now = timetable.Contacts[1].End
+	if f.do(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: missed[:2]}}}); !f.Silent(1) {
+		t.Fatal("it is not silent after two contacts")
+	}
+	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, ledger.ErrFloor) {
+		t.Errorf("it would lend all of the only imager that answers: %v", err)
+	}
+}
