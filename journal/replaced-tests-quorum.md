@@ -58,3 +58,6 @@ It ran the auditor's tests and the simulator, and no trial, drill, script or out
 | `TestANationComesBackFromItsCopyAlone`, `TestANationThatIsRolledBackInTheDarkGrantsAndDeniesNothing` | Each waited for a sign that now means something else. The first was changed after it failed. The assertions are kept |
 | `TestARestoreShowsNoCancellationThatWasNeverCommitted` | Its set-up now does part of the fix itself. It is as strict only with `TestARestoreAppliesOnlyWhatTheCopyCannotSpeakFor` |
 | Tests that lost their marks as expected failures, or follow a changed signature; `encoding/base64` in pure packages | No assertion is lost |
+
+## Not checked
+Ledger 43's fixture and its recorded schema were made anew. Both are binary, and were not compared. **So no test opens a folder that `5803657b` saved.** The fixtures of earlier ledgers are unchanged.
