@@ -14,7 +14,7 @@ It ran the auditor's tests and the simulator, and no trial, drill, script or out
 ## Weaker, and left so
 | test or check | what it has lost, and why |
 |---|---|
-| The host's stalls | **A new excuse, added after drills failed.** A third of the machine's time withheld is a slowdown, and counts as a pause of everyone, with 3 s after it. A run that is stalled throughout passes with no deadline judged, even if most orders get no answer or most grants expire. Its report then says `stalled`. Lost, doubled and overlapping orders are still caught, and a run with no stolen time is judged as before |
+| The host's stalls | **A new excuse, added after drills failed.** A third of the machine's time withheld is a slowdown, and counts as a pause of everyone, with 3 s after it. A run that was stalled throughout passed with no deadline judged. After this verdict, its author made stalls that cover half of a run excuse nothing; no second model checked that. Within a shorter stall, orders may still go unanswered or expire, and the report then says `stalled`. Lost, doubled and overlapping orders are still caught, and a run with no stolen time is judged as before |
 | `safe_mode` refusals of own quota | **A new excuse.** It replaces a grant that was excused as `missed`, so the answer is truer. It has no end in `bench/promises`, nor in the auditor after a vote or a lost ledger, or on a shared Accord. One truly named satellite covers the others |
 | Retryable `blackout`, `station_outage` and `revoked` | The old checks demanded the final refusals of bugs 510 and 772. Named partners are judged. **A satellite that a `blackout` names is not.** The simulator knows at once who is behind, which a node doesn't |
 | `TestAStationThatIsDownForSecondsCausesNoFinalRefusal` | Three stations for one. The near order is as strict. **The far ones show little,** since live stations serve them. A nation whose only station is down now grants nothing: that is bug 502's cost |

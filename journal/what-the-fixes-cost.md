@@ -1,13 +1,18 @@
 # What the fixes of ledger 43 cost
 
-`boreal drill crisis --ends 4200` ran three times at `a16cec8c` and at `c6f46ec5`, in turn, on 32 cores of an AMD EPYC. Every promise held in all six.
-The host withheld 385 to 1,932 processor seconds from each run, so the waits say little.
+`boreal drill crisis --ends 4200` ran three times at `a16cec8c` and at `116e8736`, in turn, on 32 cores of an AMD EPYC with a quiet host. Every promise held in all six.
 
-| | `a16cec8c` | `c6f46ec5` |
+| | `a16cec8c` | `116e8736` |
 |---|---|---|
-| processor seconds | 641, 662, 698 | 715, 670, 696 |
-| fill, % | 97.0, 98.3, 98.9 | 97.8, 98.7, 98.6 |
-| deeds | 1,880, 1,467, 1,473 | 1,629, 1,509, 1,463 |
-| worst p99, ms | 3,417, 141, 121 | 1,105, 104, 262 |
+| processor seconds | 568, 567, 533 | 667, 589, 648 |
+| a grant on own quota, p50, ms | 3.0, 3.2, 3.0 | 7.0, 6.0, 7.2 |
+| the same, p99 | 12, 10, 10 | 30, 32, 33 |
+| a grant on borrowed quota, p50, ms | 3.4, 3.6, 3.4 | 18, 18, 19 |
+| the same, p99 | 91, 92, 91 | 147, 143, 149 |
+| a refusal, p50, ms | 3.2, 3.4, 3.1 | 17, 16, 17 |
+| fill, % | 98.7, 98.8, 98.7 | 98.6, 98.6, 98.5 |
+| deeds | 1,479, 1,476, 1,492 | 1,505, 1,492, 1,509 |
 
-The median of processor time rose by 5%, which is within the earlier release's range. The program grew from 62 to 70 MB, for the frozen rules of [bug 501](bugs/bug-501-a-killed-ledger-opens-in-no-release.md).
+Answers now wait for [the stations](bugs/bug-502-the-last-second.md), and loans for their deeds (bug 584). The drill puts no distance between a nation and its own stations, so real answers will wait for that round trip too.
+
+An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5% more processor time, on a noisy host. The program had grown from 62 to 70 MB by then, for the frozen rules of [bug 501](bugs/bug-501-a-killed-ledger-opens-in-no-release.md).

@@ -21,4 +21,4 @@ That is two thirds of all 32 cores for the length of that run, though nothing sh
 - CI prints the stolen time at each stage, and again after a failure.
 
 ## Not taken
-Running a failed test again, or skipping it on a busy host, would also hide a rare bug. So a host that is starved enough can still fail the trials.
+Running a failed test again, or skipping it on a busy host, would also hide a rare bug. At first a drill that was stalled throughout passed too, and [its reviewer](../replaced-tests-quorum.md) judged that too weak. Stalls that cover half of a run now excuse nothing. So a host that is as starved as that one will fail CI again.

@@ -10,10 +10,21 @@ import (
 // weighStalls judges the broken checks of deadlines anew, with the host's stalls as pauses of the whole Accord.
 // A pause may cost time, and never a right answer, so no other check is told of them.
 // The finding keeps the count of what the stalls explain.
+//
+// Stalls that cover half of a run explain nothing, since too little would be left to judge.
 func (e *evidence) weighStalls(r *record.Record, findings []Finding) {
+	var host outages
+	host.pauseAll(r.Run.Stalls)
+	var covered time.Duration
+	for _, s := range intersect(host.stalled, spans{{0, r.Run.Read}}) {
+		covered += s.to - s.from
+	}
+	if covered == 0 || 2*covered >= r.Run.Read-r.Run.Upgraded {
+		return
+	}
 	paused := sync.OnceValue(func() *evidence { return gather(r, r.Run.Stalls...) })
 	for i, c := range checks {
-		if len(e.Run.Stalls) == 0 || findings[i].Violations == 0 {
+		if findings[i].Violations == 0 {
 			continue
 		}
 		f := Finding{Check: c.name, Promise: c.promise}

@@ -25,6 +25,9 @@ func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 			t.Errorf("a stall at another time hides that %s", p.what)
 		}
 		if !caughtDespite(record.Stall{To: 200 * sec}) {
+			t.Errorf("a stall of the whole run hides that %s", p.what)
+		}
+		if !caughtDespite(record.Stall{To: 40 * sec}) {
 			explained = append(explained, p.what)
 		}
 		if !caughtDespite(brief...) {
@@ -35,15 +38,12 @@ func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 		}
 	}
 	want := []string{
-		"an unsealed order outlives its window", "a receipt never comes", "a queued order waits for ever", "not there after 11 s",
-		"no news through a third nation", "a slow return", "a slow return, too busy to be seen lagging", "a replica falls silent at a return",
-		"a slow return, after a link and then a nation were out", "a gap in the mirror", "most orders get no answer",
-		"most grants fall, though only others borrowed of the revoked", "most grants expire", "data stays on board",
-		"most grants are refused, and their lender is revoked", "the same, and the satellite forgets why", "two grants in five are missed",
-		"a satellite runs nothing more, long after a restart",
+		"not there after 11 s", "no news through a third nation", "most orders get no answer", "most grants fall, though only others borrowed of the revoked",
+		"most grants expire", "most grants are refused, and their lender is revoked", "the same, and the satellite forgets why",
+		"two grants in five are missed", "a satellite runs nothing more, long after a restart",
 	}
 	if !slices.Equal(explained, want) {
-		t.Errorf("a stall of the whole run explains %#v", explained)
+		t.Errorf("a stall of the first 40 s explains %#v", explained)
 	}
 }
 

@@ -42,14 +42,14 @@ var bugs = []bug{{
 	foundBy: []string{"stale_never_runs"},
 }, {
 	name: "answer before commit", file: "ledger/ledger.go",
-	old: "l.store, l.outcome = s, outcome",
+	old: "l.store, l.outcome, l.copier.nonce = s, outcome, batch.Nonce",
 	// Each batch reaches the disk only when the next one comes.
 	new: `if ahead, ok := unsaved.Load(l); ok {
 			*s.(*store.Memory) = *ahead.(*store.Memory)
 		}
 		s = s.(*store.Memory).Clone()
 		unsaved.Store(l, s)
-		l.store, l.outcome = s, outcome`,
+		l.store, l.outcome, l.copier.nonce = s, outcome, batch.Nonce`,
 	foundBy: []string{"saved_orders_survive"},
 }, {
 	name: "expire a sealed order locally", file: "ledger/tick.go",
@@ -142,6 +142,12 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			}
 			t.Logf("%s", found)
 		})
+	}
+}
+
+func TestEveryPlantedBugStillHasItsLine(t *testing.T) {
+	for _, b := range slices.Concat(bugs, earmarkBugs) {
+		b.plant(t)
 	}
 }
 
