@@ -146,7 +146,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 }
 
 func TestEveryPlantedBugStillHasItsLine(t *testing.T) {
-	for _, b := range slices.Concat(bugs, earmarkBugs) {
+	for _, b := range slices.Concat(bugs, loanBugs) {
 		b.plant(t)
 	}
 }
