@@ -125,13 +125,14 @@ func (k *Keeper) Keep(ctx context.Context, request *KeepRequest) (*Newest, error
 	last, beyond := new(Piece), new(Piece)
 	err := k.with(ctx, request.SizeVT(), func(s *spool.Spool) error {
 		err := errors.Join(last.UnmarshalVT(s.Last()), beyond.UnmarshalVT(s.Beyond()))
+		last.Refilling = last.Refilling || s.Torn() // it may have confirmed later pieces
 		if err != nil || !request.FollowsAny && !bytes.Equal(request.Follows, last.Head.GetSignature()) {
 			return err
 		}
 		refilling := request.Partial && (last.Head == nil || last.Refilling || beyond.Head != nil)
 		if request.Piece != nil {
 			last = request.Piece
-		} else if refilling || !last.Refilling {
+		} else if refilling || !last.Refilling || last.Head == nil {
 			return nil
 		}
 		last.Refilling = refilling // without a piece, the last is stored again only to clear this

@@ -17,6 +17,10 @@ A station of ledger 42 whose refill is cut short still counts in a reading, unti
 A ledger from `node found` counts empty stations, or no nation could be founded with one down. So if one station never ran, one lost its disk with the replicas, and the third and all partners are down, it grants a window again.
 Every disk within reach is then just as at a true founding. Only the operator could say which it is. No fix has been tried. `TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum` is expected to fail.
 
-## 807 is open
-A station takes damage at the very end of its copy for a torn write, and still counts in a reading. With old replicas' disks, and the other holder down, a window was granted again.
-Such a station should count as being refilled. No fix has been tried. `TestAStationWhoseCopyHasADamagedEndVouchesForNoStart` is expected to fail.
+## 807: a damaged end
+A station took damage at the very end of its copy for a torn write, and still counted in a reading. With old replicas' disks, and the other holder down, a window was granted again.
+
+The two can't be told apart, so such a station now counts as being refilled. One byte of the damage stays until the next piece covers it, so a restart forgets nothing. A marker file would have needed room on a disk that may be full.
+The cost: if a loss of power tears a write at most stations and restarts every replica, the start waits for all stations. A file that is cut exactly between two pieces is a disk that went back, which no station can notice.
+
+Tests: `TestAStationWhoseCopyHasADamagedEndVouchesForNoStart` and `TestATornEndIsRememberedUntilTheNextRecord`.

@@ -244,9 +244,6 @@ func TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum(t *testing.T) {
 }
 
 func TestAStationWhoseCopyHasADamagedEndVouchesForNoStart(t *testing.T) {
-	if knownbug.Open(t, 807, `it takes the damaged station's word`) {
-		return
-	}
 	withRig(t, func(r *rig) {
 		c, stop := r.start(store.NewMemory())
 		old := r.saveTwo(c)
@@ -259,11 +256,25 @@ func TestAStationWhoseCopyHasADamagedEndVouchesForNoStart(t *testing.T) {
 		data[len(data)-1]++
 		r.must(os.WriteFile(path, data, 0o600))
 		r.restart(0)
+		current := r.disk
+		for start := range 2 { // the station must remember the damage
+			r.restart(1)
+			c, stop = r.start(old)
+			if r.pass(time.Minute); c.HeardEnough() && !c.Halted() {
+				r.Errorf("start %d takes the damaged station's word", start)
+			}
+			stop()
+		}
+		r.restart(2)
+		_, stop = r.start(current)
+		r.pass(time.Minute)
+		stop()
+		r.stops[2]()
 		r.restart(1)
-		c, stop = r.start(old)
+		c, stop = r.start(current)
 		defer stop()
-		if c.HeardEnough() && !c.Halted() {
-			r.Error("it takes the damaged station's word")
+		if !c.HeardEnough() {
+			r.Error("the station doesn't count though it has been refilled")
 		}
 	})
 }

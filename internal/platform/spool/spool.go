@@ -38,6 +38,7 @@ type Spool struct {
 	open         *os.File   // the last of them, or nil if the next record needs a new one
 	size         int        // of its sound records
 	last, beyond []byte     // see Last and Beyond
+	torn         bool       // see Torn
 }
 
 // Open reads the spool in dir, which need not exist. It holds up to roomBytes, which must be under 64 GiB.
@@ -60,17 +61,17 @@ func Open(dir string, roomBytes int) (*Spool, error) {
 	return s, nil
 }
 
-// load looks for the last record in one file. The newest file loses any torn end, and stays open unless it is damaged.
+// load looks for the last record in one file. The newest file loses most of any torn end, and stays open unless it is damaged before that.
 func (s *Spool) load(number uint64, newest bool) error {
 	file, err := os.OpenFile(s.path(number), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	var beyond []byte
-	size, damaged := 0, false
+	size, damaged, torn := 0, false, false
 	err = walk(file, 0, func(record []byte, end int) bool {
-		switch {
-		case record == nil:
+		switch torn = record == nil; {
+		case torn:
 			damaged = true
 		case damaged:
 			beyond, size = record, end
@@ -79,17 +80,25 @@ func (s *Spool) load(number uint64, newest bool) error {
 		}
 		return true
 	})
-	if s.beyond == nil {
+	if s.torn = s.torn || torn; s.beyond == nil {
 		s.beyond = beyond
 	}
 	if err == nil && newest {
-		err = cut(file, size) // which also syncs a record whose writer was killed before it could
+		err = cut(file, s.withMark(size)) // which also syncs a record whose writer was killed before it could
 	}
 	if err != nil || !newest || beyond != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.open, s.size = file, size
 	return nil
+}
+
+// withMark is the length to which the newest file is cut. One byte of a torn end stays, for the next Open to find, until a record covers it.
+func (s *Spool) withMark(soundBytes int) int {
+	if s.torn {
+		return soundBytes + 1
+	}
+	return soundBytes
 }
 
 func cut(file *os.File, size int) error {
@@ -109,6 +118,14 @@ func (s *Spool) Last() []byte {
 // Beyond returns the newest record that Open found after damage, or nil. The caller must not change it.
 func (s *Spool) Beyond() []byte { return s.beyond }
 
+// Torn reports whether the spool ended in damage, and has taken no record since, in this process or an earlier one.
+// That may have been a write that never returned, or any number of records that were flushed.
+func (s *Spool) Torn() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.torn
+}
+
 // Append adds a record, and keeps the slice. After an error the spool is as it was.
 func (s *Spool) Append(record []byte) error {
 	if len(record) == 0 || len(record) > min(MaxRecordBytes, s.fileBytes-headerBytes) {
@@ -116,7 +133,7 @@ func (s *Spool) Append(record []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open == nil || s.size+headerBytes+len(record) > s.fileBytes {
+	if s.open == nil || !s.torn && s.size+headerBytes+len(record) > s.fileBytes { // a mark that was left behind would read as damage
 		if err := s.rotate(); err != nil {
 			return err
 		}
@@ -127,9 +144,9 @@ func (s *Spool) Append(record []byte) error {
 		err = syncFile(s.open)
 	}
 	if err != nil { // the kernel may now show bytes that it will never write, and that the next Open would believe
-		return errors.Join(err, s.open.Truncate(int64(s.size)))
+		return errors.Join(err, s.open.Truncate(int64(s.withMark(s.size))))
 	}
-	s.last, s.size = record, s.size+len(framed)
+	s.last, s.size, s.torn = record, s.size+len(framed), false
 	return nil
 }
 
@@ -159,7 +176,7 @@ func (s *Spool) rotate() error {
 
 func (s *Spool) closeFile() (err error) {
 	if s.open != nil {
-		err, s.open = errors.Join(cut(s.open, s.size), s.open.Close()), nil
+		err, s.open = errors.Join(cut(s.open, s.withMark(s.size)), s.open.Close()), nil
 	}
 	return err
 }

@@ -113,6 +113,27 @@ func TestATornEndIsNoDamage(t *testing.T) {
 	expect(t, s, numbered(0, 7))
 }
 
+func TestATornEndIsRememberedUntilTheNextRecord(t *testing.T) {
+	for records := 1; records <= 6; records++ {
+		s := filled(t, records)
+		s.Close()
+		damage(t, s, s.numbers[len(s.numbers)-1], s.size-1)
+		open(t, s.dir).Close()
+		s = open(t, s.dir)
+		syncFile = func(*os.File) error { return syscall.EIO }
+		_ = s.Append([]byte("unsynced"))
+		syncFile = (*os.File).Sync
+		if s = open(t, s.dir); !s.Torn() { // as after a kill
+			t.Errorf("damage to the last of %d records is forgotten", records)
+		}
+		add(t, s, numbered(records-1, records))
+		if s.Torn() || open(t, s.dir).Torn() {
+			t.Errorf("it is torn though record %d has been added again", records)
+		}
+		expect(t, s, numbered(0, records))
+	}
+}
+
 func TestARecordThatWasNotSyncedIsNeitherConfirmedNorKept(t *testing.T) {
 	s := filled(t, 2)
 	syncFile = func(*os.File) error { return syscall.EIO }
