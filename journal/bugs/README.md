@@ -29,7 +29,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
 | [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
-| [805](bug-800-holes-in-the-quorum.md) | A nation that is founded again takes two empty stations for a quorum |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 
 ## Open, with no test
@@ -177,6 +176,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [802](bug-800-holes-in-the-quorum.md) | A halted nation confirmed revocations and policies that no station had |
 | [803](bug-800-holes-in-the-quorum.md) | A confirmed change of the roster was lost with the disks |
 | [804](bug-800-holes-in-the-quorum.md) | An emptied station of ledger 42 vouched for the old ledger that filled it |
+| [805](bug-800-holes-in-the-quorum.md) | A nation that was founded again took two empty stations for a quorum |
 | [806](bug-800-holes-in-the-quorum.md) | A halted nation that lacked a quorum showed old settings |
 | [807](bug-800-holes-in-the-quorum.md) | A station whose copy had a damaged end counted as whole |
 | [786](bug-786-a-watch-missed-a-halt.md) | A watch stayed open across a halt |

@@ -13,9 +13,13 @@ A model that tried to break the fix of [bug 502](bug-502-the-last-second.md) fou
 
 A station of ledger 42 whose refill is cut short still counts in a reading, until it is upgraded and refilled.
 
-## 805 is open
-A ledger from `node found` counts empty stations, or no nation could be founded with one down. So if one station never ran, one lost its disk with the replicas, and the third and all partners are down, it grants a window again.
-Every disk within reach is then just as at a true founding. Only the operator could say which it is. No fix has been tried. `TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum` is expected to fail.
+## 805: a second founding
+A ledger from `node found` counted empty stations, so that a nation could be founded with one down. So if one station never ran, one lost its disk with the replicas, and the third and all partners were down, it granted a window again.
+
+Every disk within reach is then just as at a true founding, so the exception is gone. A flag for the operator would have left the hole to whoever forgot it.
+The cost: a founding waits until each station has answered once, or is removed. So may a start just after an upgrade from ledger 40, which kept no copy.
+
+Test: `TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum`.
 
 ## 807: a damaged end
 A station took damage at the very end of its copy for a torn write, and still counted in a reading. With old replicas' disks, and the other holder down, a window was granted again.

@@ -82,7 +82,7 @@ func (p *poll) take(a answer, counts bool) {
 }
 
 // hasQuorum wants a majority, since half of an even number could miss what was confirmed just before a station was removed.
-// One that has lost its disk doesn't count. But once all are heard, there is no more to learn.
+// One that is empty doesn't count, even for a new ledger: both may have lost their disks. But once all are heard, there is no more to learn.
 func (p *poll) hasQuorum() bool {
 	return p.isWhole() || p.heard == p.counted || p.partners && 2*p.heard >= p.counted
 }
@@ -117,11 +117,6 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 	}
 	running, patience, quorum := runningTime(ctx, &asking), answerWithin, false
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
-	select {
-	case <-c.checked: // the leader may have sent pieces by now
-	default:
-		c.founding.Store(c.neverCopied())
-	}
 	for ctx.Err() == nil && c.keepers() == keepers {
 		if !quorum && p.hasQuorum() {
 			if quorum = true; p.returning {
@@ -140,7 +135,6 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 		select {
 		case a := <-answers:
 			c.compare(ctx, a)
-			a.whole = a.whole || c.founding.Load()
 			p.take(a, slices.Contains(keepers.counted, a.from))
 		case <-time.After(health.TickEvery):
 		case <-ctx.Done():

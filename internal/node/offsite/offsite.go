@@ -70,9 +70,7 @@ type Copy struct {
 	checked                 chan struct{}
 	endWait                 func() // closes checked
 	heardEnough, heardEvery atomic.Bool
-	// founding says that the ledger had never been copied when this replica started. A station that is empty has then lost nothing.
-	founding atomic.Bool
-	rereads  rereads
+	rereads                 rereads
 
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
@@ -98,11 +97,14 @@ func TestARefilledStationCountsAgain(t *testing.T) {
 	})
 }
 
-func TestANationIsFoundedThoughAStationIsDead(t *testing.T) {
+func TestAFoundingNeedsEachStationOnlyOnce(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.stops[0]()
 		c, stop := r.start(store.NewMemory())
 		defer stop()
+		r.restart(0)
+		r.pass(10 * time.Second)
+		r.stops[0]()
 		if !c.HeardEnough() || !c.Reread(r.Context()) {
 			r.Error("it waits for the dead station")
 		}
@@ -224,22 +226,20 @@ func TestAStationIsNotSparedWhileMostLackWhatWasOnceConfirmed(t *testing.T) {
 	})
 }
 
-// Station 0 has never run. Station 1 loses its disk with the replica, and station 2 is down.
+// Stations 0 and 1 lose their disks with the replica, and station 2 is down.
 func TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum(t *testing.T) {
-	if knownbug.Open(t, 805, `it takes two empty stations for a quorum`) {
-		return
-	}
 	withRig(t, func(r *rig) {
-		r.stops[0]()
 		r.loseDisks(1)
-		r.restart(0)
+		r.wipe(0)
 		r.wipe(1)
 		r.stops[2]()
 		c, stop := r.start(store.NewMemory())
 		defer stop()
-		if c.HeardEnough() {
+		if r.pass(time.Minute); c.HeardEnough() {
 			r.Error("it takes two empty stations for a quorum")
 		}
+		r.restart(2)
+		r.expectReadBack(1)
 	})
 }
 

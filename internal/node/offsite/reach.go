@@ -15,7 +15,6 @@ func (c *Copy) ReachesHalf(ctx context.Context) bool {
 	counted := c.keepers().counted
 	p := newPoll(counted)
 	return p.hasQuorum() || c.askUntil(ctx, counted, func(a answer) bool {
-		a.whole = a.whole || c.neverCopied()
 		p.take(a, true)
 		return p.hasQuorum()
 	})

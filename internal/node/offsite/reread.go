@@ -121,7 +121,7 @@ func (c *Copy) rereadAt(ctx context.Context, k *keeper, client wire.KeeperClient
 		if c.compare(ctx, answer{heads: []*msg.Signed{newest.Head, newest.BeyondDamage}}); ctx.Err() != nil {
 			return
 		}
-		whole := newest.Whole() || c.neverCopied()
+		whole := newest.Whole() || c.neverCopied() // such a ledger heard every station at its start, and has yet to fill them
 		all.locked(func() {
 			for _, q := range asked {
 				if q.whole[k.Identity] = whole; all.waiting[q] && c.tally(q.whole).hasQuorum() {
