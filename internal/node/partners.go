@@ -33,4 +33,12 @@ func (n *Node) term() uint64 { return n.replica.Status().Term }
 func (n *Node) halted() bool { return n.machine.standing() == feed.Halted }
 
 // abstains reports whether the nation neither lends nor countersigns, so that its partners need not wait for it. It takes no lock.
-func (n *Node) abstains() bool { return n.halted() || n.CheckQuorum() != nil }
+func (n *Node) abstains() bool {
+	unchecked := false
+	select {
+	case <-n.copy.Checked():
+		unchecked = n.CheckCorroborated() != nil
+	default:
+	}
+	return unchecked || n.halted() || n.CheckQuorum() != nil
+}

@@ -189,3 +189,13 @@ func TestSlowStationsLengthenAGrantsNotice(t *testing.T) {
 		}
 	})
 }
+
+func TestANationWhoseStartHasReadNoQuorumAbstains(t *testing.T) {
+	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
+		a.loseStation(a.nodes[1][0])
+		n := a.stop(1, 0)()
+		if <-n.copy.Checked(); n.CheckQuorum() != nil || !n.abstains() {
+			a.Errorf("before any station counts as missing (%v), it abstains: %v", n.CheckQuorum(), n.abstains())
+		}
+	})
+}

@@ -16,6 +16,8 @@ var (
 	stationRoutes = []string{"add-station", "change-station", "remove-station"}
 	// urgentRoutes take effect even while they can't be confirmed.
 	urgentRoutes = []string{"revoke-token", "set-time", "change-replica"}
+	// settingRoutes are writes that a halted ledger would take, though it sends no copy.
+	settingRoutes = []string{"revoke-token", "set-policy", "change-replica"}
 )
 
 // confirmed runs a handler, and returns once a quorum of the nation's stations has all that its answer may rest on.
@@ -23,17 +25,14 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 	switch {
 	case slices.Contains(unheldRoutes, to.id):
 		return handle()
+	case slices.Contains(settingRoutes, to.id) && s.node.Status().Halted != "":
+		return unconfirmed(to, handle)
 	case slices.Contains(stationRoutes, to.id), to.id == "change-replica" && len(s.charter.Nations[s.nation].Replicas) == 1: // which its stations then shut out
 		var err error
 		soon, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		_ = s.node.Confirm(soon, func() error { err = handle(); return err })
 		return err
-	case (to.id == "revoke-token" || to.id == "set-policy") && s.node.Status().Halted != "":
-		if err := handle(); err != nil {
-			return err
-		}
-		return halted.say("that is in force on these disks, but a halted nation sends no copy and so can't confirm it: do it again once the halt is over")
 	case strings.HasPrefix(to.pattern, http.MethodGet): // a halt opens the gate
 		if err := s.awaitCopy(ctx); err != nil {
 			return err
@@ -44,4 +43,17 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 		}
 	}
 	return s.node.Confirm(ctx, handle)
+}
+
+// unconfirmed answers for a halted nation, whose disks may be old, and may yet be replaced by newer ones.
+func unconfirmed(to route, handle func() error) error {
+	const again = "do it again once the halt is over"
+	switch err := handle(); {
+	case err == nil:
+		return halted.say("that is in force on these disks, but a halted nation sends no copy and so can't confirm it: %s", again)
+	case to.id == "revoke-token":
+		return halted.say("%v, but a halted nation's disks may be old: %s", err, again)
+	default:
+		return err
+	}
 }

@@ -175,5 +175,7 @@ func TestAHaltedNationConfirmsNoSettingThatItsStationsLack(t *testing.T) {
 		if !strings.Contains(k.expect(http.StatusOK, "GET", "/v1/tokens", ""), `"revoked"`) {
 			k.Error("the token still works")
 		}
+		k.expect(http.StatusServiceUnavailable, "DELETE", "/v1/tokens/of-the-newer-disks", "")
+		k.expect(http.StatusServiceUnavailable, "PUT", "/v1/roster/replicas/0", `{"api":"127.0.0.1:7"}`)
 	})
 }

@@ -28,6 +28,8 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
+| [820](bug-800-holes-in-the-quorum.md) | A halted nation denied a live token, and confirmed one that was then lost |
+| [823](bug-800-holes-in-the-quorum.md) | Disks from four keys ago ignore every station's head |
 | [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 
@@ -204,6 +206,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [785](bug-785-one-replica-silences-alerts.md) | One replica that was out of touch silenced alerts |
 | [787](bug-787-a-second-press-closes-twice.md) | A second press of the console's Announce was a second write |
 | [792](bug-792-a-silent-station-cost-the-best-angle.md) | A silent station cost an order its best angle, and the grant didn't say so |
+| [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |
+| [822](bug-800-holes-in-the-quorum.md) | A halted nation confirmed a replica's new key that no station had |
 
 ## Not a bug
 

@@ -14,7 +14,7 @@ That is two thirds of all 32 cores for the length of that run, though nothing sh
 | `TestAQueuedOrderForAPlaceIsGrantedWhenQuotaComes`, `TestABatchThatIsSentAgainIsAnsweredInTheEnd`, `bench reunion` | Their output is lost. Each computes against a deadline |
 
 ## Our own part
-- **CI asked for every core in every stage.** Eight drills and 16 trials ran at once, and 32 short trials beside the packages that only compute, at a lower priority than those. Now a drill has five cores and a trial three, with nothing that only computes beside them. No test's own load, limit or seed changed.
+- **CI asked for every core in every stage.** Eight drills and 16 trials ran at once, and 32 short trials beside the packages that only compute, at a lower priority than those. Now a drill has five cores and a trial two, with nothing that only computes beside them. No test's own load, limit or seed changed.
 - **Each hunt for a planted bug played about a hundred seeds** before it looked at the first, since it played four ahead for each of 32 cores. It now has two cores.
 - **The auditor said "no fault explains that" of a machine that had been paused.** A drill now records stalls, from the kernel's count of stolen time, which the Accord's own work doesn't raise.
   Only the checks of deadlines are told of them, and the report then says `stalled` where it would say `held`. `TestAStallOfTheHostExplainsOnlyLateness` tries every planted violation beside a stall.

@@ -28,3 +28,16 @@ The two can't be told apart, so such a station now counts as being refilled. One
 The cost: if a loss of power tears a write at most stations and restarts every replica, the start waits for all stations. A file that is cut exactly between two pieces is a disk that went back, which no station can notice.
 
 Tests: `TestAStationWhoseCopyHasADamagedEndVouchesForNoStart` and `TestATornEndIsRememberedUntilTheNextRecord`.
+
+## 820 to 823: what those fixes left
+Another model found these in the fixes of 790, 800 and 802, each in 3 runs of 3.
+
+| bug | how it showed, and why | fix | test |
+|---|---|---|---|
+| 820 | A halted nation answered 404 to revoking a token that only its newer disks had, and confirmed a new token that those lacked. | The first gets 503 `halted`. **The second is open** (`TestATokenThatIsMadeInAHaltOutlastsIt`). We refused it too, and took that back: after a restore, desks need new tokens to read their orders, and `boreal up` makes some. | `TestAHaltedNationConfirmsNoSettingThatItsStationsLack` |
+| 822 | It confirmed a replica's new key, likewise. | That takes effect, and gets 503 `halted`. | the same |
+| 821 | With one station dead and one emptied, a start had no quorum, though only one was missing. Partners waited for its signatures. | It abstains until it has heard enough. | `TestANationWhoseStartHasReadNoQuorumAbstains` |
+
+**823 is open.** A head bears only the nation's newest four keys, and one without a ledger's own key proves nothing to it. So disks from four keys ago, with every partner out of reach, take no station's word, and grant a window again.
+Counting such a station in no quorum is not enough, since a start that has heard all stations goes on. Halting on such a head would let a thief of an old key halt the nation. No fix has been tried.
+`TestDisksFromManyKeysAgoAreNotTakenForCurrent` is expected to fail.

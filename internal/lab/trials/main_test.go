@@ -7,10 +7,10 @@ import (
 	"testing"
 )
 
-// TestMain runs a trial for every three cores, unless -parallel says otherwise. Each has up to 13 processes that
+// TestMain runs a trial for every two cores, unless -parallel says otherwise. Each has up to 13 processes that
 // go by the wall clock, and all their links pass through this one.
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", fmt.Sprint(max(2, runtime.GOMAXPROCS(0)/3))); err != nil {
+	if err := flag.Set("test.parallel", fmt.Sprint(max(2, runtime.GOMAXPROCS(0)/2))); err != nil {
 		panic(err)
 	}
 	m.Run()

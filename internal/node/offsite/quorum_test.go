@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/charter"
 )
 
 func (r *rig) restart(station int) {
@@ -275,6 +277,25 @@ func TestAStationWhoseCopyHasADamagedEndVouchesForNoStart(t *testing.T) {
 		defer stop()
 		if !c.HeardEnough() {
 			r.Error("the station doesn't count though it has been refilled")
+		}
+	})
+}
+
+func TestDisksFromManyKeysAgoAreNotTakenForCurrent(t *testing.T) {
+	if knownbug.Open(t, 823, `goes on without its order`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		_, early := charter.NewKey()
+		_, late := charter.NewKey()
+		r.hold(late)
+		r.loseDisks(1)
+		r.hold(late, early)
+		r.voice.Store(&[]ed25519.PublicKey{early.Public().(ed25519.PublicKey)})
+		c, stop := r.start(store.NewMemory())
+		defer stop()
+		if r.pass(time.Minute); c.HeardEnough() && !c.Halted() {
+			r.Error("no head bears the old ledger's key, so it goes on without its order")
 		}
 	})
 }
