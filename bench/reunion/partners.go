@@ -88,9 +88,18 @@ func (a *accord) startPartner(ctx context.Context, p *partner, notices []*msg.No
 	return nil
 }
 
-// A station only answers heartbeats.
+// A station only answers heartbeats, and keeps its nation's copy.
 type station struct {
 	wire.UnimplementedStationServer
+	keeper *wire.Keeper
+}
+
+func (s station) Keep(ctx context.Context, request *wire.KeepRequest) (*wire.Newest, error) {
+	return s.keeper.Keep(ctx, request)
+}
+
+func (s station) Kept(ctx context.Context, request *wire.KeptRequest) (*wire.KeptPieces, error) {
+	return s.keeper.Kept(ctx, request)
 }
 
 func (station) Attach(stream wire.Station_AttachServer) error {
@@ -111,7 +120,8 @@ func (a *accord) startStations(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := serve(ctx, endpoint, func(s grpc.ServiceRegistrar) { wire.RegisterStationServer(s, station{}) }); err != nil {
+		keeper := wire.NewKeeper(endpoint, a.path(fmt.Sprint("station-", i)))
+		if err := serve(ctx, endpoint, func(s grpc.ServiceRegistrar) { wire.RegisterStationServer(s, station{keeper: keeper}) }); err != nil {
 			return err
 		}
 	}

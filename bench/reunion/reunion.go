@@ -1,7 +1,7 @@
 // Package reunion measures a nation's return to a large Accord, on one machine. Its
 // three replicas are real processes. Its 31 partners are real feeds, with logs that were
 // made beforehand, and they fetch its own claims meanwhile. Its 500 stations answer
-// heartbeats and no more, so orders are granted but never run.
+// heartbeats and keep its copy, so orders are granted but never run.
 package reunion
 
 import (
