@@ -21,6 +21,7 @@ It ran the auditor's tests and the simulator, and no trial, drill, script or out
 | `TestAStationThatCameBackWhileTheNationWasAwayCausesNoRefusal/paused` | **It lost its dead own station,** for the same reason. The partner's station, the pause and the assertions are the same |
 | `TestANationThatIsDownRelistsAReplicaWhoseKeyIsLost` | **The station is up for the writes and the last read.** The relisting and the catching up still happen without it |
 | `TestARestoreFromAFolderHasTheOrdersInItsLog` | **An order that is only set aside counts as kept.** Applying it at once was bug 680. Only a ledger's test, `TestALifeThatCannotReadTheWholeCopyTakesTheLastOrdersOfItsFolder`, shows that it comes back |
+| `TestANationIsFoundedThoughAStationIsDead` | It demanded bug 805. In `TestAFoundingNeedsEachStationOnlyOnce` **the dead station has answered once,** and the assertions are the same. A model that didn't write it compared the two |
 | The bounds on a loan's time | **One and a half round trips for one:** bug 584's cost. Beside the renamed tests below, that holds in `TestAnAskDoesNotWaitForItsOrdersCommit` and three more of the controller's |
 | Earmarks and awaiting orders that ledger 42 leaves | Tests write them to the store, and **no simulated run has any,** so no random fault meets them. Five planted bugs became one. One was in deleted code. Direct tests were seen to fail with three others, and with a coarser form of the last |
 | `TestAnOwnStationThatIsBrieflySilentCountsOnlyForContactsHoursOff` | It demanded bug 537. In `TestAnOrderThatIsQueuedWhileAnOwnStationRestartsRuns` the far order is **queued, not granted.** It must still run |

@@ -6,12 +6,25 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/lab/rostertest"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/world/msg"
 )
 
 func TestAStationThatIsMovedFliesOnlyIfAnOwnerStillCallsIt(t *testing.T) {
+	moveStation(t, func(*rig) {})
+}
+
+// An owner of ledger 42 keeps its line when it hears of a move.
+func TestAStationThatIsMovedFliesForNoLineFromBefore(t *testing.T) {
+	if knownbug.Racy(t, 814, `former address flew`) {
+		return
+	}
+	moveStation(t, func(r *rig) { r.attach(1, nil) })
+}
+
+func moveStation(t *testing.T, beforeMove func(*rig)) {
 	r := newRig(t)
 	stop := r.startStation(r.clock)
 	r.startSatellite(true)
@@ -22,6 +35,7 @@ func TestAStationThatIsMovedFliesOnlyIfAnOwnerStillCallsIt(t *testing.T) {
 
 	s := must(station.Open(station.Config{Charter: r.charter, Key: r.keys.Stations[0], Clock: r.clock, DataDir: filepath.Join(r.dir, "station")}))
 	r.run(s.Run, must(s.Listen("")))
+	beforeMove(r)
 	host, port, _ := net.SplitHostPort(r.charter.Stations[0].Address)
 	alias := net.JoinHostPort("::ffff:"+host, port) // another address, which leads to the same process
 	move := &msg.RosterChange{Does: &msg.RosterChange_Station{Station: &msg.Listing{Address: alias}}}

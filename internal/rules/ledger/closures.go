@@ -93,7 +93,7 @@ type Closure struct {
 // Closures returns those of one kind that count and are not over, by satellite or station and then by start.
 func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
 	for _, k := range l.closures.inUse() {
-		if k == l.speaker(kind, k.subject) || kind == msg.Closures_BLACKOUTS && k.kind == kind && slices.Contains(l.closers(k.subject), k.nation) {
+		if k.kind == kind && l.counts(k) {
 			for _, c := range l.closures.after(k, l.Now()) {
 				found = append(found, Closure{c, k.subject, k.nation})
 			}
@@ -106,6 +106,12 @@ func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
 func (l *Ledger) Pilot(satellite int) int { return pilot.Of(l.charter, l.mandates, satellite) }
 
 func (l *Ledger) closers(satellite int) []int { return pilot.Closers(l.charter, l.mandates, satellite) }
+
+// counts reports whether a list is in force.
+func (l *Ledger) counts(k closureKey) bool {
+	return k == l.speaker(k.kind, k.subject) ||
+		k.kind == msg.Closures_BLACKOUTS && l.closures.lists[k].GetLasting() && slices.Contains(l.closers(k.subject), k.nation)
+}
 
 // Closed returns the seconds of all the blackouts that a satellite may heed. The caller must not change them.
 func (l *Ledger) Closed(satellite int) escrow.Runs { return l.lanes[satellite].closed }
@@ -202,7 +208,9 @@ func (l *Ledger) changeClosures(k closureKey, to []*msg.Closure) {
 	if had := l.closures.lists[k]; had != nil && had.Life < l.life.Mandate {
 		l.store.Set(formerKey(had), msg.Encode(had))
 	}
-	l.announceClosures(l.changedList(k, to))
+	list := l.changedList(k, to)
+	list.Lasting = k.kind == msg.Closures_BLACKOUTS && l.counts(k)
+	l.announceClosures(list)
 }
 
 // announceClosures puts one of the nation's own lists in force, tells the partners, and adds it to the copy.
@@ -245,7 +253,7 @@ func (l *Ledger) takeClosures(nation int, list *msg.Closures) error {
 
 // bareClosures returns as much of a list as partners use.
 func bareClosures(list *msg.Closures) *msg.Closures {
-	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version}
+	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Lasting: list.Lasting}
 	for _, c := range list.Closures {
 		bare.Closures = append(bare.Closures, &msg.Closure{Start: c.Start, End: c.End, Reason: c.Reason, SparesBefore: c.SparesBefore})
 	}
@@ -291,7 +299,7 @@ func (l *Ledger) ownBlackouts(satellite int) *msg.Closures {
 	if own == nil {
 		return nil
 	}
-	brief := &msg.Closures{Version: own.Version}
+	brief := &msg.Closures{Version: own.Version, Lasting: own.Lasting}
 	for _, c := range own.Closures {
 		brief.Closures = append(brief.Closures, &msg.Closure{Start: c.Start, End: c.End})
 	}

@@ -34,3 +34,11 @@ func PutOrder(s store.Store, o *Order) { s.Set(key(livePrefix, o.Serial), msg.En
 
 // PutWire writes straight to a store which wire version a nation has said that it reads.
 var PutWire = saveWire
+
+// StripClosures leaves of each stored list what ledger 42 kept of a partner's.
+func StripClosures(s *store.Memory) {
+	for k, value := range scan(s.Clone(), closuresPrefix) {
+		list := decode(value, new(msg.Closures))
+		s.Set(k, msg.Encode(&msg.Closures{Kind: list.Kind, Subject: list.Subject, Closures: list.Closures}))
+	}
+}

@@ -73,11 +73,15 @@ func (ln *lane) mayLack(nation int, list *msg.Closures) bool {
 func (l *Ledger) blackoutsOf(ln *lane) (announced, known, heeded []*msg.Closure) {
 	for _, nation := range l.closers(ln.satellite) {
 		list := l.closures.lists[blackoutsKey(ln.satellite, nation)]
-		if announced = append(announced, list.GetClosures()...); nation == l.self {
+		if l.counts(blackoutsKey(ln.satellite, nation)) {
+			announced = append(announced, list.GetClosures()...)
+		}
+		if nation == l.self {
 			continue
 		}
 		mandate, _ := l.mandates.Current(nation, ln.satellite)
-		if newest := listOf(nation, ln.NewestAboard); newest.GetMandate() == mandate && newest.GetVersion() > list.GetVersion() {
+		dated := list == nil || list.Version > 0 // ledger 42 neither published nor kept the version
+		if newest := listOf(nation, ln.NewestAboard); dated && newest.GetMandate() == mandate && newest.GetVersion() > list.GetVersion() {
 			known = append(known, newest.Closures...)
 		}
 		if heeded = append(heeded, listOf(nation, ln.BlackoutsAboard).GetClosures()...); list != nil && ln.mayLack(nation, list) {

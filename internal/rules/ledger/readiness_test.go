@@ -5,6 +5,7 @@ import (
 	"maps"
 	"testing"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
@@ -68,5 +69,33 @@ func TestARestartedSatelliteCannotTellACutFromALostRevocation(t *testing.T) {
 	disk, segment := run(false)
 	if otherDisk, otherSegment := run(true); !maps.EqualFunc(disk, otherDisk, bytes.Equal) || !bytes.Equal(segment, otherSegment) {
 		t.Error("the satellite could tell the two runs apart")
+	}
+}
+
+func TestACutOffNationTakesTheSatellitesWordForALift(t *testing.T) {
+	if knownbug.Open(t, 812, `reported the lift, and the order is REFUSED BLACKOUT`) {
+		return
+	}
+	w := closedAboard(t)
+	w.must(w.hear(2, 0, false))
+	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.passes(0, 2)
+	if o := w.tryHour(2, 5, false); o.Start == 0 {
+		t.Errorf("the satellite has reported the lift, and the order is %v %v", o.State, o.Reason)
+	}
+}
+
+func TestASecondRestartEndsNoKnownSafeMode(t *testing.T) {
+	if knownbug.Open(t, 813, `still waits, and an order was granted`) {
+		return
+	}
+	w := restartedAlone(t)
+	w.wait(w.start + hourS)
+	w.pass(0)
+	queued := w.tryHour(0, 9, true)
+	w.reboot(w.disk)
+	w.pass(0)
+	if queued.Start == 0 && w.archive(0).Order(queued.Serial).Start != 0 {
+		t.Error("the satellite still waits, and an order was granted")
 	}
 }

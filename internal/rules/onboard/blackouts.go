@@ -17,6 +17,7 @@ type blackouts struct {
 	Mandate uint32
 	Version uint64
 	Closed  escrow.Runs
+	Lasting bool `json:",omitempty"` // see msg.Closures
 }
 
 // takeBlackouts takes those of a segment under a live mandate, unless it is a replay. A later mandate's replace all
@@ -27,7 +28,7 @@ func (c *Computer) takeBlackouts(s *msg.Segment) {
 	if !newer || s.Blackouts == nil && had.Mandate == 0 || pilot.Check(s.Blackouts.GetClosures()...) != nil {
 		return
 	}
-	fresh := blackouts{int(s.Nation), s.Mandate, s.Blackouts.GetVersion(), pilot.Seconds(s.Blackouts.GetClosures())}
+	fresh := blackouts{int(s.Nation), s.Mandate, s.Blackouts.GetVersion(), pilot.Seconds(s.Blackouts.GetClosures()), s.Blackouts.GetLasting()}
 	if !slices.Equal(fresh.Closed, had.Closed) {
 		entry := Entry{Event: BlackoutsSet, Nation: fresh.Nation, Mandate: fresh.Mandate}
 		for _, run := range fresh.Closed {
@@ -40,7 +41,9 @@ func (c *Computer) takeBlackouts(s *msg.Segment) {
 }
 
 func (c *Computer) closers() []int {
-	return pilot.Closers(c.config.Charter, c.mandates, c.config.Satellite)
+	nations := pilot.Closers(c.config.Charter, c.mandates, c.config.Satellite)
+	present := nations[0]
+	return slices.DeleteFunc(nations, func(nation int) bool { return nation != present && !c.owners[nation].blackouts.Lasting })
 }
 
 func (c *Computer) reportedBlackouts() (lists []*msg.BlackoutsAboard) {

@@ -79,6 +79,7 @@ type Closures struct {
 	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`               // the mandate of the nation's life, when they last changed
 	Earlier       []uint64               `protobuf:"fixed64,1240,rep,packed,name=earlier,proto3" json:"earlier,omitempty"` // the last versions of that life's that they came from, rising. It is not published
 	Lifted        []*Closure             `protobuf:"bytes,1360,rep,name=lifted,proto3" json:"lifted,omitempty"`            // only in a partner's ledger: what earlier versions closed, until the satellite has this one
+	Lasting       bool                   `protobuf:"varint,1400,opt,name=lasting,proto3" json:"lasting,omitempty"`         // a stand-in's still count once the pilot is reinstated. Those of ledger 42 don't
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +161,13 @@ func (x *Closures) GetLifted() []*Closure {
 		return x.Lifted
 	}
 	return nil
+}
+
+func (x *Closures) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
 }
 
 // BlackoutsAboard are those of one nation's that a satellite heeds, without their reasons.
@@ -518,7 +526,7 @@ var File_internal_world_msg_flight_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_flight_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\x94\x02\n" +
+	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\xaf\x02\n" +
 	"\bClosures\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.boreal.Closures.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x05R\asubject\x12\x18\n" +
@@ -527,7 +535,9 @@ const file_internal_world_msg_flight_proto_rawDesc = "" +
 	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x19\n" +
 	"\aearlier\x18\xd8\t \x03(\x06R\aearlier\x12(\n" +
 	"\x06lifted\x18\xd0\n" +
-	" \x03(\v2\x0f.boreal.ClosureR\x06lifted\"\"\n" +
+	" \x03(\v2\x0f.boreal.ClosureR\x06lifted\x12\x19\n" +
+	"\alasting\x18\xf8\n" +
+	" \x01(\bR\alasting\"\"\n" +
 	"\x04Kind\x12\r\n" +
 	"\tBLACKOUTS\x10\x00\x12\v\n" +
 	"\aOUTAGES\x10\x01\"\x8a\x01\n" +

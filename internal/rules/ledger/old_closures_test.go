@@ -1,0 +1,44 @@
+package ledger_test
+
+import (
+	"bytes"
+	"testing"
+
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func (w *world) keepClosuresAsLedger42(n int) {
+	ledger.StripClosures(w.nations[n].store)
+	w.restore(n, w.nations[n].store)
+}
+
+func TestNoReportSpoilsAnOrderForABlackoutThatLedger42HeardLifted(t *testing.T) {
+	w := closedAboard(t)
+	w.liftBlackouts()
+	w.keepClosuresAsLedger42(2)
+	o := w.order(2, &ledger.Request{NotBefore: w.start + 20*hourS, NotAfter: w.start + 21*hourS, DurationS: 1, Acknowledge: ledger.Request_IN_TURN})
+	w.pass(2)
+	w.wait(w.now + 60)
+	if o = w.archive(2).Order(o.Serial); o.Start == 0 || o.State.Ended() || o.Spoiled != 0 {
+		t.Errorf("it is %v", o)
+	}
+}
+
+func TestAStandInsBlackoutOfLedger42EndsWithTheReinstatement(t *testing.T) {
+	w := acquainted(t)
+	w.carry(w.motion(msg.Motion_REVOKE, 0))
+	w.must(w.close(1, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	w.pass(1)
+	w.carry(w.motion(msg.Motion_GRANT, 0))
+	w.spreadNews()
+	w.keepClosuresAsLedger42(2)
+	w.fetchKey()
+	w.pass(0)
+	for name, saved := range w.disk {
+		w.disk[name] = bytes.ReplaceAll(saved, []byte(`,"Lasting":true`), nil)
+	}
+	w.reboot(w.disk)
+	w.passes(0, 1, 2, 0, 1, 2)
+	w.expectExecution(2, w.tryHour(2, 2, false))
+}
