@@ -22,3 +22,7 @@ That is two thirds of all 32 cores for the length of that run, though nothing sh
 
 ## Not taken
 Running a failed test again, or skipping it on a busy host, would also hide a rare bug. At first a drill that was stalled throughout passed too, and [its reviewer](../replaced-tests-quorum.md) judged that too weak. Stalls that cover half of a run now excuse nothing. So a host that is as starved as that one will fail CI again.
+
+## The next run
+`c765ce44` failed only because a planted bug named a line that had been reworded, for the second time. `TestEveryPlantedBugStillHasItsLine` now shows that in the short tests.
+That run was stopped before its last drill. `bench reunion`'s stations kept no copy, which every answer now needs; they do now.

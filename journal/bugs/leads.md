@@ -11,10 +11,18 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 - On busy cores, a `partner_unreachable` took 6.4 s where 2 are promised ([bug 518](bug-518-slow-commits-are-blamed.md)).
 
 ## Only read
-- A moved station's old process may never hear of its move, and could vouch for an old disk.
 - Many refused writes with ids might push older pieces out of the keepers, since the fix of bug 690.
 - A restore doesn't scrub a folder that bears the mark of a crash.
 
+## Since the stations' quorum
+- `literal_check.py` reports `went_backwards` in three scenarios: a halted nation ends an order `no_record`, and a receipt then makes it `executed`. `TestAHaltedNationEndsNoOrderThatMayRun` requires the first step.
+- With one station away for 8.5 days, one refilled and the third down, a recovery lacked an order of that age. Seen once.
+- After a cut of over a week, partners' orders that were open as it began get 404. Seen once.
+- `TestAFloodOfGrantsLosesNoneOfThem` missed 47 of 118,441 windows once, on overloaded cores. A grant's notice then left out the wait for the stations.
+- A few loans in slots with gifts had not gone back after 43 s. A halted nation's audit trail omits lost entries without saying so.
+- A watch keeps `overdue` after the time is set back. `close --from 0001-01-01 --until 0001-01-01` closes with no end. A key file with a byte-order mark gets only "not a private key".
+- Read: a snapshot of running machines that is put back can show an order's earlier state for 3 s. Bug 680 remains for folders of ledger 42, and for nations with no station.
+- Read: a cut-off nation that hears of an open-ended blackout from a satellite spoils even orders that were granted after its lift. A returning pilot's forced elements may replace a stand-in's fresher ones.
+
 ## Not tried
-Alerts in a real Prometheus, the systemd units, a loss of power in an upgrade, moves among replicas of mixed releases, and watches across a halt or `set-time`.
-The fixes of bugs 375, 380, 382, 400, 541 and 542, and most of those for floors and reserves, have had no tester's run on real processes.
+The systemd units, and a loss of power in an upgrade. No tester has reached the triggers of bugs 380 and 541 on real processes, or aimed a run at the fixes of 518, 565 to 568, 570, 745, 746, 750 to 753, 785 and 787.
