@@ -26,3 +26,5 @@ Running a failed test again, or skipping it on a busy host, would also hide a ra
 ## The next run
 `c765ce44` failed only because a planted bug named a line that had been reworded, for the second time. `TestEveryPlantedBugStillHasItsLine` now shows that in the short tests.
 That run was stopped before its last drill. `bench reunion`'s stations kept no copy, which every answer now needs; they do now.
+
+`c7a49279` then failed `TestAPartnersClaimsDoNotHoldUpThoseWhoAskTheMirror`, which measures the heap. We had given that stage `GOGC=400` to save processor time, which lets more garbage stand. That setting is gone.
