@@ -1,0 +1,82 @@
+// Package host tells how much time the host of a virtual machine has withheld from it.
+//
+// Only the kernel's count of stolen time is believed. No work inside the machine raises that count,
+// so a program that is slow by itself can't pass for one that was held up.
+package host
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// A Reading is the kernel's count of processor time at one moment. Without such a count, nothing is ever withheld.
+type Reading struct {
+	At               time.Time
+	WorkedS, StolenS float64
+}
+
+// Read takes a reading from /proc, or from the folder that HOST_PROC names.
+func Read() Reading {
+	r := Reading{At: time.Now()}
+	proc, err := procfs.NewFS(cmp.Or(os.Getenv("HOST_PROC"), procfs.DefaultMountPoint))
+	if err != nil {
+		return r
+	}
+	if stat, err := proc.Stat(); err == nil {
+		s := stat.CPUTotal
+		r.WorkedS, r.StolenS = s.User+s.Nice+s.System+s.IRQ+s.SoftIRQ, s.Steal
+	}
+	return r
+}
+
+// WithheldSince is how long a process that wanted to run all the time since before has had to wait for the host.
+// It is never more than was stolen from all processors together.
+func (r Reading) WithheldSince(before Reading) time.Duration {
+	stolenS, workedS := r.StolenS-before.StolenS, r.WorkedS-before.WorkedS
+	if stolenS <= 0 || workedS < 0 || before.WorkedS == 0 {
+		return 0
+	}
+	return time.Duration(min(stolenS, r.At.Sub(before.At).Seconds()*stolenS/(stolenS+workedS)) * float64(time.Second))
+}
+
+// A Watch is a stopwatch that stands still while the host withholds the processors.
+type Watch struct {
+	mu      sync.Mutex
+	last    Reading
+	elapsed time.Duration
+}
+
+// Start starts a watch.
+func Start() *Watch { return &Watch{last: Read()} }
+
+// Elapsed is the time that the machine has been given since the start.
+func (w *Watch) Elapsed() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := Read()
+	w.elapsed += now.At.Sub(w.last.At) - now.WithheldSince(w.last)
+	w.last = now
+	return w.elapsed
+}
+
+// WithTimeout is context.WithTimeout by a Watch. The context has no deadline, and its cause is context.DeadlineExceeded.
+func WithTimeout(parent context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	watch := Start()
+	go func() {
+		for left := limit; left > 0; left = limit - watch.Elapsed() {
+			select {
+			case <-time.After(left):
+			case <-ctx.Done():
+				return
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
+}
