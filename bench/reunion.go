@@ -16,8 +16,8 @@ func reunionCommand() *cobra.Command {
 		Short: "Time a nation's return to a large Accord, after three hours",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Cores < 1 {
-				return errors.New("--cores must be at least 1")
+			if config.Cores < 1 || config.Percent < 1 || config.Percent > 100 {
+				return errors.New("--cores must be at least 1, and --percent from 1 to 100")
 			}
 			if config.Dir, err = os.MkdirTemp("", "bench-reunion-"); err != nil {
 				return err
@@ -32,6 +32,7 @@ func reunionCommand() *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&config.Cores, "cores", 2, "the `number` of cores for each replica, from the machine's first on")
+	command.Flags().IntVar(&config.Percent, "percent", 100, "the `share` of the three hours' orders and loans to catch up with")
 	command.Flags().StringVar(&config.Program, "program", "", "measure the boreal in this `file`, instead of building one")
 	return command
 }

@@ -86,7 +86,7 @@ func (ownClaims) Unload()               {}
 func (o ownClaims) Apply(b *pebble.Batch, proposals [][]byte) ([]any, error) {
 	if len(proposals) > 0 {
 		buffer := disk.NewBuffer(b)
-		writeClaims(buffer, o.charter, self)
+		writeClaims(buffer, o.charter, self, o.Percent)
 		o.claimsEnd, _ = chain.Log{Nation: self, Kind: msg.Log_CLAIMS}.End(buffer)
 		buffer.Flush()
 	}

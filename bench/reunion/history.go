@@ -24,11 +24,13 @@ var life = []msg.State{msg.State_STATE_UNKNOWN, msg.State_ACCEPTED, msg.State_SE
 
 // writeClaims appends a nation's grants, each in its four states. Commits come
 // nearly as often as changes, so an entry has only a claim or two.
-func writeClaims(s store.Store, c *charter.Charter, nation int) {
+func writeClaims(s store.Store, c *charter.Charter, nation, percent int) {
 	grants := routineGrants
 	if 1 <= nation && nation <= hungry {
 		grants += hotGrants
 	}
+	routine := routineGrants * percent / 100
+	grants = grants * percent / 100
 	log, lag := chain.Log{Nation: nation, Kind: msg.Log_CLAIMS}, grants/8
 	var entry []*msg.Claim
 	for tick := range grants + len(life)*lag {
@@ -39,7 +41,7 @@ func writeClaims(s store.Store, c *charter.Charter, nation int) {
 			}
 			random := rand.New(rand.NewPCG(uint64(nation), uint64(number)))
 			satellites, aheadS := len(c.Satellites), int64(24*escrow.HourS)
-			if random.IntN(grants) >= routineGrants {
+			if random.IntN(grants) >= routine {
 				satellites, aheadS = hotSatellites, 3*escrow.HourS
 			}
 			entry = append(entry, &msg.Claim{
@@ -58,7 +60,7 @@ func writeClaims(s store.Store, c *charter.Charter, nation int) {
 
 // draftNotices returns what each nation publishes as authority, with deeds unsigned. Partners
 // lend to the hungry, who give some back, so that deeds in one log rest on those in another.
-func draftNotices(c *charter.Charter) (notices [][]*msg.Notice, lastDeeds []uint64, err error) {
+func draftNotices(c *charter.Charter, percent int) (notices [][]*msg.Notice, lastDeeds []uint64, err error) {
 	notices, lastDeeds = make([][]*msg.Notice, len(c.Nations)), make([]uint64, len(c.Nations))
 	book, random := escrow.NewBook(c, escrow.NewMandates(c)), rand.New(rand.NewPCG(1, 2))
 	give := func(giver, receiver int, slot escrow.Slot, gift escrow.Bundle) error {
@@ -75,7 +77,7 @@ func draftNotices(c *charter.Charter) (notices [][]*msg.Notice, lastDeeds []uint
 		_, err = book.Add(deed)
 		return err
 	}
-	for i := 0; i < loans && err == nil; i++ {
+	for i := 0; i < loans*percent/100 && err == nil; i++ {
 		lender, borrower := hungry+1+random.IntN(len(c.Nations)-hungry-1), 1+random.IntN(hungry)
 		at := c.Start.Unix() + int64(i*cutS/loans) + random.Int64N(3*escrow.HourS)
 		slot := escrow.Slot{Satellite: random.IntN(hotSatellites), Hour: at / escrow.HourS}

@@ -26,6 +26,7 @@ type Config struct {
 	Dir     string // an empty folder
 	Program string // boreal
 	Cores   int    // for each replica, counted from the first of the machine
+	Percent int    // of the orders and loans that a cut of three hours brings
 }
 
 // settle lets the leader schedule its contacts, as it would have long before.

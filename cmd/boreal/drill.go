@@ -212,6 +212,8 @@ func (f *drillFlags) report(cmd *cobra.Command, result *drill.Result) error {
 	}
 	if err == nil && report.Violations > 0 {
 		err = fmt.Errorf("the drill found %d violations", report.Violations)
+	} else if err == nil && report.Stalled() > 0 {
+		err = errors.New("deadlines were missed while the host stalled this machine; play the drill on a quieter host")
 	}
 	return err
 }

@@ -28,7 +28,9 @@ func cutOffKeepsGranting(e *evidence, f *Finding) {
 		}
 		f.Judged++
 		if answer := s.firstAnswer(); answer == nil || answer.Answered > s.due+s.late+promised {
-			f.violate("%v had no answer within %v", e.tell(s), promised)
+			if !e.paused.touch(s.due, s.due+s.late+promised) {
+				f.violate("%v had no answer within %v", e.tell(s), promised)
+			}
 		} else if start, fits := e.plainlyFits(s, answer, lanes); fits && answer.Order != nil {
 			f.violate(fitted, e.tell(s), *answer.Request.Satellite, start-e.Run.Began)
 		}
@@ -60,7 +62,7 @@ func workingNationsGrant(e *evidence, f *Finding) {
 		f.Judged++
 		switch answer := s.firstAnswer(); {
 		case answer == nil:
-			if deadline := s.sent + promised; lastAnswer[s.nation] < s.sent && deadline < e.Run.Read && workedTo(deadline) {
+			if deadline := s.sent + promised; lastAnswer[s.nation] < s.sent && deadline < e.Run.Read && workedTo(deadline) && e.paused.deadline(s.sent, promised) < e.Run.Read {
 				f.violate("%v was sent to a nation that answered no order from then on", e.tell(s))
 			}
 		case !workedTo(answer.Answered):
@@ -92,7 +94,7 @@ func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses
 		return 0, false
 	case o == nil && s.last != nil: // its id may have been taken
 		return 0, false
-	case o != nil && (o.Granted() || o.State == record.Cancelled):
+	case o != nil && (o.Granted() || o.State == record.Cancelled), e.putOffInAStall(s, answer):
 		return 0, false
 	case o != nil && o.Reason == "no_key": // so the nation knew that its mandate was live
 		if e.keyAway(s.nation, s.sent, answer.Answered) {

@@ -13,7 +13,7 @@ import (
 // it is retryable must agree, and something in the record must have kept each one that it names from answering.
 // Nor may a refusal be final while a partner that could not be asked plainly held what it lacked.
 func refusalsNameTheMissing(e *evidence, f *Finding) {
-	stalls, lanes := e.hostStalls(), laneUses{}
+	stalls, lanes := union(e.hostStalls(), e.paused), laneUses{}
 	for _, s := range e.stories {
 		x := s.firstAnswer()
 		if x == nil || x.Order == nil || x.Order.State != record.Refused && x.Order.State != record.Queued || e.lostLedger[s.nation] {
@@ -23,7 +23,7 @@ func refusalsNameTheMissing(e *evidence, f *Finding) {
 		if wrong := misnamed(x.Order); wrong != "" {
 			f.violate("%v %s", e.tell(s), wrong)
 		} else if x.Order.Reason == "safe_mode" && !slices.ContainsFunc(x.Order.Missing.Satellites, func(satellite int) bool {
-			return e.lastSeenInSafeMode(s.nation, satellite, s.sent, x.Answered)
+			return e.lastSeenInSafeMode(s.nation, satellite, s.sent, x.Answered) || e.putOffInAStall(s, x) && e.lastSeenInSafeMode(s.nation, satellite, 0, x.Answered)
 		}) {
 			f.violate("%v blames a safe mode that had not begun, or whose end its nation must have heard of", e.tell(s))
 		} else if partner, held := e.heldByTheSilent(s, x, lanes); held {
@@ -65,15 +65,27 @@ func (e *evidence) safeModeEndsBy(satellite int, booted time.Duration) (by time.
 	return by
 }
 
-func misnamed(o *record.Order) string {
+// namedFor returns those whom an order names for its reason, if that is one that must name somebody.
+func namedFor(o *record.Order) (named []int, mustName bool) {
 	m := o.Missing
-	lists := map[string][]int{
+	named, mustName = map[string][]int{
 		"station_unreachable": m.Stations, "partner_unreachable": m.Partners, "witnesses_unreachable": m.Unwitnessed, "timetable_pending": m.Timetables,
 		"safe_mode": m.Satellites,
-	}
-	named, mustName := lists[o.Reason]
-	waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && len(m.Witnesses)+len(m.Satellites) > 0 ||
+	}[o.Reason]
+	return named, mustName
+}
+
+// awaitsSomeone reports whether an order's reason is not a final one.
+func awaitsSomeone(o *record.Order) bool {
+	m := o.Missing
+	_, mustName := namedFor(o)
+	return mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && len(m.Witnesses)+len(m.Satellites) > 0 ||
 		o.Reason == "blackout" && len(m.Satellites) > 0 || slices.Contains([]string{"blackout", "station_outage", "revoked"}, o.Reason) && len(m.Partners) > 0
+}
+
+func misnamed(o *record.Order) string {
+	m, waits := o.Missing, awaitsSomeone(o)
+	named, mustName := namedFor(o)
 	switch {
 	case mustName && len(named) == 0:
 		return "names nobody for its reason, " + o.Reason

@@ -87,6 +87,7 @@ type outages struct {
 	unlinked     [][]spans // two nations can't talk directly, or one is out
 	apart        [][]spans // nor through a third
 	stalled      spans     // the host held the whole machine up
+	paused       spans     // and did so for a second in ten
 
 	lostLedger []bool
 	losses     []loss

@@ -9,17 +9,9 @@ import (
 
 // weighStalls judges the broken checks of deadlines anew, with the host's stalls as pauses of the whole Accord.
 // A pause may cost time, and never a right answer, so no other check is told of them.
-// The finding keeps the count of what the stalls explain.
-//
-// Stalls that cover half of a run explain nothing, since too little would be left to judge.
+// The finding keeps the count of what the stalls explain, and has then neither held nor broken.
 func (e *evidence) weighStalls(r *record.Record, findings []Finding) {
-	var host outages
-	host.pauseAll(r.Run.Stalls)
-	var covered time.Duration
-	for _, s := range intersect(host.stalled, spans{{0, r.Run.Read}}) {
-		covered += s.to - s.from
-	}
-	if covered == 0 || 2*covered >= r.Run.Read-r.Run.Upgraded {
+	if len(r.Run.Stalls) == 0 {
 		return
 	}
 	paused := sync.OnceValue(func() *evidence { return gather(r, r.Run.Stalls...) })
@@ -29,10 +21,11 @@ func (e *evidence) weighStalls(r *record.Record, findings []Finding) {
 		}
 		f := Finding{Check: c.name, Promise: c.promise}
 		switch c.name {
-		case "orders_end", "data_is_true", "partners_within_10s", "grants_run", "enough_happened":
+		case "orders_end", "data_is_true", "partners_within_10s", "grants_run", "enough_happened", "transfers_are_whole":
 			c.run(paused(), &f)
-		case "endings_are_true": // where they explain only a doubt about a start's time
-			e.stalled = paused().stalled
+		case "endings_are_true", "cut_off_keeps_granting", "working_nations_grant", "refusals_name_the_missing":
+			// Here they explain only a late answer, a refusal that may be tried again, and a doubt about a start's time.
+			e.stalled, e.paused = paused().stalled, paused().paused
 			c.run(e, &f)
 		default:
 			continue
@@ -47,23 +40,26 @@ func (e *evidence) weighStalls(r *record.Record, findings []Finding) {
 // was out may cut its work short. Their checks look at the stalls themselves.
 //
 // An outage begins each deadline anew. So stalls count as one only where they come to a second in ten.
+// It lasts a quarter longer than the stall, since the load has piled up meanwhile.
 func (o *outages) pauseAll(stalls []record.Stall) {
-	var paused spans
+	run := record.Run{Stalls: stalls}
 	for _, s := range stalls {
-		var nearby time.Duration
-		for _, other := range stalls {
-			nearby += max(0, min(other.To, s.To+promised/2)-max(other.From, s.From-promised/2))
-		}
 		during := span{s.From, s.To}
-		if nearby >= time.Second {
-			during.to += restart
-			paused = union(paused, spans{during})
+		if run.Stalled(s.From-promised/2, s.To+promised/2) >= time.Second {
+			during.to += restart + (s.To-s.From)/4
+			o.paused = union(o.paused, spans{during})
 		}
 		o.stalled = union(o.stalled, spans{during})
 	}
 	for _, parts := range [][]spans{o.nationOut, o.nationUpset, o.nationShaken, o.stationOut, o.stationUpset} {
 		for i := range parts {
-			parts[i] = union(parts[i], paused)
+			parts[i] = union(parts[i], o.paused)
 		}
 	}
+}
+
+// putOffInAStall reports whether an order was told to wait or to try again while the host may have silenced whom it needed.
+func (e *evidence) putOffInAStall(s *story, answer *record.Exchange) bool {
+	o := answer.Order
+	return o != nil && awaitsSomeone(o) && e.paused.touch(s.sent-promised, answer.Answered)
 }

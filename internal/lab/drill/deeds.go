@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/record"
 )
 
@@ -110,7 +111,7 @@ func (r *deedReading) list(ctx context.Context, desks []*desk, filter func(natio
 func (r *deedReading) seenBy(ctx context.Context, k *desk) (seen []uint64, leaderAnswered bool) {
 	seen = make([]uint64, len(r.desks))
 	for i, replica := range k.replicas {
-		asking, cancel := context.WithTimeout(ctx, glance)
+		asking, cancel := host.WithTimeout(ctx, glance)
 		status, _ := replica.Status(asking) // one that is down has seen nothing
 		cancel()
 		leaderAnswered = leaderAnswered || status.Ready && status.Raft.Leader == i

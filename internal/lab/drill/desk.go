@@ -131,7 +131,7 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 	for ctx = context.WithValue(ctx, purpose{}, &begun); ; {
 		round, giveUp := context.WithCancel(ctx)
 		watchdog := time.AfterFunc(look, func() {
-			await(round, time.Hour, look, func() bool { return d.down(k) })
+			poll(round, look, func() bool { return d.down(k) })
 			giveUp()
 		})
 		order, err := call(round)
@@ -140,7 +140,7 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 		if _, final := errors.AsType[*client.Problem](err); err == nil || final {
 			return order, err
 		}
-		if await(ctx, time.Hour, look/5, func() bool { return !d.down(k) }); ctx.Err() != nil {
+		if poll(ctx, look/5, func() bool { return !d.down(k) }); ctx.Err() != nil {
 			return abandon(sent)
 		}
 	}

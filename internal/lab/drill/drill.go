@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
 	"accord.example/boreal/internal/platform/clock"
@@ -76,10 +77,18 @@ func (d *drill) sleepUntil(ctx context.Context, t time.Duration) bool {
 	return clock.Pause(ctx, t-d.now())
 }
 
-// await polls until done says so, or for at most the given time.
+// await polls until done says so, or until the machine has been given so much time.
 func await(ctx context.Context, limit, every time.Duration, done func() bool) bool {
-	for deadline := time.Now().Add(limit); !done(); {
-		if time.Now().After(deadline) || !clock.Pause(ctx, every) {
+	watch := host.Start()
+	finished := false
+	poll(ctx, every, func() bool { finished = done(); return finished || watch.Elapsed() > limit })
+	return finished
+}
+
+// poll is await with no limit.
+func poll(ctx context.Context, every time.Duration, done func() bool) bool {
+	for !done() {
+		if !clock.Pause(ctx, every) {
 			return false
 		}
 	}
@@ -93,7 +102,9 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	defer watchers.Wait()
 	defer stopWatching()
 	d.watch(watching, &watchers)
-	watchers.Go(func() { d.watchHost(watching) })
+	if !d.run.Shared {
+		watchers.Go(func() { d.watchHost(watching) })
+	}
 	scoring, stopScoring := context.WithCancel(ctx)
 	defer stopScoring()
 	watchers.Go(func() { d.measureCores(scoring) })
@@ -174,7 +185,7 @@ func (d *drill) played(event workload.Event) bool {
 // they need later contacts, and the satellites' logs tell what ran.
 func (d *drill) settle(ctx context.Context) {
 	const every = 20 * time.Millisecond
-	began := d.now()
+	began, watch := d.now(), host.Start()
 	await(ctx, recovery, every, func() bool { return d.tally.waiting.Load() == 0 })
 	published := make([]uint64, len(d.desks))
 	for nation, desk := range d.desks {
@@ -184,7 +195,7 @@ func (d *drill) settle(ctx context.Context) {
 			}
 		}
 	}
-	await(ctx, began+recovery-d.now(), every, func() bool {
+	await(ctx, recovery-watch.Elapsed(), every, func() bool {
 		for _, desk := range d.desks {
 			if !desk.caughtUp(began, published) {
 				return false

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host/hosttest"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/record"
@@ -32,6 +33,9 @@ func requireHeld(t *testing.T, result *Result) *Report {
 			err = result.Save(dir)
 		}
 		t.Fatalf("%d violations; see `boreal drill --audit %s` (saving it: %v)", report.Violations, dir, err)
+	}
+	if report.Stalled() > 0 {
+		hosttest.NoVerdict(t, "%d deadlines were missed", report.Stalled())
 	}
 	return report
 }

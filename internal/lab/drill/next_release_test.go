@@ -145,10 +145,12 @@ func upgradeInTurn(t *testing.T, next string) {
 
 	var slowest time.Duration
 	for _, fate := range report.fates {
-		slowest = max(slowest, fate.Wait)
+		if slowest = max(slowest, fate.Wait); fate.Wait > 5*time.Second {
+			tooLate(t, r.Run, fate.Due, fate.Due+fate.Wait, "an order waited %v; want at most 5 s", fate.Wait)
+		}
 	}
-	if t.Logf("the longest wait was %v", slowest); slowest > 5*time.Second || len(r.Faults) != len(upgrades) {
-		t.Errorf("an order waited %v, over %d upgrades; want at most 5 s, and %d", slowest, len(r.Faults), len(upgrades))
+	if t.Logf("the longest wait was %v", slowest); len(r.Faults) != len(upgrades) {
+		t.Errorf("there were %d upgrades; want %d", len(r.Faults), len(upgrades))
 	}
 	// Nation 0 is alone on the new release until nation 1 follows, and nation 3 is the last on the old one.
 	nations := slices.DeleteFunc(slices.Clone(r.Faults), func(f record.Fault) bool { return f.Nations == nil })
@@ -160,9 +162,9 @@ func upgradeInTurn(t *testing.T, next string) {
 			}
 		}
 		if len(deeds) == 0 {
-			t.Errorf("nation %d was never seen ready while it was alone on its release", nation)
+			tooLate(t, r.Run, between[0].To, between[1].From, "nation %d was never seen ready while it was alone on its release", nation)
 		} else if t.Logf("nation %d gave deeds %d to %d across releases", nation, slices.Min(deeds), slices.Max(deeds)); slices.Min(deeds) == slices.Max(deeds) {
-			t.Errorf("nation %d lent nothing while it was alone on its release", nation)
+			tooLate(t, r.Run, between[0].To, between[1].From, "nation %d lent nothing while it was alone on its release", nation)
 		}
 	}
 	checkNoDiskIsSetAside(t, accord)

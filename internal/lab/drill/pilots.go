@@ -60,7 +60,7 @@ func (d *drill) pilotOf(ctx context.Context, satellite int) int {
 // keepTrying repeats a call until it works or ctx ends, since its nation may be down. It returns when it worked, or 0.
 func (d *drill) keepTrying(ctx context.Context, what string, call func(context.Context) error) time.Duration {
 	var err error
-	await(ctx, 24*time.Hour, time.Second/2, func() bool {
+	poll(ctx, time.Second/2, func() bool {
 		try, cancel := context.WithTimeout(ctx, recovery)
 		defer cancel()
 		err = call(try)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/record"
 )
 
@@ -18,11 +19,11 @@ const readLimit = 5 * time.Minute
 
 // read takes the final state from every nation that is there to give it.
 func (d *drill) read(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	ctx, cancel := host.WithTimeout(ctx, readLimit)
 	defer cancel()
 	var up []*desk
 	for _, k := range d.desks {
-		if d.silence(k) > recovery/2 {
+		if d.silence(k) > recovery/2 && !d.onlyStalled(ctx, k) {
 			d.note(func(r *record.Record) { r.Run.UnreadNations = append(r.Run.UnreadNations, k.nation) })
 		} else {
 			up = append(up, k)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
 	"accord.example/boreal/internal/rules/escrow"
@@ -78,7 +79,7 @@ func (d *drill) reinstate(ctx context.Context, nation int, mandate uint32, revok
 }
 
 func (d *drill) knowsRevoked(ctx context.Context, voter, nation int, mandate uint32) bool {
-	ctx, cancel := context.WithTimeout(ctx, glance)
+	ctx, cancel := host.WithTimeout(ctx, glance)
 	defer cancel()
 	mandates, _ := d.desks[voter].client.Mandates(ctx)
 	return slices.ContainsFunc(mandates, func(m client.Mandate) bool { return m.Nation == nation && m.Mandate == mandate && m.Revoked })
@@ -105,7 +106,7 @@ func (d *drill) propose(ctx context.Context, voter int, p client.Proposal) (moti
 	vote := record.Vote{Motion: record.Motion{Revokes: p.Kind == client.Revoke, Nation: p.Nation, Mandate: *p.Mandate}, Voter: voter, Sent: d.now()}
 	d.note(func(r *record.Record) { r.Votes = append(r.Votes, vote) })
 	await(ctx, recovery, 100*time.Millisecond, func() bool {
-		try, cancel := context.WithTimeout(ctx, glance)
+		try, cancel := host.WithTimeout(ctx, glance)
 		defer cancel()
 		if motion, err = d.desks[voter].client.Propose(try, p); client.CodeOf(err) == client.CodeConflict {
 			motion, err = d.carried(try, voter, p, err)
@@ -131,7 +132,7 @@ func (d *drill) carried(ctx context.Context, voter int, p client.Proposal, refus
 
 // mandateOf matters only for an Accord with a past. In a fresh one the drill has made every mandate.
 func (d *drill) mandateOf(ctx context.Context, asked, nation int) (mandate uint32) {
-	ctx, cancel := context.WithTimeout(ctx, glance)
+	ctx, cancel := host.WithTimeout(ctx, glance)
 	defer cancel()
 	mandates, _ := d.desks[asked].client.Mandates(ctx)
 	for _, m := range mandates {

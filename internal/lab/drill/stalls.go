@@ -4,38 +4,35 @@ import (
 	"context"
 	"time"
 
-	"github.com/prometheus/procfs"
-
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/platform/clock"
 )
 
-// watchHost records when the host of this virtual machine held it up. Only the kernel's count of
-// stolen time says so, since an Accord that is slow by itself must not pass for a stalled one.
+// watchHost records each quarter of a second of which the host of this virtual machine withheld a fifth or more.
 func (d *drill) watchHost(ctx context.Context) {
-	const every = 250 * time.Millisecond
-	proc, err := procfs.NewDefaultFS()
-	if err != nil || d.processorS == nil {
-		return
+	before := host.Read()
+	for clock.Pause(ctx, 250*time.Millisecond) {
+		now := host.Read()
+		if 5*now.WithheldSince(before) >= now.At.Sub(before.At) {
+			d.note(func(r *record.Record) { r.Run.AddStall(before.At.Sub(d.began), now.At.Sub(d.began)) })
+		}
+		before = now
 	}
-	var before procfs.CPUStat
-	var from time.Duration
-	clock.Every(ctx, every, func() {
-		stat, err := proc.Stat()
-		if err != nil {
-			return
-		}
-		to := d.now()
-		if before != (procfs.CPUStat{}) && stalled(before, stat.CPUTotal, to-from) {
-			d.note(func(r *record.Record) { r.Run.AddStall(from, to) })
-		}
-		before, from = stat.CPUTotal, to
-	})
 }
 
-// stalled reports whether the host withheld a whole core or more, and a third of all the time that was asked for.
-func stalled(before, after procfs.CPUStat, length time.Duration) bool {
-	worked := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
-	stolenS := after.Steal - before.Steal
-	return stolenS >= length.Seconds() && 2*stolenS >= worked(after)-worked(before)
+// onlyStalled reports whether a nation whose pulses stopped during a stall does take orders.
+func (d *drill) onlyStalled(ctx context.Context, k *desk) (stalled bool) {
+	d.note(func(r *record.Record) { stalled = r.Run.Stalled(time.Duration(k.working.Load()), d.now()) > 0 })
+	if !stalled {
+		return false
+	}
+	ctx, cancel := host.WithTimeout(ctx, 4*recovery)
+	defer cancel()
+	var status client.Status
+	return poll(ctx, time.Second, func() bool {
+		status, _ = k.client.Status(ctx) // without an answer it is not ready
+		return status.Ready
+	}) && status.Halted == ""
 }

@@ -22,16 +22,20 @@ type waitRow struct {
 	P50, P99, P999, Max string
 }
 
-func (r *Report) verdict() string {
-	stalled := 0
+// Stalled counts the deadlines that were missed while the host stalled the machine.
+func (r *Report) Stalled() (count int) {
 	for _, f := range r.Checks {
-		stalled += f.Stalled
+		count += f.Stalled
 	}
-	switch {
+	return count
+}
+
+func (r *Report) verdict() string {
+	switch stalled := r.Stalled(); {
 	case r.Violations > 0:
 		return fmt.Sprintf("FAILED with %d violations", r.Violations)
 	case stalled > 0:
-		return fmt.Sprintf("no answer was wrong, but %d things were late while the host stalled this machine", stalled)
+		return fmt.Sprintf("no verdict on deadlines: %d were missed while the host stalled this machine, and nothing else was found", stalled)
 	}
 	return "every promise held"
 }
@@ -81,7 +85,7 @@ func (r *Report) lines() []line {
 			1000*c.ReplicasS/orders, 1000*c.StationsS/orders, 1000*c.SatellitesS/orders, float64(c.PartnerBytes)/orders, float64(c.StationBytes)/orders)})
 	}
 	if r.StalledS > 0 {
-		lines = append(lines, line{"stalled", fmt.Sprintf("for %.1f s this machine's host withheld a third or more of the processor time that it asked for", r.StalledS)})
+		lines = append(lines, line{"stalled", fmt.Sprintf("for %.1f s this machine's host withheld a fifth or more of the processor time that it asked for", r.StalledS)})
 	}
 	if r.GeneratorBehind {
 		lines = append(lines, line{"warning", fmt.Sprintf("the load generator fell behind: it sent 1%% of orders %s late or more, and the waits include that", milliseconds(r.SentLateMs.P99))})

@@ -116,6 +116,14 @@ func (r *Run) AddStall(from, to time.Duration) {
 	}
 }
 
+// Stalled is how much of the time between two moments the stalls cover.
+func (r *Run) Stalled(from, to time.Duration) (covered time.Duration) {
+	for _, s := range r.Stalls {
+		covered += max(0, min(s.To, to)-max(s.From, from))
+	}
+	return covered
+}
+
 // A Cost is what an Accord used from the run's beginning until Ended.
 type Cost struct {
 	// Processor seconds, of all the processes of each kind.
