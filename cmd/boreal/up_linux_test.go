@@ -20,6 +20,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/controls"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 )
 
@@ -35,7 +36,7 @@ func newTerminal(t *testing.T) terminal {
 }
 
 func (u terminal) try(line string) (string, error) {
-	ctx, cancel := context.WithTimeout(u.Context(), 2*time.Minute)
+	ctx, cancel := host.WithTimeout(u.Context(), 2*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, u.binary, strings.Fields(line)...)
 	cmd.Dir = u.dir

@@ -68,9 +68,7 @@ func must[T any](value T, err error) func(*testing.T) T {
 }
 
 func within(t *testing.T, limit time.Duration) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), limit)
-	t.Cleanup(cancel)
-	return ctx
+	return launchtest.Within(t, limit)
 }
 
 func small(id string, satellite int) client.Request {

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -125,7 +126,7 @@ func (tr trial) status(t Target) ProcessStatus { return tr.hosts[t.Identity()].s
 
 func (tr trial) await(what string, done func() bool) {
 	tr.Helper()
-	ctx, cancel := context.WithTimeout(tr.Context(), 20*time.Second)
+	ctx, cancel := host.WithTimeout(tr.Context(), 20*time.Second)
 	defer cancel()
 	if poll(ctx, done) != nil {
 		tr.Fatal("gave up waiting for " + what)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/world/charter"
@@ -78,17 +79,17 @@ func TestAGreedyDeskIsTurnedAwayAndAModestOneIsServed(t *testing.T) {
 	})
 	// The orders that were at work before the limit fell come first.
 	tr.await(func(ctx context.Context) error {
-		sent := time.Now()
+		sent := host.Start()
 		_, err := modest.Submit(ctx, order())
-		return unless(time.Since(sent) < time.Second, err, "the modest desk waited %v", time.Since(sent))
+		return unless(sent.Elapsed() < time.Second, err, "the modest desk waited %v", sent.Elapsed())
 	})
 
 	var waits []time.Duration
 	for range 40 {
-		sent := time.Now()
+		sent := host.Start()
 		_, err := modest.Submit(tr.ctx(), order())
 		tr.must(err)
-		waits = append(waits, time.Since(sent))
+		waits = append(waits, sent.Elapsed())
 	}
 	if slices.Sort(waits); waits[len(waits)/2] > time.Second/2 {
 		t.Errorf("the modest desk waited %v", waits)

@@ -141,6 +141,8 @@ func TestALenderThatIsHeardButCannotHearCountsAsSilent(t *testing.T) {
 	im.publish(deedNotice(im.sign(deed(1, 1, 0, tr.hour(20), 1))))
 	tr.awaitStatus(0, "the impostor is heard", func(s client.Status) bool { return s.Partners[0].Link == "direct" && s.Partners[0].Feeds.Deeds > 0 })
 	im.goDeaf()
-	order, err := tr.desks[0].Submit(tr.within(19*time.Second), during("unheard", tr.hour(10), tr.shareJ()*3/2))
+	ctx, cancel := context.WithTimeout(t.Context(), 19*time.Second) // by the wall clock, as those 20 s are
+	defer cancel()
+	order, err := tr.desks[0].Submit(ctx, during("unheard", tr.hour(10), tr.shareJ()*3/2))
 	tr.must(unless(order.State == client.Refused, err, "the order is %s", order.State))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -105,8 +106,7 @@ func TestAnOrderForAPlaceLooksBeyondTheSightingsThatOnePartnerCouldSpoil(t *test
 func TestOrdersForOnePlaceAreNotRefusedWhileOwnQuotaSeesIt(t *testing.T) {
 	a, c := startSeven(t, 48, 1)
 	cutOffFirst(t, a, c)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+	ctx := launchtest.Within(t, time.Minute)
 	judge := func(t *testing.T, at client.Point, orders []client.Order) {
 		states := map[string]int{}
 		for _, o := range orders {
@@ -156,8 +156,7 @@ func TestOrdersForOnePlaceAreNotRefusedWhileOwnQuotaSeesIt(t *testing.T) {
 func TestAQueuedOrderForAPlaceIsGrantedOnceThePartnersAreBack(t *testing.T) {
 	a, c := startSeven(t, 48, 600)
 	cut := cutOffFirst(t, a, c)
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
-	defer cancel()
+	ctx := launchtest.Within(t, 100*time.Second)
 	request := imageOf("long", harbour)
 	request.DurationS, request.IfShort = 30, client.Queue // a nation's blocks are 20 s
 	request.NotBefore = time.Unix(a.Clock().Now(), 0).Add(2 * time.Hour)
@@ -173,6 +172,29 @@ func TestAQueuedOrderForAPlaceIsGrantedOnceThePartnersAreBack(t *testing.T) {
 	})
 }
 
+// minuteOfComputing returns a context that ends after a minute, once a yardstick has done what a sound core does
+// in that time. The yardstick runs none of Boreal's code, so a slow machine gets longer, and a slow Boreal doesn't.
+func minuteOfComputing(t *testing.T) context.Context {
+	const sortsPerMinute = 75_000 // see journal/replaced-tests-busy-host-trials.md
+	ctx, cancel := context.WithCancel(t.Context())
+	minute := time.After(time.Minute)
+	go func() {
+		defer cancel()
+		numbers := make([]uint64, 10_000)
+		for sorts := 0; sorts < sortsPerMinute && ctx.Err() == nil; sorts++ {
+			for i := range numbers {
+				numbers[i] = rand.Uint64()
+			}
+			slices.Sort(numbers)
+		}
+		select {
+		case <-minute:
+		case <-ctx.Done():
+		}
+	}()
+	return ctx
+}
+
 // Each order needs a search of the whole horizon, and together they need more time than one request
 // has. It runs by itself, since it keeps a processor busy.
 func TestABatchThatIsSentAgainIsAnsweredInTheEnd(t *testing.T) {
@@ -183,9 +205,7 @@ func TestABatchThatIsSentAgainIsAnsweredInTheEnd(t *testing.T) {
 		batch = append(batch, imageOf(fmt.Sprint("o", i), client.Point{10 + float64(i)/50, 65}))
 		batch[i].DurationS = 30 // a nation's blocks are 20 s
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	results, err := c.SubmitBatch(ctx, batch)
+	results, err := c.SubmitBatch(minuteOfComputing(t), batch)
 	if err != nil {
 		saved, _ := c.Orders(t.Context(), client.OrderFilter{Paging: client.Paging{Limit: client.MaxBatch}})
 		t.Fatalf("after a minute of tries, %d of %d orders are saved, and the desk has no answer: %v", len(saved.Items), len(batch), err)

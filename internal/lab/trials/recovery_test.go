@@ -194,7 +194,8 @@ func TestBothOrdersUnderOneSerialAreFoundWhenTheLastStationReturns(t *testing.T)
 	oldStation, err := tr.accord.Snapshot(tr.ctx(), launch.Station(1))
 	tr.must(err)
 	restarts := []func(){tr.kill(launch.Station(0))}
-	first := tr.granted(0, during("first", tr.hour(30), tr.shareJ()))
+	hour := tr.hour(30) // the clock's hour may turn meanwhile
+	first := tr.granted(0, during("first", hour, tr.shareJ()))
 	tr.awaitCopy(0)
 	restartLast := tr.kill(launch.Station(2))
 	restartNation := tr.fault(tr.accord.Rollback(tr.ctx(), launch.AllReplicas(0), old))
@@ -206,7 +207,7 @@ func TestBothOrdersUnderOneSerialAreFoundWhenTheLastStationReturns(t *testing.T)
 	if order, err := tr.desks[0].Order(tr.ctx(), "first"); client.CodeOf(err) != client.CodeUnknown {
 		t.Errorf("asked for the order that it has lost, it says %+v, %v", order, err)
 	}
-	if second := tr.granted(0, during("second", tr.hour(30), tr.shareJ())); second.Serial != first.Serial {
+	if second := tr.granted(0, during("second", hour, tr.shareJ())); second.Serial != first.Serial {
 		t.Fatalf("the two are %+v, and %+v", first, second)
 	}
 	restartLast()

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/rules/chain"
@@ -167,9 +168,9 @@ func TestANationGoesOnGrantingWhateverAPartnerClaims(t *testing.T) {
 		if i < 20 { // one at a time, so that each chunk ends its log, and it counts as caught up
 			publish(0, hours, 1, int64(2+2*i))
 		}
-		began := time.Now()
+		watch := host.Start()
 		tr.granted(0, during(fmt.Sprint("during-", i), tr.hour(11+i), 1))
-		if took := time.Since(began); took > time.Second {
+		if took := watch.Elapsed(); took > time.Second {
 			t.Fatalf("order %d, within the charter share, took %v", i, took)
 		}
 		time.Sleep(100 * time.Millisecond) // the load's pace

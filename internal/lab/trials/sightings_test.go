@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/replica"
@@ -88,7 +89,7 @@ func mustNotFail(t *testing.T, err error) {
 }
 
 func (a loneNation) holds(limit time.Duration, test func(*ledger.Ledger) bool) (holds bool) {
-	for until := time.Now().Add(limit); !holds && time.Now().Before(until); time.Sleep(20 * time.Millisecond) {
+	for watch := host.Start(); !holds && watch.Elapsed() < limit; time.Sleep(20 * time.Millisecond) {
 		_ = a.Peek(func(l *ledger.Ledger) error { holds = test(l); return nil })
 	}
 	return holds

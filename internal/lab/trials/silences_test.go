@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
@@ -17,9 +18,9 @@ import (
 // promptly sends an order of nation 0, which must have its answer within two seconds.
 func (tr trial) promptly(request client.Request) client.Order {
 	tr.Helper()
-	began := time.Now()
+	watch := host.Start()
 	order := tr.submit(0, request)
-	took := time.Since(began)
+	took := watch.Elapsed()
 	if tr.Logf("%s is %s after %v. %s", order.ID, order.State, took.Round(time.Millisecond), order.Advice); took > 2*time.Second {
 		tr.Errorf("order %s waited for %v", order.ID, took)
 	}
@@ -78,8 +79,8 @@ func TestAPartnerThatIsPausedOrSlowCausesNoFinalRefusal(t *testing.T) {
 
 	// A sudden delay may look like a silence, until the first slow message comes.
 	tr.fault(tr.accord.Slow(nil, links.Conditions{RTT: 3 * time.Second}))
-	slowed, order := time.Now(), tr.submit(0, tr.ofNation1("slow", 32))
-	if took := time.Since(slowed); order.Window == nil && took > 2*time.Second { // a loan takes two round trips
+	slowed, order := host.Start(), tr.submit(0, tr.ofNation1("slow", 32))
+	if took := slowed.Elapsed(); order.Window == nil && took > 2*time.Second { // a loan takes two round trips
 		t.Errorf("it waited %v for a no", took)
 	}
 	tr.await(func(context.Context) error {
@@ -88,7 +89,7 @@ func TestAPartnerThatIsPausedOrSlowCausesNoFinalRefusal(t *testing.T) {
 		}
 		return unless(!order.Retryable, nil, "it is still refused: %s", order.Advice)
 	})
-	if t.Logf("over the slow link, it is %s after %v", order.State, time.Since(slowed).Round(time.Millisecond)); order.Window == nil {
+	if t.Logf("over the slow link, it is %s after %v", order.State, slowed.Elapsed().Round(time.Millisecond)); order.Window == nil {
 		t.Errorf("it is refused for good: %s", order.Advice)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/wire"
@@ -59,7 +60,7 @@ func TestAPartnerThatWithholdsItsLogStopsNoTransferBetweenOthers(t *testing.T) {
 		loan.Loan, loan.Time = true, []*msg.Seconds{{OffsetS: uint32(block.Start - hour.Unix()), LengthS: 1, Epoch: 1}}
 	}
 	im.publish(deedNotice(tr.plead(loan)))
-	for began := time.Now(); len(tr.deeds(0, hour)) < 2 && time.Since(began) < 15*time.Second; {
+	for watch := host.Start(); len(tr.deeds(0, hour)) < 2 && watch.Elapsed() < 15*time.Second; {
 		time.Sleep(100 * time.Millisecond)
 	}
 
@@ -68,8 +69,8 @@ func TestAPartnerThatWithholdsItsLogStopsNoTransferBetweenOthers(t *testing.T) {
 	}
 
 	tr.give(0, client.Gift{ID: "gift", Receiver: 1, Hour: hour, EnergyJ: 1000})
-	for began := time.Now(); tr.held(1, 1, hour).EnergyJ != tr.shareJ()+1000; time.Sleep(200 * time.Millisecond) {
-		if time.Since(began) > 30*time.Second {
+	for watch := host.Start(); tr.held(1, 1, hour).EnergyJ != tr.shareJ()+1000; time.Sleep(200 * time.Millisecond) {
+		if watch.Elapsed() > 30*time.Second {
 			status, err := tr.desks[1].Status(tr.ctx())
 			tr.must(err)
 			deeds := tr.deeds(0, hour)

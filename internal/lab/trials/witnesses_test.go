@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/rules/escrow"
@@ -107,10 +108,10 @@ func TestAmongFourNationsATransferNeedsNoLinkBetweenItsEnds(t *testing.T) {
 	tr.awaitPartners()
 	tr.fault(tr.accord.CutLink(giver, receiver, false, links.Silent))
 	gift := client.Gift{ID: "relayed", Receiver: receiver, Hour: tr.hour(10), EnergyJ: 7}
-	began, had := time.Now(), tr.held(receiver, receiver, gift.Hour)
+	watch, had := host.Start(), tr.held(receiver, receiver, gift.Hour)
 	tr.give(giver, gift)
 	tr.awaitHeld(receiver, receiver, gift.Hour, plus(had, 1, gift))
-	if took := time.Since(began); took > 10*time.Second {
+	if took := watch.Elapsed(); took > 10*time.Second {
 		t.Errorf("it took %v", took)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/launch"
 )
 
@@ -110,11 +111,18 @@ func Client(t testing.TB, accord *launch.Accord, nation int) *client.Client {
 	return c
 }
 
+// Within returns a context that ends with the test, or after limit. Time that the machine's host withholds doesn't count.
+func Within(t testing.TB, limit time.Duration) context.Context {
+	ctx, cancel := host.WithTimeout(t.Context(), limit)
+	t.Cleanup(cancel)
+	return ctx
+}
+
 // Await polls until check returns nil, and fails the test with its last error
-// if that takes longer than limit.
+// if that takes longer than limit, counted as for Within.
 func Await(t testing.TB, limit time.Duration, check func(context.Context) error) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	ctx, cancel := host.WithTimeout(t.Context(), limit)
 	defer cancel()
 	var last error
 	for tick := time.Tick(20 * time.Millisecond); ; {
