@@ -33,7 +33,7 @@ func (tr trial) heapUp(batches int) (last client.Order, err error) {
 			requests[i] = during(fmt.Sprint(batch, "-", i), tr.hour(12+random.IntN(50)), 1+random.Int64N(400))
 			requests[i].Satellite, requests[i].DurationS = new(random.IntN(24)), 1
 		}
-		results, err := desk.SubmitBatch(tr.ctx(), requests)
+		results, err := answered(tr, desk.SubmitBatch, requests)
 		if err != nil {
 			return last, err
 		}

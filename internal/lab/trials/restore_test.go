@@ -53,7 +53,7 @@ func TestARestoredNationDoesNotGrantWhatItGaveAway(t *testing.T) {
 	heal := tr.fault(tr.accord.Cut([]int{0}, links.Silent))
 	restore()
 	desk := tr.replica(0, 0)
-	if order, err := desk.Submit(tr.ctx(), during("twice", hour, tr.shareJ())); client.CodeOf(err) != client.CodeHalted {
+	if order, err := answered(tr, desk.Submit, during("twice", hour, tr.shareJ())); client.CodeOf(err) != client.CodeHalted {
 		t.Errorf("an order for the quota that it gave away got %+v, %v", order, err)
 	}
 	if order, err := desk.Order(tr.ctx(), "lost"); client.CodeOf(err) != client.CodeHalted && order.State != client.Unknown { // the copy may have it

@@ -109,10 +109,15 @@ func (a loneNation) submit(r *ledger.Request) *ledger.Order {
 	return o
 }
 
+// outOfTime reports whether an order's five seconds ended in its search, or while it waited for the leader's.
+func outOfTime(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ledger.ErrUndecided)
+}
+
 // insist sends an order again if it had no answer in time, as a desk would.
 func (a loneNation) insist(r *ledger.Request) (o *ledger.Order, err error) {
 	for range 5 {
-		if o, err = a.Submit(context.Background(), r, ""); !errors.Is(err, context.DeadlineExceeded) {
+		if o, err = a.Submit(context.Background(), r, ""); !outOfTime(err) {
 			break
 		}
 	}
@@ -138,7 +143,7 @@ func TestOrdersForOnePlaceThatComeTogetherAreGrantedIfQuotaIsFree(t *testing.T) 
 		},
 		"in a batch": func(a loneNation, requests []*ledger.Request) []*ledger.Order {
 			orders, errs := a.SubmitAll(context.Background(), requests, "")
-			for try := 1; try < 5 && errors.Is(errors.Join(errs...), context.DeadlineExceeded); try++ {
+			for try := 1; try < 5 && outOfTime(errors.Join(errs...)); try++ {
 				orders, errs = a.SubmitAll(context.Background(), requests, "")
 			}
 			for _, err := range errs {

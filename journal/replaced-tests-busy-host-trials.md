@@ -1,0 +1,44 @@
+# Trials that measured the machine
+
+These changes follow [bug 755](bugs/bug-755-the-host-took-the-processors.md). **A second model has not yet checked them**, and no old bug was put back to try them.
+No workload, seed or figure of a limit changed.
+
+## Limits that count only the time that the machine was given
+They use `internal/lab/host`, which equals the wall clock where nothing is stolen. While a host steals, they also allow for more of Boreal's own timers, so they are looser there.
+
+| where | limit |
+|---|---|
+| `launchtest.Await` and `Within`; `within` in the trials and in `web`; `loneNation.holds`; the waits in `launch` and for `boreal up` | Each caller's own. Where a test waits to see that nothing is answered, it now looks for longer |
+| `TestOrdersForOnePlaceAreNotRefusedWhileOwnQuotaSeesIt`, `TestAQueuedOrderForAPlaceIsGrantedOnceThePartnersAreBack` | 60 s and 100 s |
+| `TestAGreedyDeskIsTurnedAwayAndAModestOneIsServed` | 1 s, and a median of 0.5 s |
+| `TestPartnersLendAndPassOnNews`, `TestAmongFourNationsATransferNeedsNoLinkBetweenItsEnds` | 10 s |
+| `TestANationGoesOnGrantingWhateverAPartnerClaims` | 1 s |
+| `TestAPartnerThatIsPausedOrSlowCausesNoFinalRefusal`, `TestAStationThatIsDownForSecondsCausesNoFinalRefusal` | 2 s |
+| `TestAPartnerThatWithholdsItsLogStopsNoTransferBetweenOthers` | 15 s and 30 s |
+
+`TestALenderThatIsHeardButCannotHearCountsAsSilent` keeps the wall clock, since its bug is a timer of 20 s.
+
+## Other changes
+| test | change | why it is as strict |
+|---|---|---|
+| `TestABatchThatIsSentAgainIsAnsweredInTheEnd` | Its minute lasts until a yardstick has also sorted 10,000 numbers 75,000 times. A Xeon core does 75,900 in a minute, by the median of 2,000 | It is still a minute on such a core, and the yardstick runs none of Boreal's code. Progress alone was [judged too weak](bugs/bug-30-a-batch-that-is-sent-again.md) before |
+| Those of `sightings_test.go` and `gifts_test.go` | An order that is "not decided yet" after 5 s is sent again, as one whose search ran out of time was | There are still five tries, and the answer is judged as before |
+| `TestDesksAreTurnedAwayWhileTheirOrdersReachPartnersLate`, `TestABacklogThatNoLinkCouldCarryInTenSecondsCrossesAtTheLinksPace` | A batch that gets 503 `unavailable` is sent again | They judge 429s and the partner's view. A 429 still ends the load. One passing 503 no longer fails them |
+| `TestANationRestoredFromAnOldBackupHalts`, `TestARestoredNationDoesNotGrantWhatItGaveAway`, `TestASavedOrderOutlivesARollbackOfAllDisksDuringACut` | The same, for the order that must get `halted` | Any other answer fails them, and so does a 503 that lasts |
+| `TestBothOrdersUnderOneSerialAreFoundWhenTheLastStationReturns` | It reads the hour once | Both orders were always meant for one hour |
+
+## What starving showed
+Under `starve 60`, with four trials on four cores, 131 of the 132 unchanged trials passed.
+`TestAThawedNationTakesTheTimeFromItsStations` failed: after 45 s, replica 0 still took its clock to be right. Slowness alone doesn't explain that.
+
+With `SPELL_MS=150 starve 80` and up to ten trials on four cores, the three unexplained tests of bug 755 passed 25 runs each.
+The other trials were stopped after 98. They showed the failures on 503s above. These also failed, and are not changed:
+
+| test | what it met |
+|---|---|
+| `TestAnOrderGoesUpThroughAStationWithANewKey` | A change of roster was refused, since most stations were down or behind |
+| `TestANationComesBackFromItsCopyAlone` | A write that the client doesn't repeat got 503 |
+| `TestTheFormerHoldersCommandIsStale` | The mission clock had passed the last contact before its window |
+| `TestAReplicaWithoutAMirrorRefusesNoOrderThatAPartnerWouldLendFor` | A retryable refusal that named the lender as silent |
+| `TestASealedOrderRunsThoughItsNationAndItsSatelliteAllReboot` | The order ended as `no_record`. The cause was not traced |
+| `TestALenderThatIsHeardAgainAfterACutCanBeAsked` | One order of 30 was refused |
