@@ -34,7 +34,10 @@ func (n *Node) newCopy() *offsite.Copy {
 	return offsite.New(offsite.Config{
 		Charter: n.charter, Endpoint: n.endpoint, Key: n.config.NationKey, Voices: n.ownVoices, FindKey: n.keys.find,
 		View: n.machine.view, Barrier: n.raftBarrier, Log: n.log,
-		Voice:  func() []ed25519.PublicKey { return n.machine.voices.Load().Of(n.Nation()) },
+		Voice: func() []ed25519.PublicKey { return n.machine.voices.Load().Of(n.Nation()) },
+		Knows: func(key ed25519.PublicKey) bool {
+			return slices.ContainsFunc(n.machine.voices.Load().Ever(n.Nation()), func(had ed25519.PublicKey) bool { return had.Equal(key) })
+		},
 		Halted: n.halted, ShowDeeds: n.showDeeds,
 		Gate: &n.machine.gate, HearClock: func(station int, clockS int64) { n.time.hearStationClock(station, clockS) },
 		Line: func(station int) grpc.ClientConnInterface { return lineConn{n, station} },

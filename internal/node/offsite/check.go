@@ -117,6 +117,7 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 	}
 	running, patience, quorum := runningTime(ctx, &asking), answerWithin, false
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
+	var unjudged []answer
 	for ctx.Err() == nil && c.keepers() == keepers {
 		if !quorum && p.hasQuorum() {
 			if quorum = true; p.returning {
@@ -134,12 +135,35 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 		}
 		select {
 		case a := <-answers:
-			c.compare(ctx, a)
-			p.take(a, slices.Contains(keepers.counted, a.from))
+			unjudged = append(unjudged, a)
 		case <-time.After(health.TickEvery):
 		case <-ctx.Done():
 		}
+		unjudged = slices.DeleteFunc(unjudged, func(a answer) bool {
+			if slices.ContainsFunc(a.heads, c.cannotJudge) {
+				return false
+			}
+			c.compare(ctx, a)
+			p.take(a, slices.Contains(keepers.counted, a.from))
+			return true
+		})
 	}
+}
+
+// cannotJudge reports whether a head covers entries that the ledger lacks, and bears only keys of which the ledger has never heard.
+// Either the ledger is older than all of those, or a thief of the charter key made them up. So the head halts nobody,
+// but its keeper counts in no quorum until a partner has told of the keys.
+func (c *Copy) cannotJudge(signed *msg.Signed) bool {
+	head := new(msg.Head)
+	known := func(e *msg.Endorsement) bool { return c.Knows(e.Key) }
+	if head.UnmarshalVT(signed.GetBody()) != nil || len(head.Endorsements) == 0 || slices.ContainsFunc(head.Endorsements, known) || c.Halted() {
+		return false
+	}
+	lacks := true // until there is a ledger to say
+	c.View(func(r store.Reader) {
+		lacks = ledger.Archive{Reader: r}.LacksChanges(c.Charter, c.changes.Nation, signed, nil)
+	})
+	return lacks
 }
 
 func (c *Copy) neverCopied() (never bool) {

@@ -40,6 +40,8 @@ type Config struct {
 	// Voices returns the later keys of the nation's that the replica holds, newest first, and Voice those of which one must endorse a head.
 	Voices func() []ed25519.PrivateKey
 	Voice  func() []ed25519.PublicKey
+	// Knows reports whether the ledger has ever had a key for its voice.
+	Knows func(ed25519.PublicKey) bool
 	// FindKey returns any key that the replica holds.
 	FindKey func(ed25519.PublicKey) (ed25519.PrivateKey, error)
 	// View lends the ledger's store, if there is one just now.

@@ -42,6 +42,8 @@ type rig struct {
 
 	voices atomic.Pointer[[]ed25519.PrivateKey] // the nation's later keys that the replica holds, newest first
 	voice  atomic.Pointer[[]ed25519.PublicKey]
+
+	unheardOf atomic.Value // a public key of the nation's that its ledger lacks
 }
 
 func withRig(t *testing.T, test func(*rig)) {
@@ -119,6 +121,7 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 		Charter: r.charter, Endpoint: r.endpoint(wire.Identity{Role: wire.Replica}, r.keys.Replicas[0][0]), Key: r.keys.Nations[0],
 		Voices: func() []ed25519.PrivateKey { return *r.voices.Load() },
 		Voice:  func() []ed25519.PublicKey { return *r.voice.Load() },
+		Knows:  func(key ed25519.PublicKey) bool { return !key.Equal(r.unheardOf.Load()) },
 		FindKey: func(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
 			for _, key := range append(slices.Clip(*r.voices.Load()), r.keys.Nations[0]) {
 				if public.Equal(key.Public()) {

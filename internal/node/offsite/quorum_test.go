@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
@@ -282,20 +281,23 @@ func TestAStationWhoseCopyHasADamagedEndVouchesForNoStart(t *testing.T) {
 }
 
 func TestDisksFromManyKeysAgoAreNotTakenForCurrent(t *testing.T) {
-	if knownbug.Open(t, 823, `goes on without its order`) {
-		return
-	}
 	withRig(t, func(r *rig) {
 		_, early := charter.NewKey()
 		_, late := charter.NewKey()
 		r.hold(late)
 		r.loseDisks(1)
 		r.hold(late, early)
+		r.unheardOf.Store(late.Public())
 		r.voice.Store(&[]ed25519.PublicKey{early.Public().(ed25519.PublicKey)})
 		c, stop := r.start(store.NewMemory())
 		defer stop()
 		if r.pass(time.Minute); c.HeardEnough() && !c.Halted() {
 			r.Error("no head bears the old ledger's key, so it goes on without its order")
+		}
+		r.voice.Store(&[]ed25519.PublicKey{late.Public().(ed25519.PublicKey)})
+		r.unheardOf.Store(ed25519.PublicKey{})
+		if r.pass(time.Minute); !c.Halted() {
+			r.Error("it has heard of the key, and has not halted")
 		}
 	})
 }

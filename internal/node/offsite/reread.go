@@ -118,6 +118,9 @@ func (c *Copy) rereadAt(ctx context.Context, k *keeper, client wire.KeeperClient
 			bell.Ring()
 			continue
 		}
+		if c.cannotJudge(newest.Head) || c.cannotJudge(newest.BeyondDamage) {
+			continue
+		}
 		if c.compare(ctx, answer{heads: []*msg.Signed{newest.Head, newest.BeyondDamage}}); ctx.Err() != nil {
 			return
 		}

@@ -108,6 +108,9 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 	if err != nil {
 		return err
 	}
+	if (c.cannotJudge(newest.Head) || c.cannotJudge(newest.BeyondDamage)) && !(c.HeardEnough() && c.Reread(ctx)) { // a piece would bury that head
+		return errStartOver
+	}
 	if _, lost, _ := c.judge(newest.BeyondDamage); lost {
 		return c.show(ctx, newest.BeyondDamage)
 	}
