@@ -15,7 +15,6 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 - A restore doesn't scrub a folder that bears the mark of a crash.
 
 ## Since the stations' quorum
-- `literal_check.py` reports `went_backwards` in three scenarios: a halted nation ends an order `no_record`, and a receipt then makes it `executed`. `TestAHaltedNationEndsNoOrderThatMayRun` requires the first step.
 - With one station away for 8.5 days, one refilled and the third down, a recovery lacked an order of that age. Seen once.
 - After a cut of over a week, partners' orders that were open as it began get 404. Seen once.
 - `TestAFloodOfGrantsLosesNoneOfThem` missed 47 of 118,441 windows once, on overloaded cores. A grant's notice then left out the wait for the stations.

@@ -65,12 +65,18 @@ func TestAHaltedNationEndsNoOrderThatMayRun(t *testing.T) {
 						t.Errorf("it was acknowledged during the halt: %v", o)
 					}
 					w.wait((hour + 2) * hourS)
-					if o := w.orders(0)[0]; !ran || o.State != msg.State_EXPIRED || o.Reason != msg.Reason_NO_RECORD {
+					if o := w.orders(0)[0]; !ran || o.State.Ended() {
 						t.Errorf("ran: %v, and it is reported %s %s", ran, o.State.Word(), o.Reason.Word())
 					}
 					w.downlink(0, w.uplink(0, w.sign(1, w.nations[1].Draft(0, w.contact()))))
 					if o := w.orders(0)[0]; was == "held" && o.State != msg.State_EXECUTED {
 						t.Errorf("its receipt has come, and it is %s %s", o.State.Word(), o.Reason.Word())
+					}
+					if was == "queued" {
+						w.wait((hour + 2 + 7*24) * hourS)
+						if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason != msg.Reason_NO_RECORD {
+							t.Errorf("a week later it is %s %s", o.State.Word(), o.Reason.Word())
+						}
 					}
 					w.compareTwins()
 				})

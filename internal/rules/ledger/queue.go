@@ -118,13 +118,17 @@ func (l *Ledger) retry(serial uint64, spent *effort) {
 		return
 	}
 	r := l.Awaiting(queued)
+	ends := r.NotAfter - r.DurationS - l.charter.CutoffS
+	if l.halted() { // the copy may yet show that it was granted
+		ends += giveUpAfterS
+	}
 	switch p := l.placeCounting(r, queued.Sightings, spent); {
 	case p.Reason == msg.Reason_NO_REASON && !l.halted():
 		l.grant(l.order(serial), p, "")
 	case p.Reason == msg.Reason_REVOKED && !l.halted() && (r.Target == nil || r.OnSatellite || !l.hasAnImager()) && l.unheardReinstatement() == nil,
 		p.Reason == msg.Reason_RETIRED && !l.halted() && (r.Target == nil || r.OnSatellite):
 		l.expire(l.order(serial), p.Reason)
-	case r.NotAfter-r.DurationS <= l.Now()+l.charter.CutoffS:
+	case ends <= l.Now():
 		o := l.order(serial)
 		if no, changed := l.obstacle(queued, p, queued.Missing, spent); changed {
 			o.Reason, o.Missing, o.Advice = no.Reason, no.Missing, l.advise(r, no.Placement)

@@ -139,7 +139,7 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing,
 	}
 	var meant []*Order
 	for _, o := range orders {
-		if int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED || o.Start == 0 || o.Start != receipt.Start || o.aheadS() != receipt.AheadS {
+		if int(o.Satellite) != ln.satellite || o.State < msg.State_SEALED && !l.halted() || o.Start == 0 || o.Start != receipt.Start || o.aheadS() != receipt.AheadS {
 			l.receiveAnothers(ln, o, receipt, pass)
 		} else if o.Mandate == receipt.Mandate {
 			meant = append(meant, o)
@@ -156,7 +156,7 @@ func (l *Ledger) receive(ln *lane, receipt *msg.Receipt, pass *Pass, run timing,
 
 // believe moves a sealed order to the state that its satellite reports.
 func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, run timing, data *msg.Data) {
-	advances := o.sealed() && o.State != receipt.State
+	advances := o.sealed() && o.State != receipt.State || !o.State.Ended() && receipt.State.Ended() // a halted ledger may have lost the sealing
 	// If the ledger has ended an order without sealing it, that was sealed in entries which are lost.
 	unsent := o.State.Ended() && !slices.ContainsFunc(o.History, func(e *Event) bool { return e.State == msg.State_SEALED })
 	if unsent {

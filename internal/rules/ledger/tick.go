@@ -93,8 +93,11 @@ func (l *Ledger) pressing(ln *lane) int64 { return l.firstEnd(ln, l.near()+l.del
 // lane's reach. It expires any whose window came before it could be sealed. It returns how many
 // orders it changed.
 func (l *Ledger) seal(ln *lane, before int64, limit int) int {
+	if l.halted() { // its lost entries may have sent any of them up, so they wait for a receipt or the new life
+		return 0
+	}
 	reach := l.Now() + 1
-	if ln.unsealedFrom < before && !l.halted() && !l.LacksKey(ln.satellite) {
+	if ln.unsealedFrom < before && !l.LacksKey(ln.satellite) {
 		reach = min(l.reach(ln), before)
 	}
 	if ln.unsealedFrom >= reach {
@@ -186,7 +189,7 @@ func (l *Ledger) retire(ln *lane, limit int) int {
 		if b.End > l.hour()*escrow.HourS || len(over) == limit {
 			break
 		}
-		if b.state.Ended() || !b.unsealed() && b.End+giveUpAfterS < l.Settled() {
+		if b.state.Ended() || (!b.unsealed() || l.halted()) && b.End+giveUpAfterS < l.Settled() {
 			over = append(over, b)
 		}
 	}
