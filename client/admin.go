@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -39,9 +40,21 @@ type Act struct {
 	Detail string    `json:"detail,omitempty"`
 }
 
-// CreateToken makes a token, and returns it with its secret.
+// CreateToken makes a token, and returns it with its secret. A halted nation can't confirm a token, so then
+// both are returned with an error whose code is [CodeHalted]. That token works unless newer disks end the halt.
 func (c *Client) CreateToken(ctx context.Context, name string, role Role) (Token, error) {
-	return fetch[Token](ctx, c, call{method: http.MethodPost, path: "/v1/tokens", body: TokenRequest{name, role}, once: true})
+	token, err := fetch[Token](ctx, c, call{method: http.MethodPost, path: "/v1/tokens", body: TokenRequest{name, role}, once: true})
+	if secret := provisionalSecret(err); secret != "" {
+		token = Token{Name: name, Role: role, Secret: secret}
+	}
+	return token, err
+}
+
+func provisionalSecret(err error) string {
+	if problem := new(Problem); errors.As(err, &problem) {
+		return problem.ProvisionalSecret
+	}
+	return ""
 }
 
 // Tokens lists the nation's tokens, without their secrets.

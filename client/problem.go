@@ -12,6 +12,8 @@ type Problem struct {
 	Code   string `json:"code" doc:"What a program should look at"`
 	Detail string `json:"detail" doc:"What is wrong, and what to do about it"`
 	Field  string `json:"field,omitempty" doc:"The field or parameter at fault"`
+
+	ProvisionalSecret string `json:"provisional_secret,omitempty" doc:"The secret of a token that a halted nation has made, but can't confirm"`
 }
 
 // The codes of Problems.

@@ -361,3 +361,12 @@ They had demanded the final refusal that was the bug. Nothing else in them chang
 
 ## `transfers_are_whole`: a deed that is credited and pending
 The check now passes one whose giver has lost its quorum of witnesses with their ledgers ([bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md)). `within_quota` lets an order count on a promise that its lender lost ([bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md)). Neither has been reviewed yet.
+
+## With the fixes of bugs 832 and 890
+Not yet checked by a second model.
+
+| test | change |
+|---|---|
+| `TestAHaltedNationEndsNoOrderThatMayRun` | It demanded `no_record` after the window. It now demands that the order is open, and still that a receipt makes it `executed`. A queued one must end after a week. |
+| `TestARestoredNationDoesNotCallAnOrderThatRanExpired` | It allowed `executed` or `no_record`. The order must now end `executed`. |
+| `TestARestoreBringsNoRevokedBootstrapSecretBack` | Its last step demanded that the new secret makes a token. That must now get `halted`, and the token must work. |

@@ -16,3 +16,8 @@
 Answers now wait for [the stations](bugs/bug-502-the-last-second.md), and loans for their deeds (bug 584). The drill puts no distance between a nation and its own stations, so real answers will wait for that round trip too.
 
 An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5% more processor time, on a noisy host. The program had grown from 62 to 70 MB by then, for the frozen rules of [bug 501](bugs/bug-501-a-killed-ledger-opens-in-no-release.md).
+
+## Halts
+- A halted nation answers 503 to a new token, a change of a station and a setting of the time, though they take effect (820, 832).
+- An order that a halted nation never sent up stays open until the new life, or for a week (890).
+- Disks from over four keys ago answer 503 until a partner is in reach (823).

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -36,16 +37,16 @@ func tokenCreateCommand() *cobra.Command {
 	offerWords(cmd, "role", "read", "task", "administer")
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
 		d.findReplica(ctx)
-		token, err := d.CreateToken(ctx, args[0], client.Role(*role))
-		if err != nil {
-			return err
+		token, failure := d.CreateToken(ctx, args[0], client.Role(*role))
+		if failure != nil && token.Secret == "" { // a halted nation gives both
+			return failure
 		}
 		if d.asJSON {
-			return d.printJSON(token)
+			return cmp.Or(d.printJSON(token), failure)
 		}
 		fmt.Fprintf(os.Stderr, "Made the token %s, with the role %s. Its secret is shown only now:\n", token.Name, token.Role)
-		_, err = fmt.Fprintln(d.out, token.Secret)
-		return err
+		_, err := fmt.Fprintln(d.out, token.Secret)
+		return cmp.Or(err, failure)
 	})
 }
 

@@ -114,8 +114,10 @@ func makeToken(ctx context.Context, administrator client.Access, role client.Rol
 	// name will do.
 	for attempt := 1; ; attempt++ {
 		token, err := c.CreateToken(ctx, fmt.Sprintf("up-%s-%s", role, strings.ToLower(rand.Text()[:4])), role)
-		if err == nil || attempt == 5 {
-			return token.Secret, err
+		if token.Secret != "" { // even a halted nation's, which is not confirmed
+			return token.Secret, nil
+		} else if attempt == 5 {
+			return "", err
 		}
 	}
 }

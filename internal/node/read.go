@@ -58,6 +58,9 @@ func (n *Node) Token(secret string) *ledger.Token {
 // Bootstraps says which bootstrap secrets a restore has barred. Like Token, it takes no lock.
 func (n *Node) Bootstraps() ledger.Bootstraps { return *n.machine.bootstraps.Load() }
 
+// Halted reports whether the ledger has halted. It takes no lock.
+func (n *Node) Halted() bool { return n.halted() }
+
 // Restored reports whether the ledger is halted as a backup's copy. Like Token, it takes no lock.
 func (n *Node) Restored() bool { return n.machine.restored.Load() }
 

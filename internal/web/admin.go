@@ -79,6 +79,11 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 	} else if err != nil {
 		return client.Token{}, err
 	}
+	if s.node.Halted() { // desks need it to read their orders, since a restore revokes every token
+		provisional := halted.say("the token works on these disks and in their new life, but a halted nation can't confirm it: it is lost if newer disks are put back")
+		provisional.ProvisionalSecret = secret
+		return client.Token{}, provisional
+	}
 	view := viewToken(made)
 	view.Secret = secret
 	return view, nil

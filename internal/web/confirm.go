@@ -16,8 +16,9 @@ var (
 	stationRoutes = []string{"add-station", "change-station", "remove-station"}
 	// urgentRoutes take effect even while they can't be confirmed.
 	urgentRoutes = []string{"revoke-token", "set-time", "change-replica"}
-	// settingRoutes are writes that a halted ledger would take, though it sends no copy.
-	settingRoutes = []string{"revoke-token", "set-policy", "change-replica"}
+	// haltRoutes are the writes that a halted ledger answers for itself. It takes a vote only for its own new life, which is of no use
+	// to other disks, and repeats a cancellation only if the copy bears that out.
+	haltRoutes = []string{"propose", "vote", "cancel-order"}
 )
 
 // confirmed runs a handler, and returns once a quorum of the nation's stations has all that its answer may rest on.
@@ -25,18 +26,28 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 	switch {
 	case slices.Contains(unheldRoutes, to.id):
 		return handle()
-	case slices.Contains(settingRoutes, to.id) && s.node.Status().Halted != "":
-		return unconfirmed(to, handle)
+	case strings.HasPrefix(to.pattern, http.MethodGet): // a halt opens the gate
+		if err := s.awaitCopy(ctx); err != nil {
+			return err
+		}
+		return s.node.Confirm(ctx, handle)
+	}
+	wasHalted := s.node.Halted()
+	err := s.confirmWrite(ctx, to, handle)
+	if (wasHalted || s.node.Halted()) && !slices.Contains(haltRoutes, to.id) {
+		return unconfirmed(err)
+	}
+	return err
+}
+
+func (s *server) confirmWrite(ctx context.Context, to route, handle func() error) error {
+	switch {
 	case slices.Contains(stationRoutes, to.id), to.id == "change-replica" && len(s.charter.Nations[s.nation].Replicas) == 1: // which its stations then shut out
 		var err error
 		soon, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		_ = s.node.Confirm(soon, func() error { err = handle(); return err })
 		return err
-	case strings.HasPrefix(to.pattern, http.MethodGet): // a halt opens the gate
-		if err := s.awaitCopy(ctx); err != nil {
-			return err
-		}
 	case !slices.Contains(urgentRoutes, to.id):
 		if err := s.node.CheckQuorum(); err != nil {
 			return err
@@ -46,14 +57,11 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 }
 
 // unconfirmed answers for a halted nation, whose disks may be old, and may yet be replaced by newer ones.
-func unconfirmed(to route, handle func() error) error {
-	const again = "do it again once the halt is over"
-	switch err := handle(); {
-	case err == nil:
-		return halted.say("that is in force on these disks, but a halted nation sends no copy and so can't confirm it: %s", again)
-	case to.id == "revoke-token":
-		return halted.say("%v, but a halted nation's disks may be old: %s", err, again)
-	default:
-		return err
+func unconfirmed(err error) error {
+	if err == nil {
+		return halted.say("that is in force on these disks, but a halted nation sends no copy and so can't confirm it: do it again once the halt is over")
+	} else if explain(err).Status == http.StatusNotFound {
+		return halted.say("%v, but a halted nation's disks may be old: do it again once the halt is over", err)
 	}
+	return err
 }

@@ -31,8 +31,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [812](bug-810-what-the-fixes-of-blackouts-broke.md) | A cut-off nation keeps a blackout that the satellite has reported lifted |
 | [813](bug-810-what-the-fixes-of-blackouts-broke.md) | A second restart in safe mode has queued orders granted |
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
-| [820](bug-800-holes-in-the-quorum.md) | A halted nation denied a live token, and confirmed one that was then lost |
-| [823](bug-800-holes-in-the-quorum.md) | Disks from four keys ago ignore every station's head |
 | [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 
@@ -213,6 +211,10 @@ These have neither a whole fix nor a test that is expected to fail.
 | [811](bug-810-what-the-fixes-of-blackouts-broke.md) | After an upgrade, a lifted blackout spoiled orders |
 | [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |
 | [822](bug-800-holes-in-the-quorum.md) | A halted nation confirmed a replica's new key that no station had |
+| [820](bug-800-holes-in-the-quorum.md) | A halted nation denied a live token, and confirmed one that was then lost |
+| [823](bug-800-holes-in-the-quorum.md) | Disks from four keys ago ignore every station's head |
+| [832](bug-832-a-halt-confirmed-writes.md) | A halted nation confirmed a station's new key that was then lost |
+| [890](bug-890-a-halt-ended-orders-that-ran.md) | A halted nation ended an order `no_record`, which then became `executed` |
 
 ## Not a bug
 

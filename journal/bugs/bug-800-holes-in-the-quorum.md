@@ -34,10 +34,16 @@ Another model found these in the fixes of 790, 800 and 802, each in 3 runs of 3.
 
 | bug | how it showed, and why | fix | test |
 |---|---|---|---|
-| 820 | A halted nation answered 404 to revoking a token that only its newer disks had, and confirmed a new token that those lacked. | The first gets 503 `halted`. **The second is open** (`TestATokenThatIsMadeInAHaltOutlastsIt`). We refused it too, and took that back: after a restore, desks need new tokens to read their orders, and `boreal up` makes some. | `TestAHaltedNationConfirmsNoSettingThatItsStationsLack` |
+| 820 | A halted nation answered 404 to revoking a token that only its newer disks had, and confirmed a new token that those lacked. | Both get 503 `halted`, the second [with its secret](bug-832-a-halt-confirmed-writes.md). | `TestAHaltedNationConfirmsNoSettingThatItsStationsLack` |
 | 822 | It confirmed a replica's new key, likewise. | That takes effect, and gets 503 `halted`. | the same |
 | 821 | With one station dead and one emptied, a start had no quorum, though only one was missing. Partners waited for its signatures. | It abstains until it has heard enough. | `TestANationWhoseStartHasReadNoQuorumAbstains` |
 
-**823 is open.** A head bears only the nation's newest four keys, and one without a ledger's own key proves nothing to it. So disks from four keys ago, with every partner out of reach, take no station's word, and grant a window again.
-Counting such a station in no quorum is not enough, since a start that has heard all stations goes on. Halting on such a head would let a thief of an old key halt the nation. No fix has been tried.
-`TestDisksFromManyKeysAgoAreNotTakenForCurrent` is expected to fail.
+### 823: disks from four keys ago
+A head bears only the nation's newest four keys, and one without a ledger's own key proves nothing to it. So disks from four keys ago, with every partner out of reach, took no station's word, and granted a window again.
+
+Halting on such a head would let a thief of the charter key halt the nation. Counting its station as empty is not enough, since a start that has heard all stations goes on.
+So a head that covers entries which the ledger lacks, and bears only keys that the ledger has never had, leaves its keeper unheard (`cannotJudge`). No piece is sent over it unless a quorum of the others vouches for the ledger. It is judged once a partner tells of the keys.
+
+The cost: such a nation answers 503 until a partner is in reach or the newer disks are back. A thief who has both the charter key and a replica's, and writes such heads to most stations, stops the nation until their copies are emptied or they are removed.
+
+Test: `TestDisksFromManyKeysAgoAreNotTakenForCurrent`.

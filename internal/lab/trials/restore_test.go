@@ -164,13 +164,11 @@ func TestARestoredNationDoesNotCallAnOrderThatRanExpired(t *testing.T) {
 		}
 		tr.awaitOrder(0, id, client.Executed, "")
 		restore()
-		tr.await(func(ctx context.Context) error {
-			order, err = tr.desks[0].Order(ctx, id)
-			return unless(order.State.Ended(), err, "it is %s", order.State)
-		})
-		if order.State != client.Executed && order.Reason != "no_record" {
-			t.Errorf("it ran, and the restored nation says that it is %s %s, which promises that it never did", order.State, order.Reason)
+		tr.await(func(ctx context.Context) error { order, err = tr.desks[0].Order(ctx, id); return err })
+		if order.State != client.Executed && order.State != client.Unknown {
+			t.Errorf("it ran, and the restored nation says that it is %s %s", order.State, order.Reason)
 		}
+		tr.awaitOrder(0, id, client.Executed, "") // the copy has that
 		return
 	}
 	t.Fatal("every order was sealed at once")
@@ -217,6 +215,10 @@ func TestARestoreBringsNoRevokedBootstrapSecretBack(t *testing.T) {
 	restart()
 	operator := as(string(secret))
 	tr.await(func(ctx context.Context) error { _, err := operator.Order(ctx, "secret"); return err })
-	_, err = operator.CreateToken(tr.ctx(), "next", client.Administer)
+	next, err := operator.CreateToken(tr.ctx(), "next", client.Administer)
+	if client.CodeOf(err) != client.CodeHalted {
+		t.Fatalf("a token that a halted nation made got %v", err)
+	}
+	_, err = as(next.Secret).Order(tr.ctx(), "secret")
 	tr.must(err)
 }
