@@ -38,9 +38,10 @@ func (s *story) askedAt(x *record.Exchange) time.Duration {
 			continue
 		}
 		if earlier.Status == http.StatusNotFound && earlier.Answered < x.Sent {
-			return x.Sent
+			first = x.Sent // what follows is another cancellation
+		} else {
+			first = min(first, earlier.Sent)
 		}
-		first = min(first, earlier.Sent)
 	}
 	return first
 }
