@@ -13,6 +13,11 @@ func (n *Node) Partners() []health.Partner {
 		// When a cut ends, a partner's word is older than what this replica sees.
 		partners[nation].Unwitnessed = partners[nation].Unwitnessed && !n.hearsWitnessesOf(nation, partners)
 	}
+	if n.replica.Status().Leader == n.config.Replica {
+		for _, nation := range n.feed.Behind() {
+			partners[nation].Unread = true
+		}
+	}
 	return partners
 }
 

@@ -219,6 +219,9 @@ These have neither a whole fix nor a test that is expected to fail.
 | [823](bug-800-holes-in-the-quorum.md) | Disks from four keys ago ignore every station's head |
 | [832](bug-832-a-halt-confirmed-writes.md) | A halted nation confirmed a station's new key that was then lost |
 | [890](bug-890-a-halt-ended-orders-that-ran.md) | A halted nation ended an order `no_record`, which then became `executed` |
+| [844](bug-844-late-receipt-cancels-unasked.md) | A late receipt cancelled an order that nobody had cancelled |
+| [845](bug-845-restart-refuses-on-a-dropped-policy.md) | Just after a restart, a final refusal rested on a bar that the lender had lifted |
+| [846](bug-846-quick-restart-refuses-on-a-lifted-blackout.md) | After a quick restart, a final refusal rested on a lifted blackout |
 
 ## Not a bug
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -209,6 +210,17 @@ func TestNoFinalRefusalRestsOnASilentPartnersTerms(t *testing.T) {
 		if d := a.order(0, a.Request(5, a.Charter.Share(0, 0).EnergyJ+1000)); d.Order.Reason != msg.Reason_PARTNER_UNREACHABLE {
 			t.Errorf("after the policy %v, the reason is %v", policy, d.Order.Reason)
 		}
+	}
+}
+
+func TestNoFinalRefusalRestsOnTheTermsInAnUnreadLog(t *testing.T) {
+	a := newAccordOf(t, 2)
+	a.setPolicy(1, &ledger.Policy{RefusedPartners: []int32{0}})
+	a.cutOff(1)
+	a.run(5 * time.Second)
+	a.Partners[1].Mirror, a.Partners[1].Unread = health.Up, true
+	if d := a.order(0, a.beyondShare(1)); !d.Order.Retryable() {
+		t.Errorf("the order is %v", d.Order)
 	}
 }
 

@@ -32,6 +32,8 @@ type Partner struct {
 	Mirror State
 	// Unwitnessed says that too many of the partner's witnesses are Down for it to lend, both by its word and as this replica sees them.
 	Unwitnessed bool
+	// Unread says that its authority log may have terms or deeds that the ledger lacks. Only a leader knows.
+	Unread bool
 }
 
 // A Detector judges some peers, which are numbered from 0, by how long they have been silent.

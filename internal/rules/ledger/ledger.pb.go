@@ -42,6 +42,7 @@ type Batch struct {
 	FreshS      int64                  `protobuf:"varint,244,opt,name=fresh_s,json=freshS,proto3" json:"fresh_s,omitempty"`               // news of the stations is old if the last batch came longer ago than this; 0 for never
 	// A random number for the log of changes. Two ledgers that part then have different hashes, even if they decide alike.
 	Nonce         uint64 `protobuf:"fixed64,1300,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term          uint64 `protobuf:"varint,1520,opt,name=term,proto3" json:"term,omitempty"` // Raft's, as the proposer knows it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,13 @@ func (x *Batch) GetFreshS() int64 {
 func (x *Batch) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Batch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1360,7 +1368,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\x92\x03\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1375,7 +1383,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x05alone\x18* \x01(\bR\x05alone\x12\x18\n" +
 	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
-	" \x01(\x06R\x05nonce\"\xcf\x0f\n" +
+	" \x01(\x06R\x05nonce\x12\x13\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\xcf\x0f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12+\n" +
 	"\x05write\x18\xe0\b \x01(\v2\x14.boreal.ledger.WriteR\x05write\x12/\n" +

@@ -81,6 +81,15 @@ func TestNoRefusalIsFinalForWhatMayHaveBeenLiftedUnheard(t *testing.T) {
 	}
 }
 
+func TestNoRefusalForABlackoutIsFinalBeforeANewLeadersFirstTick(t *testing.T) {
+	w := acquainted(t)
+	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	w.spreadNews()
+	request := &ledger.Request{Id: "first", NotAfter: w.start + 25*60, DurationS: 1}
+	admit := &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: request}}}
+	w.expectRetryable(w.commit(2, &ledger.Batch{Now: w.now, Term: 2, Commands: []*ledger.Command{admit}})[0].Order, msg.Reason_BLACKOUT)
+}
+
 // Nation 1 stands in while nation 0 is revoked.
 func TestAReinstatedPilotEndsNoBlackoutOfItsStandIn(t *testing.T) {
 	w := closedAboard(t)

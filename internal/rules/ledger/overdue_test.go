@@ -50,6 +50,11 @@ func TestALateReceiptCorrectsAnOrderThatWasGivenUp(t *testing.T) {
 			w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Cancel{Cancel: "order-0"}}).Err)
 			w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
 		},
+		"expired blackout": func(w *world) {
+			w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+			w.tick(0)
+			w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+		},
 		"expired revoked": func(w *world) {
 			w.carry(w.motion(msg.Motion_REVOKE, 0))
 			w.pass(1)
@@ -57,6 +62,9 @@ func TestALateReceiptCorrectsAnOrderThatWasGivenUp(t *testing.T) {
 	} {
 		t.Run(want, func(t *testing.T) {
 			w := newWorld(t)
+			if want == "expired blackout" {
+				w = acquainted(t)
+			}
 			w.order(0, &ledger.Request{DurationS: 5})
 			w.pass(0)
 			befalls(w)

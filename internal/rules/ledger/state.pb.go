@@ -74,6 +74,7 @@ type Totals struct {
 	AllReadFlight bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"` // every nation has said that it reads closures, orbits and replans
 	OwnReplans    uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`            // see Ledger.OwnReplans
 	OldStations   []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`  // as in the last survey
+	Term          uint64                 `protobuf:"varint,1520,opt,name=term,proto3" json:"term,omitempty"`                                         // the last batch's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +438,13 @@ func (x *Totals) GetOldStations() []int32 {
 	return nil
 }
 
+func (x *Totals) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -682,7 +690,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xb6\v\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xcb\v\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -742,7 +750,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlight\x12 \n" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
 	"ownReplans\x12\"\n" +
-	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\x8b\a\n" +
+	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStations\x12\x13\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04termJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\x8b\a\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +

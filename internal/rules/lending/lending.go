@@ -43,8 +43,10 @@ type View struct {
 	Partners []health.Partner
 }
 
-// mirrors reports whether the mirror of a partner's claims is current.
-func (v View) mirrors(partner int) bool { return v.Partners[partner].Mirror == health.Up }
+// mirrors reports whether the mirror of a partner's claims is current, and the ledger has its terms and deeds.
+func (v View) mirrors(partner int) bool {
+	return v.Partners[partner].Mirror == health.Up && !v.Partners[partner].Unread
+}
 
 // inTouch reports whether a partner can be asked, and the mirror shows what it has.
 func (v View) inTouch(partner int) bool {
