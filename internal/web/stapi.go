@@ -44,8 +44,13 @@ func (s *server) mountSTAPI(r *router) {
 			if wrong := checkQuery(c.URL.RawQuery, known...); wrong != nil {
 				return nil, queryFault{wrong}
 			}
-			if method != http.MethodGet { // an order waits by itself, and a search promises nothing
+			if to.role == client.Task { // an order waits by itself
 				return handle(c)
+			}
+			if to.role == client.Read {
+				if err := s.awaitCopy(c.Context()); err != nil {
+					return nil, err
+				}
 			}
 			err = s.node.Confirm(c.Context(), func() error { document, err = handle(c); return err })
 			return document, err

@@ -140,6 +140,9 @@ func (s *server) watchFrom(ctx context.Context, filter watchFilter) ([]*ledger.O
 	if err := s.node.Barrier(soon); err != nil {
 		return nil, nil, err
 	}
+	if err := s.awaitCopy(soon); err != nil {
+		return nil, nil, err
+	}
 	watch := s.node.Watch
 	if filter.data {
 		watch = s.node.WatchData

@@ -222,6 +222,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [844](bug-844-late-receipt-cancels-unasked.md) | A late receipt cancelled an order that nobody had cancelled |
 | [845](bug-845-restart-refuses-on-a-dropped-policy.md) | Just after a restart, a final refusal rested on a bar that the lender had lifted |
 | [846](bug-846-quick-restart-refuses-on-a-lifted-blackout.md) | After a quick restart, a final refusal rested on a lifted blackout |
+| [856](bug-856-a-search-and-a-watch-from-old-disks.md) | STAPI's search answered from old disks |
+| [860](bug-856-a-search-and-a-watch-from-old-disks.md) | A halted nation's watch answered from old disks |
 
 ## Not a bug
 
