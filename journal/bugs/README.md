@@ -214,6 +214,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [810](bug-810-what-the-fixes-of-blackouts-broke.md) | An upgrade revived a former stand-in's blackout |
 | [811](bug-810-what-the-fixes-of-blackouts-broke.md) | After an upgrade, a lifted blackout spoiled orders |
 | [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |
+| [855](bug-855-a-late-second-press.md) | A late second press of Announce counted from the first |
+| [859](bug-855-a-late-second-press.md) | Two unanswered announcements, pressed again, gave a doubled blackout |
 | [822](bug-800-holes-in-the-quorum.md) | A halted nation confirmed a replica's new key that no station had |
 | [820](bug-800-holes-in-the-quorum.md) | A halted nation denied a live token, and confirmed one that was then lost |
 | [823](bug-800-holes-in-the-quorum.md) | Disks from four keys ago ignore every station's head |

@@ -37,4 +37,15 @@ func TestASecondPressOfAnnounceIsTheSameWrite(t *testing.T) {
 	})`)
 	b.eval(t, press)
 	b.expect(t, "sent.length + ' presses, ' + new Set(sent).size + ' write'", "2 presses, 1 write")
+
+	b.eval(t, "(f => { f.reason.value = 'other'; f.requestSubmit(); f.reason.value = ''; })(document.querySelector('.closures form'))")
+	b.eval(t, press)
+	b.expect(t, "sent.length + ' presses, ' + new Set(sent).size + ' writes'", "4 presses, 2 writes")
+
+	// An hour later, "now" is another time.
+	b.eval(t, `(real => window.fetch = (path, options) => !path.startsWith('/v1/status') ? real(path, options) :
+		real(path, options).then(r => r.json()).then(status => Response.json({ ...status, mission_time: new Date(Date.parse(status.mission_time) + 3600000) })))(fetch)`)
+	b.expect(t, `import('./live.js').then(({ now }) => String(now() > Date.parse(sent[0].match(/"start":"(.*?)"/)[1]) / 1000 + 3000))`, "true")
+	b.eval(t, press)
+	b.expect(t, "sent.length + ' presses, ' + new Set(sent).size + ' writes'", "5 presses, 3 writes")
 }

@@ -21,12 +21,14 @@ export class Problem extends Error {
 
 let unanswered; // the last write, until it has a final answer
 
-async function call(path, options) {
+export const newWriteId = () => crypto.getRandomValues(new Uint32Array(4)).join('-');
+
+async function call(path, options, id) {
   const secret = token.get();
   // The id keeps a copy of a write from taking effect again, whether a proxy makes it or a second press.
   const request = options?.method && `${options.method} ${path} ${options.body}`;
-  if (request && unanswered?.request !== request) unanswered = { request, id: crypto.getRandomValues(new Uint32Array(4)).join('-') };
-  const write = request && { 'Boreal-Write-Id': unanswered.id };
+  if (request && unanswered?.request !== request) unanswered = { request, id: newWriteId() };
+  const write = request && { 'Boreal-Write-Id': id ?? unanswered.id };
   let response, body;
   try {
     response = await fetch(`/v1/${path}`, {
@@ -45,8 +47,8 @@ async function call(path, options) {
 
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
-export const send = (method, path, body) => call(path, { method, body: JSON.stringify(body) });
-export const post = (path, body = {}) => send('POST', path, body);
+export const send = (method, path, body, id) => call(path, { method, body: JSON.stringify(body) }, id);
+export const post = (path, body = {}, id) => send('POST', path, body, id);
 
 // A page may end early, even empty, so only its next says whether there is more.
 // list returns every item, and its limit is only the size of a page. onPage sees all else that a page says.

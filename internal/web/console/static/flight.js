@@ -1,6 +1,6 @@
 // Blackouts, station outages and the age of each orbit, and how the nation announces its own.
 
-import { list, poll, post } from './api.js';
+import { list, newWriteId, poll, post } from './api.js';
 import { field, form, h, panel, show, table } from './dom.js';
 import { live, mayAdminister, now, seconds, stamp } from './live.js';
 import { badge, count, failure, length, nationTag, plural, satelliteLink, satelliteName, sentence, stationName, time, together } from './words.js';
@@ -36,19 +36,22 @@ export function open(root, _, signal) {
   }
   function lift({ path, name, nation, start, end, reason }) {
     if (!confirm(`Open ${name} for that time again?`)) return;
+    for (const asked of unanswered.keys()) if (JSON.parse(asked)[0] === path) unanswered.delete(asked);
     attempt(closed, () => post(`${path}/open`, { only: { nation, start, end, reason } }).then(() => `Lifted. Orders that it has spoiled stay so.`));
   }
-  let unanswered; // the last announcement, until it has a final answer. A second press must not work out another start
+  // Announcements that have no final answer yet. A second press repeats the same write, unless its "now" is two minutes old.
+  const unanswered = new Map();
   function close({ path, start, hours, reason }) {
     const name = subjects.selectedOptions[0].text, asked = JSON.stringify([path, start, hours, reason]);
     if (!confirm(`Close ${name}? Every nation loses the orders that need it in that time.`)) return;
-    if (unanswered?.asked !== asked) unanswered = { asked, fromS: start ? seconds(`${start}Z`) : now() };
-    const { fromS } = unanswered;
-    attempt(closed, () => post(`${path}/close`, { start: stamp(fromS), end: hours ? stamp(fromS + 3600 * hours) : undefined, reason }).then(() => {
-      unanswered = undefined;
-      return `Announced for ${name}.`;
+    const repeated = unanswered.has(asked) && (start || now() - unanswered.get(asked).fromS < 120);
+    if (!repeated) unanswered.set(asked, { id: newWriteId(), fromS: start ? seconds(`${start}Z`) : now() });
+    const { id, fromS } = unanswered.get(asked);
+    attempt(closed, () => post(`${path}/close`, { start: stamp(fromS), end: hours ? stamp(fromS + 3600 * hours) : undefined, reason }, id).then(() => {
+      unanswered.delete(asked);
+      return `Announced for ${name}.${repeated && !start ? ' It counts from the first press.' : ''}`;
     }, problem => {
-      if (problem.final) unanswered = undefined;
+      if (problem.final) unanswered.delete(asked);
       throw problem;
     }));
   }
