@@ -44,6 +44,8 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [857](bug-857-without-most-stations.md) | `boreal backup` fails while most stations are down |
+| [858](bug-857-without-most-stations.md) | Without most stations, the alert says that there is no leader |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |

@@ -23,5 +23,14 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 - Read: a snapshot of running machines that is put back can show an order's earlier state for 3 s. Bug 680 remains for folders of ledger 42, and for nations with no station.
 - Read: a cut-off nation that hears of an open-ended blackout from a satellite spoils even orders that were granted after its lift. A returning pilot's forced elements may replace a stand-in's fresher ones.
 
+## On starved cores
+- `TestAThawedNationTakesTheTimeFromItsStations` failed once with 60% of its cores taken away: a replica never took its clock to be behind. The cause is not known.
+- With 80% taken away, six more trials failed, one of them with an untraced `no_record`.
+- Read: a request whose own time ran out may be told that the stations were slow (`awaitSafe`).
+
+## Limits that may be bugs
+A model that read `docs/limits.md` found no reason in physics or the brief for these rows: a freeze of under a second; 512 parts of passes; 256 deeds for a satellite's hour; late sealing in a flood;
+seven days away; a deed `in_transit` for four days; a rolled-back ledger's words; an impossible contact; and a thief who pushes out the copy. A late ruling may also shorten a retirement's week (bug 752).
+
 ## Not tried
 The systemd units, and a loss of power in an upgrade. No tester has reached the triggers of bugs 380 and 541 on real processes, or aimed a run at the fixes of 518, 565 to 568, 570, 745, 746, 750 to 753, 785 and 787.

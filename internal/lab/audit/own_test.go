@@ -21,3 +21,17 @@ func TestOnlyARepeatOfAnUnansweredCancellationMayMissTheOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfASecondCancellationMayMissTheOrderToo(t *testing.T) {
+	sc := newScene(t)
+	s := sc.own(9000, sec)
+	for _, x := range []struct {
+		sent   time.Duration
+		status int
+	}{{sec / 2, http.StatusNotFound}, {sec, http.StatusServiceUnavailable}, {3 * sec, http.StatusNotFound}} {
+		s.exchange(record.Cancel, x.sent).fails(x.status).answer().Due = sec / 2
+	}
+	if sc.blames(t, "own_orders_at_once", "not found") {
+		t.Error("the copy is blamed for the answer that the first one had")
+	}
+}
