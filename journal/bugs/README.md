@@ -44,6 +44,10 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [830](bug-830-blackouts-across-an-upgrade.md) | Lifting a dead blackout of ledger 42 closes a satellite |
+| [831](bug-830-blackouts-across-an-upgrade.md) | Across an upgrade, an order runs in a stand-in's blackout |
+| [870](bug-870-after-a-new-life-or-a-removal.md) | A new life drops open votes |
+| [871](bug-870-after-a-new-life-or-a-removal.md) | A removed station stays closed |
 | [857](bug-857-without-most-stations.md) | `boreal backup` fails while most stations are down |
 | [858](bug-857-without-most-stations.md) | Without most stations, the alert says that there is no leader |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |

@@ -45,7 +45,9 @@ func TestASecondPressOfAnnounceIsTheSameWrite(t *testing.T) {
 	// An hour later, "now" is another time.
 	b.eval(t, `(real => window.fetch = (path, options) => !path.startsWith('/v1/status') ? real(path, options) :
 		real(path, options).then(r => r.json()).then(status => Response.json({ ...status, mission_time: new Date(Date.parse(status.mission_time) + 3600000) })))(fetch)`)
-	b.expect(t, `import('./live.js').then(({ now }) => String(now() > Date.parse(sent[0].match(/"start":"(.*?)"/)[1]) / 1000 + 3000))`, "true")
+	b.eval(t, `import('./live.js').then(async ({ now }) => {
+		while (now() < Date.parse(sent[0].match(/"start":"(.*?)"/)[1]) / 1000 + 3000) await new Promise(wake => setTimeout(wake, 20));
+	})`)
 	b.eval(t, press)
 	b.expect(t, "sent.length + ' presses, ' + new Set(sent).size + ' writes'", "5 presses, 3 writes")
 }
