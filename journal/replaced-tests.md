@@ -370,3 +370,7 @@ Not yet checked by a second model.
 | `TestAHaltedNationEndsNoOrderThatMayRun` | It demanded `no_record` after the window. It now demands that the order is open, and still that a receipt makes it `executed`. A queued one must end after a week. |
 | `TestARestoredNationDoesNotCallAnOrderThatRanExpired` | It allowed `executed` or `no_record`. The order must now end `executed`. |
 | `TestARestoreBringsNoRevokedBootstrapSecretBack` | Its last step demanded that the new secret makes a token. That must now get `halted`, and the token must work. |
+
+## With the fix of bug 831
+`TestAStandInsBlackoutOfLedger42EndsWithTheReinstatement` now makes the stand-in's own list one of ledger 42's too. It had left that with ledger 43's mark, which is bug 831's case and must count.
+`StripClosures` keeps the version of a nation's own list, as ledger 42 did. The test expects what it did. Not yet checked by a second model.

@@ -21,3 +21,5 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 - A halted nation answers 503 to a new token, a change of a station and a setting of the time, though they take effect (820, 832).
 - An order that a halted nation never sent up stays open until the new life, or for a week (890).
 - Disks from over four keys ago answer 503 until a partner is in reach (823).
+
+A reinstated pilot's [handover](bugs/bug-830-a-stand-ins-blackouts.md) goes up in each of its segments, and is repeated daily. A stand-in's blackout stops counting if it has reached neither the pilot nor the satellite within a day of the reinstatement.

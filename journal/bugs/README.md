@@ -28,8 +28,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
-| [812](bug-810-what-the-fixes-of-blackouts-broke.md) | A cut-off nation keeps a blackout that the satellite has reported lifted |
-| [813](bug-810-what-the-fixes-of-blackouts-broke.md) | A second restart in safe mode has queued orders granted |
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
 | [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
@@ -209,6 +207,12 @@ These have neither a whole fix nor a test that is expected to fail.
 | [792](bug-792-a-silent-station-cost-the-best-angle.md) | A silent station cost an order its best angle, and the grant didn't say so |
 | [810](bug-810-what-the-fixes-of-blackouts-broke.md) | An upgrade revived a former stand-in's blackout |
 | [811](bug-810-what-the-fixes-of-blackouts-broke.md) | After an upgrade, a lifted blackout spoiled orders |
+| [812](bug-810-what-the-fixes-of-blackouts-broke.md) | A cut-off nation keeps a blackout that the satellite has reported lifted |
+| [813](bug-810-what-the-fixes-of-blackouts-broke.md) | A second restart in safe mode has queued orders granted |
+| [830](bug-830-a-stand-ins-blackouts.md) | Lifting a dead blackout of ledger 42 closed the satellite |
+| [831](bug-830-a-stand-ins-blackouts.md) | An upgrade dropped a stand-in's blackout |
+| [885](bug-830-a-stand-ins-blackouts.md) | A former stand-in that lied could close a satellite |
+| [886](bug-830-a-stand-ins-blackouts.md) | A returning pilot's forced elements replaced a stand-in's fresher ones |
 | [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |
 | [822](bug-800-holes-in-the-quorum.md) | A halted nation confirmed a replica's new key that no station had |
 | [820](bug-800-holes-in-the-quorum.md) | A halted nation denied a live token, and confirmed one that was then lost |

@@ -21,7 +21,7 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 - A few loans in slots with gifts had not gone back after 43 s. A halted nation's audit trail omits lost entries without saying so.
 - A watch keeps `overdue` after the time is set back. `close --from 0001-01-01 --until 0001-01-01` closes with no end. A key file with a byte-order mark gets only "not a private key".
 - Read: a snapshot of running machines that is put back can show an order's earlier state for 3 s. Bug 680 remains for folders of ledger 42, and for nations with no station.
-- Read: a cut-off nation that hears of an open-ended blackout from a satellite spoils even orders that were granted after its lift. A returning pilot's forced elements may replace a stand-in's fresher ones.
+- Read: a cut-off nation that hears of an open-ended blackout from a satellite spoils even orders that were granted after its lift.
 
 ## Not tried
 The systemd units, and a loss of power in an upgrade. No tester has reached the triggers of bugs 380 and 541 on real processes, or aimed a run at the fixes of 518, 565 to 568, 570, 745, 746, 750 to 753, 785 and 787.

@@ -68,9 +68,9 @@ func (all *closures) index(nation int, list *msg.Closures) closureKey {
 	return k
 }
 
-// inUse returns the keys of the lists that are not empty, in order.
+// inUse returns the keys of the lists that have closures or a handover, in order.
 func (all *closures) inUse() []closureKey {
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(all.lists)), func(k closureKey) bool { return len(all.lists[k].Closures) == 0 })
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(all.lists)), func(k closureKey) bool { return len(all.lists[k].Closures) == 0 && all.lists[k].Handover == nil })
 	slices.SortFunc(keys, func(a, b closureKey) int { return cmp.Or(int(a.kind-b.kind), a.subject-b.subject, a.nation-b.nation) })
 	return keys
 }
@@ -93,8 +93,8 @@ type Closure struct {
 // Closures returns those of one kind that count and are not over, by satellite or station and then by start.
 func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
 	for _, k := range l.closures.inUse() {
-		if k.kind == kind && l.counts(k) {
-			for _, c := range l.closures.after(k, l.Now()) {
+		for _, c := range l.inForce(k) {
+			if k.kind == kind && c.End > l.Now() {
 				found = append(found, Closure{c, k.subject, k.nation})
 			}
 		}
@@ -205,18 +205,22 @@ func (l *Ledger) ownKey(list *msg.Closures) closureKey {
 
 // changeClosures replaces one of the nation's own lists. It keeps a former life's, for restoreClosures.
 func (l *Ledger) changeClosures(k closureKey, to []*msg.Closure) {
+	l.changeList(k, to, l.closures.lists[k].GetHandover())
+}
+
+func (l *Ledger) changeList(k closureKey, to []*msg.Closure, handover *msg.Handover) {
 	if had := l.closures.lists[k]; had != nil && had.Life < l.life.Mandate {
 		l.store.Set(formerKey(had), msg.Encode(had))
 	}
 	list := l.changedList(k, to)
-	list.Lasting = k.kind == msg.Closures_BLACKOUTS && l.counts(k)
+	list.Lasting, list.Handover = k.kind == msg.Closures_BLACKOUTS && l.counts(k), handover
 	l.announceClosures(list)
 }
 
 // announceClosures puts one of the nation's own lists in force, tells the partners, and adds it to the copy.
 func (l *Ledger) announceClosures(list *msg.Closures) {
 	l.setClosures(l.self, list)
-	l.publish(&msg.Notice{About: &msg.Notice_Closures{Closures: bareClosures(list)}})
+	l.publish(&msg.Notice{About: &msg.Notice_Closures{Closures: l.bareClosures(list)}})
 	l.copyClosures(list)
 }
 
@@ -243,17 +247,18 @@ func (l *Ledger) takeClosures(nation int, list *msg.Closures) error {
 	if err := l.checkClosures(nation, list); err != nil {
 		return err
 	}
-	kept := bareClosures(list)
-	if lifted := unliftedAboard(l.closures.lists[closureKey{list.Kind, int(list.Subject), nation}], kept); lifted != nil && l.lanes[list.Subject].mayLack(nation, kept) {
-		kept.Lifted = lifted
+	kept := l.bareClosures(list)
+	had := l.closures.lists[closureKey{list.Kind, int(list.Subject), nation}]
+	if kept.Lifted, kept.LiftedIn = unliftedAboard(had, kept); kept.Lifted == nil || !l.lanes[list.Subject].mayLack(nation, kept) {
+		kept.Lifted, kept.LiftedIn = nil, 0
 	}
 	l.setClosures(nation, kept)
 	return nil
 }
 
 // bareClosures returns as much of a list as partners use.
-func bareClosures(list *msg.Closures) *msg.Closures {
-	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Lasting: list.Lasting}
+func (l *Ledger) bareClosures(list *msg.Closures) *msg.Closures {
+	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Lasting: list.Lasting, Handover: pilot.BareHandover(list.Handover, len(l.charter.Nations))}
 	for _, c := range list.Closures {
 		bare.Closures = append(bare.Closures, &msg.Closure{Start: c.Start, End: c.End, Reason: c.Reason, SparesBefore: c.SparesBefore})
 	}
@@ -299,7 +304,7 @@ func (l *Ledger) ownBlackouts(satellite int) *msg.Closures {
 	if own == nil {
 		return nil
 	}
-	brief := &msg.Closures{Version: own.Version, Lasting: own.Lasting}
+	brief := &msg.Closures{Version: own.Version, Lasting: own.Lasting, Handover: own.Handover}
 	for _, c := range own.Closures {
 		brief.Closures = append(brief.Closures, &msg.Closure{Start: c.Start, End: c.End})
 	}

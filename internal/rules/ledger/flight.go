@@ -74,14 +74,14 @@ func (l *Ledger) republishFlight() {
 		return // they may have changed in entries that are lost
 	}
 	for _, k := range l.closures.inUse() {
-		if k.nation == l.self && len(l.closures.after(k, l.Settled())) > 0 {
+		if k.nation == l.self && (len(l.closures.after(k, l.Settled())) > 0 || l.closures.lists[k].Handover != nil) {
 			l.announceClosures(l.closures.lists[k])
 		}
 	}
 	var orbits []*msg.Orbit
 	for satellite := range l.lanes {
 		if o := l.orbits.inUse[satellite]; o != nil && !o.Own && l.totals.AllReadFlight && l.Pilot(satellite) == l.self {
-			orbits = append(orbits, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: o.Corrects})
+			orbits = append(orbits, o.notice())
 		}
 	}
 	l.publishOrbits(orbits)

@@ -253,6 +253,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 			l.noteReinstatement(&l.lanes[i])
 			l.adopt(&l.lanes[i], ruling)
 			l.heedBlackouts(&l.lanes[i])
+			l.repeatAsStandIn(i)
 			l.review(&l.lanes[i])
 		}
 	}

@@ -110,7 +110,11 @@ func (l *Ledger) useOwnOrbit(o *OrbitInUse, published []*msg.Orbit) []*msg.Orbit
 	if o.Own {
 		return published
 	}
-	return append(published, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: o.Corrects})
+	return append(published, o.notice())
+}
+
+func (o *OrbitInUse) notice() *msg.Orbit {
+	return &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: o.Corrects, CorrectedIn: o.CorrectedIn}
 }
 
 func (l *Ledger) copyOrbit(o *OrbitInUse) {
@@ -149,7 +153,9 @@ func (l *Ledger) loadElements(load *LoadOrbits, by string) error {
 		if own { // or the pilot's daily repeat would bring back what has just been overruled
 			fresh.NewestEpochUs = max(epoch, had.NewestEpochUs)
 		}
-		fresh.Corrects = had.Corrects || load.Force || epoch <= had.NewestEpochUs
+		if fresh.Corrects, fresh.CorrectedIn = had.Corrects, had.CorrectedIn; load.Force || epoch <= had.NewestEpochUs {
+			fresh.Corrects, fresh.CorrectedIn = true, pilot.Term(l.mandates, l.self, int(o.Satellite))
+		}
 		published = l.useOwnOrbit(fresh, published)
 		loaded++
 	}
@@ -167,7 +173,9 @@ func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
 			return err
 		}
 		had, fresh := l.Orbit(int(o.Satellite)), pilot.Pack(pilot.Unpack(o.Elements))
-		newer := fresh.EpochUs > had.NewestEpochUs || o.Corrects && !had.Own && !had.has(fresh) || had.Own && had.has(fresh)
+		// A correction from before a revocation was not meant for what a stand-in has published since.
+		corrects := o.Corrects && (o.CorrectedIn == 0 || o.CorrectedIn >= pilot.Term(l.mandates, nation, int(o.Satellite)))
+		newer := fresh.EpochUs > had.NewestEpochUs || corrects && !had.Own && !had.has(fresh) || had.Own && had.has(fresh)
 		if newer && l.Pilot(int(o.Satellite)) == nation && fresh.EpochUs/1e6 <= l.Now()+pilot.MaxAheadS {
 			l.useOrbit(&OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Version()})
 		}

@@ -18,26 +18,17 @@ import (
 )
 
 // unliftedAboard returns the spans that a partner's next list of blackouts opens, with those that its earlier lists opened and
-// the satellite may still heed. A list of wire 12 has no version, so no report could confirm its lifts.
-func unliftedAboard(had, next *msg.Closures) []*msg.Closure {
+// the satellite may still heed, and the last version that opened any. A list of wire 12 has no version, so no report could confirm its lifts.
+func unliftedAboard(had, next *msg.Closures) (spans []*msg.Closure, version uint64) {
 	if next.Kind != msg.Closures_BLACKOUTS || next.Version == 0 {
-		return nil
+		return nil, 0
 	}
-	lifted := pilot.Seconds(slices.Concat(had.GetLifted(), had.GetClosures())).Minus(pilot.Seconds(next.Closures))
-	if len(lifted) > pilot.MaxClosures { // or a pilot could make it grow without end
-		lifted = escrow.Runs{{Start: lifted[0].Start, End: lifted[len(lifted)-1].End}}
+	closed := pilot.Seconds(next.Closures)
+	if version = next.Version; len(pilot.Seconds(had.GetClosures()).Minus(closed)) == 0 {
+		version = had.GetLiftedIn()
 	}
-	return pilot.Spans(lifted)
-}
-
-// listOf returns a nation's among some lists, or nil.
-func listOf(nation int, lists []*msg.BlackoutsAboard) *msg.BlackoutsAboard {
-	for _, list := range lists {
-		if int(list.Nation) == nation {
-			return list
-		}
-	}
-	return nil
+	lifted := pilot.Seconds(slices.Concat(had.GetLifted(), had.GetClosures())).Minus(closed)
+	return pilot.Cover(lifted), version // or a pilot could make it grow without end
 }
 
 // noteBlackoutsAboard takes in the newest report of a lane's boot.
@@ -47,45 +38,65 @@ func (l *Ledger) noteBlackoutsAboard(ln *lane, lists []*msg.BlackoutsAboard) {
 	}
 	ln.BlackoutsAboard = lists
 	for _, aboard := range lists {
-		had := listOf(int(aboard.Nation), ln.NewestAboard)
-		if cmp.Or(cmp.Compare(aboard.Mandate, had.GetMandate()), cmp.Compare(aboard.Version, had.GetVersion())) > 0 {
+		had := pilot.ListOf(int(aboard.Nation), ln.NewestAboard)
+		if cmp.Or(cmp.Compare(aboard.Mandate, had.GetMandate()), cmp.Compare(aboard.Version, had.GetVersion())) >= 0 { // a handover can narrow a version
 			ln.NewestAboard = append(slices.DeleteFunc(ln.NewestAboard, func(list *msg.BlackoutsAboard) bool { return list == had }), aboard)
 		}
 	}
 	for _, nation := range l.closers(ln.satellite) {
 		if list := l.closures.lists[blackoutsKey(ln.satellite, nation)]; list.GetLifted() != nil && !ln.mayLack(nation, list) {
-			l.setClosures(nation, bareClosures(list))
+			l.setClosures(nation, l.bareClosures(list))
 		}
 	}
 	l.heedBlackouts(ln)
 }
 
-// mayLack reports whether a satellite has yet to confirm a nation's list of blackouts. One of wire 12 never would, and is not awaited.
+// mayLack reports whether a satellite has yet to confirm the lifts of a nation's list. One of wire 12 never would, and is not awaited.
 func (ln *lane) mayLack(nation int, list *msg.Closures) bool {
 	if len(ln.BlackoutsAboard) == 0 {
 		return ln.ReportedBy == 0
 	}
-	return listOf(nation, ln.BlackoutsAboard).GetVersion() < list.Version
+	return pilot.ListOf(nation, ln.BlackoutsAboard).GetVersion() < list.LiftedIn
+}
+
+// newerAboard returns a partner's blackouts as its satellite has reported them, if that list is later than the one in the partner's log.
+func (l *Ledger) newerAboard(k closureKey) *msg.BlackoutsAboard {
+	list, newest := l.closures.lists[k], pilot.ListOf(k.nation, l.lanes[k.subject].NewestAboard)
+	mandate, _ := l.mandates.Current(k.nation, k.subject)
+	dated := list == nil || list.Version > 0 // ledger 42 neither published nor kept the version
+	if k.nation == l.self || !dated || newest.GetMandate() != mandate || newest.GetVersion() <= list.GetVersion() {
+		return nil
+	}
+	return newest
+}
+
+// inForce returns as much of a list in a log as counts, and is not known from its satellite to have been lifted.
+func (l *Ledger) inForce(k closureKey) []*msg.Closure {
+	if !l.counts(k) {
+		return nil
+	}
+	listed := l.closures.lists[k].GetClosures()
+	if k.kind == msg.Closures_OUTAGES {
+		return listed
+	}
+	if newer := l.newerAboard(k); newer != nil {
+		listed = pilot.Clip(listed, pilot.Seconds(newer.Closures))
+	}
+	return l.allowed(k, listed)
 }
 
 // blackoutsOf returns those of a lane in three sets, each of which includes the one before: what is in the logs, what is known
 // to be closed, and what the satellite may heed. The nation's own list goes up with its commands, so that one needs no report.
 func (l *Ledger) blackoutsOf(ln *lane) (announced, known, heeded []*msg.Closure) {
 	for _, nation := range l.closers(ln.satellite) {
-		list := l.closures.lists[blackoutsKey(ln.satellite, nation)]
-		if l.counts(blackoutsKey(ln.satellite, nation)) {
-			announced = append(announced, list.GetClosures()...)
-		}
-		if nation == l.self {
+		k := blackoutsKey(ln.satellite, nation)
+		if announced = append(announced, l.inForce(k)...); nation == l.self {
 			continue
 		}
-		mandate, _ := l.mandates.Current(nation, ln.satellite)
-		dated := list == nil || list.Version > 0 // ledger 42 neither published nor kept the version
-		if newest := listOf(nation, ln.NewestAboard); dated && newest.GetMandate() == mandate && newest.GetVersion() > list.GetVersion() {
-			known = append(known, newest.Closures...)
-		}
-		if heeded = append(heeded, listOf(nation, ln.BlackoutsAboard).GetClosures()...); list != nil && ln.mayLack(nation, list) {
-			heeded = append(heeded, list.Lifted...)
+		known = append(known, l.allowed(k, l.newerAboard(k).GetClosures())...)
+		heeded = append(heeded, pilot.ListOf(nation, ln.BlackoutsAboard).GetClosures()...)
+		if list := l.closures.lists[k]; list != nil && l.counts(k) && ln.mayLack(nation, list) {
+			heeded = append(heeded, l.allowed(k, list.Lifted)...)
 		}
 	}
 	return announced, slices.Concat(announced, known), slices.Concat(announced, known, heeded)

@@ -69,7 +69,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		}
 		if report.WatchS >= ln.ReportedWatchS {
 			l.noteBlackoutsAboard(ln, report.Blackouts)
-			l.noteSafeMode(ln, report.SafeMode)
+			l.noteSafeMode(ln, report.SafeMode || report.Undecided && ln.SafeModeTo != 0)
 		}
 		l.noteLead(ln, report)
 		if !retry {

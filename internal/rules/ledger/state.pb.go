@@ -469,6 +469,7 @@ type LaneState struct {
 	NewestAboard    []*msg.BlackoutsAboard `protobuf:"bytes,1361,rep,name=newest_aboard,json=newestAboard,proto3" json:"newest_aboard,omitempty"`          // each nation's newest that any boot has reported
 	SafeModeTo      int64                  `protobuf:"varint,1362,opt,name=safe_mode_to,json=safeModeTo,proto3" json:"safe_mode_to,omitempty"`             // no window is granted before this; 0 unless the last report said safe mode
 	SafeModeDue     int64                  `protobuf:"varint,1363,opt,name=safe_mode_due,json=safeModeDue,proto3" json:"safe_mode_due,omitempty"`          // when enough partners will have had a contact to end it
+	HandoverFrom    int64                  `protobuf:"varint,1440,opt,name=handover_from,json=handoverFrom,proto3" json:"handover_from,omitempty"`         // when the nation began to await its stand-ins, after its last reinstatement
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -678,6 +679,13 @@ func (x *LaneState) GetSafeModeDue() int64 {
 	return 0
 }
 
+func (x *LaneState) GetHandoverFrom() int64 {
+	if x != nil {
+		return x.HandoverFrom
+	}
+	return 0
+}
+
 var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
@@ -742,7 +750,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlight\x12 \n" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
 	"ownReplans\x12\"\n" +
-	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\x8b\a\n" +
+	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xb1\a\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -780,7 +788,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"safeModeTo\x12#\n" +
 	"\rsafe_mode_due\x18\xd3\n" +
-	" \x01(\x03R\vsafeModeDueJ\x04\b3\x104J\x04\b4\x105B-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	" \x01(\x03R\vsafeModeDue\x12$\n" +
+	"\rhandover_from\x18\xa0\v \x01(\x03R\fhandoverFromJ\x04\b3\x104J\x04\b4\x105B-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_state_proto_rawDescOnce sync.Once

@@ -587,6 +587,13 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandoverFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverFrom))
+		i--
+		dAtA[i] = 0x5a
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LostAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAt))
 		i--
@@ -1063,6 +1070,9 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.LostAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAt))
+	}
+	if m.HandoverFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandoverFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3224,6 +3234,25 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverFrom", wireType)
+			}
+			m.HandoverFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -246,6 +246,7 @@ func (l *Ledger) noteReinstatement(ln *lane) {
 	mandate, _ := l.mandates.Current(l.self, ln.satellite)
 	if from := l.mandates.Continues(l.self, ln.satellite, mandate); from > max(ln.ReinstatedFrom, escrow.FirstMandate) {
 		ln.ReinstatedFrom, ln.ReinstatedAs, ln.SuspectToHour = from, mandate, maxTime/escrow.HourS
+		ln.HandoverFrom = 0
 		l.saveLane(ln)
 	}
 }

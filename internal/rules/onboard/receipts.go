@@ -136,7 +136,7 @@ func (o *order) isToldBy(r *msg.Receipt) bool {
 // misinformed reports whether an owner may be granting or refusing orders on old news of the satellite.
 func (c *Computer) misinformed(nation int) bool {
 	owner := &c.owners[nation]
-	return owner.safeModeSeen != owner.keptInSafeMode() || owner.blackoutsSeen != pilot.Edition(c.reportedBlackouts())
+	return owner.safeModeSeen != owner.keptInSafeMode() && !owner.undecided() || owner.blackoutsSeen != pilot.Edition(c.reportedBlackouts())
 }
 
 func (c *Computer) report(nation int) { c.reportFirst(nation, maxReportReceipts) }
@@ -159,7 +159,7 @@ func (c *Computer) reportFirst(nation, most int) {
 		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)), AnsweredWatchS: owner.lane(mandate).answeredWholeS,
 		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
 		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS), Blackouts: c.reportedBlackouts(), SafeMode: owner.keptInSafeMode(),
-		TestifyFor: c.testifyFor(nation), Testimonies: c.relayed(nation),
+		Undecided: owner.undecided(), TestifyFor: c.testifyFor(nation), Testimonies: c.relayed(nation),
 	}
 	owner.safeModeSeen = owner.safeModeSeen || report.SafeMode
 	if era := owner.lane(mandate).era; era > 0 {

@@ -101,3 +101,6 @@ func (c *Computer) outOfSafeMode(o *order) bool { return c.senderLane(o).resumed
 // keptInSafeMode reports whether an owner should be told that it waits for other nations. It is not told during the contact in which
 // it is first heard, since the others' answers are then usually on their way.
 func (o *owner) keptInSafeMode() bool { return o.hailedSinceHeard && !o.stands }
+
+// undecided reports whether it is too early to tell an owner either that it waits, or that it doesn't.
+func (o *owner) undecided() bool { return !o.hailedSinceHeard && !o.stands }

@@ -39,7 +39,7 @@ func Of(c *charter.Charter, mandates *escrow.Mandates, satellite int) int {
 	return Closers(c, mandates, satellite)[0]
 }
 
-// Closers returns the nations whose blackouts count on a satellite: its pilot, and those that may have stood in for a revoked one
+// Closers returns the nations whose blackouts may count on a satellite: its pilot, and those that may have stood in for a revoked one
 // and still have their mandates. A reinstatement would otherwise open a satellite that a stand-in had closed for a manoeuvre.
 func Closers(c *charter.Charter, mandates *escrow.Mandates, satellite int) (nations []int) {
 	for i := range c.Nations {
@@ -54,6 +54,65 @@ func Closers(c *charter.Charter, mandates *escrow.Mandates, satellite int) (nati
 		return []int{c.Pilot(satellite)}
 	}
 	return nations
+}
+
+// Term rises whenever a nation is revoked on a satellite, so it tells what a pilot has said since its last reinstatement.
+func Term(mandates *escrow.Mandates, nation, satellite int) uint32 {
+	return mandates.RevokedThrough(nation, satellite) + 1
+}
+
+// Allowed returns the seconds that a former stand-in may keep closed, by the handover of a pilot in some term. Until the pilot
+// has made one they are all, since nobody else can tell a blackout that was announced in time and heard late from a false one.
+func Allowed(h *msg.Handover, term uint32, standIn int) escrow.Runs {
+	if h.GetTerm() < term {
+		return escrow.Runs{{End: Forever}}
+	}
+	return Seconds(ListOf(standIn, h.Left).GetClosures())
+}
+
+// ListOf returns a nation's among some lists, or nil.
+func ListOf(nation int, lists []*msg.BlackoutsAboard) *msg.BlackoutsAboard {
+	for _, list := range lists {
+		if int(list.Nation) == nation {
+			return list
+		}
+	}
+	return nil
+}
+
+// BareHandover returns a copy that has no padding, at most one list for each of so many nations, and only well-formed spans.
+func BareHandover(h *msg.Handover, nations int) *msg.Handover {
+	if h == nil {
+		return nil
+	}
+	bare := &msg.Handover{Term: h.Term}
+	for nation := range nations {
+		list := ListOf(nation, h.Left)
+		if left := Seconds(Clip(list.GetClosures(), escrow.Runs{{End: Forever}})); len(left) > 0 {
+			bare.Left = append(bare.Left, &msg.BlackoutsAboard{Nation: int32(nation), Version: list.Version, Closures: Cover(left)})
+		}
+	}
+	return bare
+}
+
+// Clip returns the parts of some blackouts that lie within some seconds.
+func Clip(blackouts []*msg.Closure, to escrow.Runs) (parts []*msg.Closure) {
+	for _, b := range blackouts {
+		for _, run := range to {
+			if start, end := max(b.Start, run.Start), min(b.End, run.End); start < end {
+				parts = append(parts, &msg.Closure{Start: start, End: end, Reason: b.Reason})
+			}
+		}
+	}
+	return parts
+}
+
+// Cover is Spans, or one span over all the seconds if those would be too many for a list.
+func Cover(closed escrow.Runs) []*msg.Closure {
+	if len(closed) > MaxClosures {
+		closed = escrow.Runs{{Start: closed[0].Start, End: closed[len(closed)-1].End}}
+	}
+	return Spans(closed)
 }
 
 // Check says what is wrong with the form of some closures, if anything.

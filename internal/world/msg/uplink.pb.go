@@ -1048,6 +1048,7 @@ type Report struct {
 	EraMandate    uint32              `protobuf:"varint,44,opt,name=era_mandate,json=eraMandate,proto3" json:"era_mandate,omitempty"`
 	Blackouts     []*BlackoutsAboard  `protobuf:"bytes,1360,rep,name=blackouts,proto3" json:"blackouts,omitempty"`                             // of each nation whose word counts. Wire 12 sends none
 	SafeMode      bool                `protobuf:"varint,1361,opt,name=safe_mode,json=safeMode,proto3" json:"safe_mode,omitempty"`              // a contact has gone by since it heard the owner, and it still awaits other nations
+	Undecided     bool                `protobuf:"varint,1440,opt,name=undecided,proto3" json:"undecided,omitempty"`                            // it awaits other nations, but their answers may be on their way
 	TestifyFor    []int32             `protobuf:"varint,1362,rep,packed,name=testify_for,json=testifyFor,proto3" json:"testify_for,omitempty"` // the nations that await this owner's testimony
 	Testimonies   []*RelayedTestimony `protobuf:"bytes,1363,rep,name=testimonies,proto3" json:"testimonies,omitempty"`                         // those that this owner awaits
 	unknownFields protoimpl.UnknownFields
@@ -1234,6 +1235,13 @@ func (x *Report) GetBlackouts() []*BlackoutsAboard {
 func (x *Report) GetSafeMode() bool {
 	if x != nil {
 		return x.SafeMode
+	}
+	return false
+}
+
+func (x *Report) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
 	}
 	return false
 }
@@ -1724,7 +1732,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\f_min_sun_deg\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xe0\x06\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xff\x06\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -1755,7 +1763,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\tblackouts\x18\xd0\n" +
 	" \x03(\v2\x17.boreal.BlackoutsAboardR\tblackouts\x12\x1c\n" +
 	"\tsafe_mode\x18\xd1\n" +
-	" \x01(\bR\bsafeMode\x12 \n" +
+	" \x01(\bR\bsafeMode\x12\x1d\n" +
+	"\tundecided\x18\xa0\v \x01(\bR\tundecided\x12 \n" +
 	"\vtestify_for\x18\xd2\n" +
 	" \x03(\x05R\n" +
 	"testifyFor\x12;\n" +
