@@ -11,7 +11,9 @@
  *   NO_RESUME     one that starts doesn't take up the pledge that the answers show
  *   KEEP_PAIRED   one that starts believes its own disk to be paired
  *   ONE_COVERS    among five, one paired answer ends a roll call
+ *   ANY_BEHIND    a member counts as having forgotten if its log is merely behind the asker's
  * PAIR_WITNESS must fail too: it denies that an old disk can start on the word of its pair alone.
+ * So must FORGOT_WITNESS: it denies that a replica can start beside a member that has forgotten the pair, and nobody else.
  */
 
 #ifndef OTHER_PAIR
@@ -50,10 +52,21 @@ byte need_term[N];   /* their highest term, */
 byte need_last[N];   /* and their best log */
 byte named[N];       /* the roll call in progress: the pairs that an answer has named, */
 byte clear[2 * N];   /* who of each doesn't rely on it, */
-byte cover[2 * N];   /* and who of each is paired */
+byte cover[2 * N];   /* and who of each is paired, or is shown to have forgotten */
 
 byte pledges;
 hidden byte p;
+
+/* Pair.held, at the most that any disk could show: whatever was committed in a log before that went back. */
+byte newest_commit;
+byte held[N];
+#define note_commit(i) newest_commit = MAX(newest_commit, term[i])
+#define note_held(i)   held[i] = MAX(held[i], (last[i] < newest_commit -> last[i] : newest_commit))
+#ifdef ANY_BEHIND
+#define FORGOT(j, asker) (!HAS(settled, j) && last[j] < last[asker])
+#else
+#define FORGOT(j, asker) (!HAS(settled, j) && last[j] < held[j])
+#endif
 
 #define BOUND(j, p)      (stage[j] != APART && which[j] == (p))
 #define RELIES(j, p)     (stage[j] >= PLEDGED && which[j] == (p))
@@ -99,11 +112,11 @@ inline ask_about_pairs(i, j) {
   for (p : 0 .. 1) {
     if
     :: HAS(SET(p), i) ->
-       cover[AT(i, p)] = cover[AT(i, p)] | (BOUND(j, p) && stage[j] == PAIRED -> BIT(j) : 0);
+       cover[AT(i, p)] = cover[AT(i, p)] | (BOUND(j, p) && stage[j] == PAIRED || HAS(SET(p), j) && FORGOT(j, i) -> BIT(j) : 0);
        if
        :: role[i] == starting ->
           named[i] = named[i] | (BOUND(j, p) -> BIT(p) : 0);
-          clear[AT(i, p)] = clear[AT(i, p)] | CLEARS(j, p) & OTHERS(i, p)
+          clear[AT(i, p)] = clear[AT(i, p)] | (FORGOT(j, i) && stage[i] == PAIRED -> 0 : CLEARS(j, p)) & OTHERS(i, p)
        :: else
        fi
     :: else
@@ -115,6 +128,9 @@ inline ask_about_pairs(i, j) {
 inline resume_pair(i) {
 #ifdef PAIR_WITNESS
   assert(!(HAS(forgetful, i) && committed && answered[i] == OTHERS(i, 0)));
+#endif
+#ifdef FORGOT_WITNESS
+  assert(!(role[i] == starting && answered[i] == forgetful && forgetful == BIT(1) && stage[1] == APART));
 #endif
   p = OWES(i, 1);
   if

@@ -4,7 +4,9 @@ import "testing"
 
 const (
 	twoLeaders = "value[term[_pid]]==0"
+	lostCommit = "committed==value"
 	five       = "N=5 CANDIDATES=3 "
+	bothCrash  = "PAIR=3 BEGIN_PAIRED PLEDGES=0 TERMS=1 RESTARTS=2 RESTARTERS=3"
 	twoForget  = five + "TERMS=1 RESTARTS=2 RESTARTERS=12 ONE_ROLL_CALL"
 )
 
@@ -13,6 +15,9 @@ func TestPair(t *testing.T) {
 		{defines: "PAIR=6 TERMS=1"},
 		{defines: "PAIR=6 TERMS=1 RESTARTS=2 RESTARTERS=4"},
 		{defines: "PAIR=3 TERMS=1 PAIR_WITNESS", violates: "forgetful"},
+		{defines: bothCrash},
+		{defines: bothCrash + " FORGOT_WITNESS", violates: "forgetful"},
+		{defines: "PAIR=3 PLEDGES=0 RESTARTS=2 RESTARTERS=3 CANDIDATES=3 ANY_BEHIND", violates: twoLeaders},
 		{defines: "PAIR=6 TERMS=1 TIMEOUT", violates: twoLeaders},
 		{defines: "PAIR=6 TERMS=1 NO_CATCH_UP", violates: twoLeaders},
 		{defines: "PAIR=6 TERMS=1 RESTARTS=2 RESTARTERS=4 NO_RESUME", violates: twoLeaders},
@@ -25,8 +30,19 @@ func TestPair(t *testing.T) {
 	})
 }
 
+func TestStationsInPlaceOfPairs(t *testing.T) {
+	checkModel(t, "rejoin.pml", []check{
+		{defines: "MARKS"},
+		{defines: "MARKS RESTARTS=2", long: true},
+		{defines: "MARKS MARKS_WITNESS", violates: "forgetful"},
+		{defines: "MARKS TERMS=1 NO_CLAIM", violates: twoLeaders},
+		{defines: "MARKS BLIND_CLAIM", violates: lostCommit},
+		{defines: "MARKS ANY_MARK", violates: lostCommit},
+		{defines: "MARKS APPLY_FIRST", violates: lostCommit},
+	})
+}
+
 func TestRejoin(t *testing.T) {
-	const lostCommit = "committed==value"
 	checkModel(t, "rejoin.pml", []check{
 		{defines: "RESTARTS=2"},
 		{defines: "RESTARTS=2 TERMS=3", long: true},

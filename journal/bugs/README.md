@@ -23,7 +23,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
 | [543](bug-543-a-majority-that-is-not-the-pair.md) | A sound majority answers nothing while one of a pair is away |
-| [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk |
 | [630](bug-630-four-of-five-never-pair.md) | Five replicas with one long dead stop when two others restart |
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
@@ -118,6 +117,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [578](bug-578-stapi-required-parameters.md) | STAPI refuses two parameters that its schema requires |
 | [579](bug-579-a-failed-recover-halted.md) | A `boreal recover` that failed had halted the nation |
 | [580](bug-580-a-hung-disk-and-a-roster-stop-a-nation.md) | One hung disk and a partner's roster stopped a nation at its next restart |
+| [581](bug-581-one-failed-read-condemns-a-disk.md) | One failed read at a start condemned a sound disk, and an old disk stopped a crashed pair |
 | [582](bug-582-a-fleet-change-before-the-partners-are-heard.md) | A change of the fleet was refused just after the founding |
 | [583](bug-583-reinstated-during-a-cut.md) | A nation that is reinstated during a cut refuses its own quota |
 | [584](bug-584-a-grant-on-a-promise.md) | An order was granted on a loan that was only promised |

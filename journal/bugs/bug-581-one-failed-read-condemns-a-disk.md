@@ -10,12 +10,27 @@ It also stayed down, in 3 runs of 3, if one came back with a disk from before th
 ## Fix
 A start opens the disk up to three times. If EIO lasts, the disk is set aside only if a majority serves without it. Otherwise the replica exits, and leaves it in place.
 
-## Still open
-The old disk. Its replica resumes only as `PLEDGED`, so it can't answer for the other, which waits for the dead third. Neither can know that its own disk is not the old one. Nothing is lost, and no fix was tried.
+## The old disk
+Its replica B resumed only as `PLEDGED`, so it could not answer for A, which waited for the dead third. We had thought that wait necessary: the same two disks might mean that the pair had parted, and that A's was the old one.
+
+But the logs tell those apart. A paired replica now saves `held`, an index that all of the pair have applied. A log that has lost nothing never again ends before that, and nor does one that has caught up since a loss.
+So a shorter log proves that B has forgotten. Only a minority forgets at a time, so A's disk is current. Among five, either the asker's is, or that of a member which answers as paired.
+The leader appends an empty entry as it pledges, so that this works in an idle group too.
+
+If both disks went back, the two now start, as they always did when both went back to a time when they were paired. That is a rollback of most disks, which [the stations catch](bug-502-the-last-second.md).
+
+A disk that has the whole log up to `held`, and lacks only the last stage, proves nothing, and the pair still waits. `held` rises at each poll, so in a nation, whose ticks keep the log growing, both must crash within a poll or two of pairing.
+
+| rejected | why |
+|---|---|
+| B is old if its log is behind A's. | A sound disk may lag. The model's `ANY_BEHIND` finds two leaders. |
+| Count each replica's pledges. | Catching up doesn't restore a count, so a replica that once forgot would look old later. |
 
 ## Cost
-A replica with an unreadable disk needs a supervisor to start it again once the others serve.
+A replica with an unreadable disk needs a supervisor to start it again once the others serve. A paired replica makes up to three more fsyncs a second.
 
 ## Tests
 `TestOneFailedReadAtAStartCostsNoDisk` fails each read of a start in turn. `TestAnUnreadableDiskIsSetAsideOnlyIfTheOthersServe`.
-`TestACrashedPairGoesOnWithADiskFromBeforeThePair` is expected to fail.
+
+`TestACrashedPairGoesOnWithADiskFromBeforeThePair` and `TestAWholePairCrashesAndOneOfItForgets` fail without `held`. `TestAPairedDiskThatIsOldDoesNotTakeTheOtherForOld` and `TestALogThatIsMerelyBehindEndsNoRollCall` fail if a sound disk is taken for an old one.
+`spec/pair.pml` has the rule as `FORGOT`. It holds for three replicas with two terms and two restarts, in 15.9 million states. Among five, only one restart was searched.

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"accord.example/boreal/internal/platform/knownbug"
 )
 
 // failingReads asks at each read of a file whether that is to fail.
@@ -83,9 +81,6 @@ func TestAReplicaThatTakesNoNewConnectionsCountsAsGone(t *testing.T) {
 }
 
 func TestACrashedPairGoesOnWithADiskFromBeforeThePair(t *testing.T) {
-	if knownbug.Open(t, 581, `the pair gives no answer`) {
-		return
-	}
 	withGroup(t, 3, func(g *group) {
 		g.add(1, "orders", 1)
 		old := g.copyDisk(1)

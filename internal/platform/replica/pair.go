@@ -8,11 +8,16 @@ package replica
 //     holds all that they have ever confirmed. A roll call is over once all the other members answer so.
 //   - PARTING: it no longer answers for the others, but keeps its pledge until none of them relies on that.
 //
+// A paired member also saves how far all have applied the log. A member whose log ends before that has forgotten, and counts
+// in a roll call as if it were paired. Only a minority forgets at a time, and a pair is a majority. So either the asker's
+// disk is current, or that of another member is, which then can only have answered as paired.
+//
 // A pledge never ends by a timeout, since a silent member may still answer for this one. It survives an old disk too,
 // because the roll call shows it. So a pair with a dead member stops, even if the outsider returns: three replicas can't
 // bear that as well, while disks may be old. spec/pair.pml is the model, and pairing.go polls and saves.
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -66,9 +71,23 @@ func (r round) reached(pair set, stage replicapb.Pair_Stage) set {
 	return r.who(func(a *replicapb.Answer) bool { return set(a.Pair.GetMembers()) == pair && a.Pair.GetStage() >= stage })
 }
 
+// forgot returns the members of a pair whose logs lack a committed entry that they once had.
+func (r round) forgot(pair set) set {
+	var held uint64
+	for _, member := range r.reached(pair, replicapb.Pair_PAIRED).members() {
+		held = max(held, r[member].Pair.Held)
+	}
+	return pair & r.who(func(a *replicapb.Answer) bool { return !a.Settled && a.LastIndex < held })
+}
+
+// upholding returns the members of a pair that are paired, or have forgotten and so are no evidence that it has parted.
+func (r round) upholding(pair set) set {
+	return r.reached(pair, replicapb.Pair_PAIRED) | r.forgot(pair)
+}
+
 // covers reports whether all the other members of some pair answer for self.
 func (r round) covers(self int) bool {
-	return slices.ContainsFunc(r.pairsWith(self), func(pair set) bool { return r.reached(pair, replicapb.Pair_PAIRED)|only(self) == pair })
+	return slices.ContainsFunc(r.pairsWith(self), func(pair set) bool { return r.upholding(pair)|only(self) == pair })
 }
 
 func (r round) pairsWith(self int) (pairs []set) {
@@ -92,7 +111,7 @@ func (r round) displaced(pair set) bool {
 func (r round) releases(pair set, self int) bool {
 	others := pair &^ only(self)
 	unbound := others & r.settled() &^ r.reached(pair, replicapb.Pair_PARTING)
-	return unbound != 0 || r.displaced(pair) || r.answered()&^r.reached(pair, replicapb.Pair_PLEDGED)&others == others
+	return unbound != 0 || r.displaced(pair) || r.answered()&^r.reached(pair, replicapb.Pair_PLEDGED)&^r.forgot(pair)&others == others
 }
 
 // owed returns the pairs to which a starting replica may be pledged, whatever its own disk says.
@@ -103,8 +122,8 @@ func (r round) owed(self int) []set {
 // resumed returns how a starting replica takes up a pair that it owes. Its disk may be from before the pair last parted,
 // so it stays paired only if the others are.
 func (r round) resumed(pair set, self int) *replicapb.Pair {
-	if r.reached(pair, replicapb.Pair_PAIRED) == pair {
-		return atStage(pair, replicapb.Pair_PAIRED)
+	if r.reached(pair, replicapb.Pair_PAIRED).has(self) && r.upholding(pair) == pair {
+		return r[self].Pair
 	}
 	return atStage(pair, replicapb.Pair_PLEDGED)
 }
@@ -139,6 +158,15 @@ func (r round) holdsAll(pair set, self int, earlier round) bool {
 	})
 }
 
+// appliedByAll returns an index that is committed, and on the disk of every member of a pair. It is 0 if one is silent.
+func (r round) appliedByAll(pair set) uint64 {
+	index := uint64(math.MaxUint64)
+	for _, member := range pair.members() {
+		index = min(index, r[member].GetApplied(), r[member].GetLastIndex())
+	}
+	return index
+}
+
 // nextPair returns what a running replica's pair is to be after a poll, or nil for none. If pledged is not nil, it is an
 // earlier poll for which allPledged held.
 func (r round) nextPair(self int, leads bool, pledged round) *replicapb.Pair {
@@ -164,8 +192,8 @@ func (r round) nextPair(self int, leads bool, pledged round) *replicapb.Pair {
 		if needless || declined || r.displaced(pair) {
 			return atStage(pair, replicapb.Pair_PARTING)
 		}
-		if r.unchanged(pair, pledged) && r.holdsAll(pair, self, pledged) {
-			return atStage(pair, replicapb.Pair_PAIRED)
+		if now.Stage == replicapb.Pair_PAIRED || r.unchanged(pair, pledged) && r.holdsAll(pair, self, pledged) {
+			return &replicapb.Pair{Members: now.Members, Stage: replicapb.Pair_PAIRED, Held: max(now.Held, r.appliedByAll(pair))}
 		}
 	}
 	return now

@@ -176,6 +176,59 @@ func TestAMemberOfAPairThatForgetsCatchesUpAndKeepsItsPledge(t *testing.T) {
 	}
 }
 
+func TestAWholePairCrashesAndOneOfItForgets(t *testing.T) {
+	for name, forget := range forgetting {
+		t.Run(name, func(t *testing.T) {
+			withEachSize(t, func(g *group) {
+				_, others := g.cast()
+				b, before := others[0], g.copyDisk(others[0])
+				pair, _ := g.pairUp(g.crash)
+				for _, member := range pair {
+					g.crash(member)
+				}
+				for _, member := range pair {
+					if member != b {
+						g.start(member)
+					}
+				}
+				forget(g, b, before)
+				g.expect("orders", 1, pair...)
+			})
+		})
+	}
+}
+
+// A's disk says paired and B's does not, as if B had forgotten. But they have parted, and it is A that lacks an order.
+func TestAPairedDiskThatIsOldDoesNotTakeTheOtherForOld(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		pair, outsiders := g.pairUp(g.isolate)
+		a, b, c := pair[0], pair[1], outsiders[0]
+		pass(time.Second)
+		paired := g.copyDisk(a)
+		g.network.heal()
+		g.awaitReady(g.all()...)
+		g.crash(b)
+		g.add(a, "orders", 1)
+		g.crash(a)
+		g.isolate(c)
+		g.disks[a] = paired
+		g.start(a)
+		g.start(b)
+		g.expectSilence(a, b)
+		g.network.heal()
+		g.expect("orders", 2, a, b, c)
+	})
+}
+
+func TestALogThatIsMerelyBehindEndsNoRollCall(t *testing.T) {
+	paired := &replicapb.Answer{LastIndex: 12, Applied: 12, Pair: &replicapb.Pair{Members: 0b11, Stage: replicapb.Pair_PAIRED, Held: 9}}
+	for index, want := range map[uint64]bool{8: true, 9: false} {
+		if got := (round{paired, {LastIndex: index}, nil}).covers(0); got != want {
+			t.Errorf("beside a log that had 9 entries and has %d, the roll call is over: %v", index, got)
+		}
+	}
+}
+
 func TestAnOldDiskDoesNotStayPaired(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		pair, outsiders := g.pairUp(g.isolate)

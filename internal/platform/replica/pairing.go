@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
 	"accord.example/boreal/internal/platform/clock"
@@ -144,9 +145,9 @@ func (p *poller) step(ctx context.Context) bool {
 		return false
 	}
 	answers[self], err = ask(context.Background(), l.Replica, func() *replicapb.Answer {
-		l.config.Log.Info("the pair changed", "stage", next.GetStage(), "members", set(next.GetMembers()).members())
-		l.pair, l.allPaired = next, false
-		l.changeSession() // what outsiders have said is no longer counted, or is asked for again
+		if l.pair = next; next.GetStage() != before.Pair.GetStage() {
+			l.enterStage()
+		}
 		return l.ownAnswer()
 	})
 	if err != nil {
@@ -154,6 +155,17 @@ func (p *poller) step(ctx context.Context) bool {
 	}
 	p.pledged = nil
 	return err == nil
+}
+
+// enterStage is called once a new stage of the pair is saved.
+func (l *loop) enterStage() {
+	l.config.Log.Info("the pair changed", "stage", l.pair.GetStage(), "members", set(l.pair.GetMembers()).members())
+	l.allPaired = false
+	l.changeSession() // what outsiders have said is no longer counted, or is asked for again
+	if l.pair.GetStage() == replicapb.Pair_PLEDGED && l.view.RaftState == raft.StateLeader {
+		// With an empty entry, a disk from before the pair has a shorter log even in an idle group. Any later entry does as well.
+		_ = l.node.Propose(nil)
+	}
 }
 
 // poll asks every sibling once. Those whose calls fail at once, as when their process is gone, are refusing.

@@ -328,8 +328,10 @@ func (x *Refusal) GetBusy() bool {
 type Pair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bit for each member.
-	Members       uint32     `protobuf:"varint,1,opt,name=members,proto3" json:"members,omitempty"`
-	Stage         Pair_Stage `protobuf:"varint,2,opt,name=stage,proto3,enum=boreal.replica.v1.Pair_Stage" json:"stage,omitempty"`
+	Members uint32     `protobuf:"varint,1,opt,name=members,proto3" json:"members,omitempty"`
+	Stage   Pair_Stage `protobuf:"varint,2,opt,name=stage,proto3,enum=boreal.replica.v1.Pair_Stage" json:"stage,omitempty"`
+	// At PAIRED: an index that every member was seen to have applied. A member whose log ends sooner has lost data.
+	Held          uint64 `protobuf:"varint,1480,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,13 @@ func (x *Pair) GetStage() Pair_Stage {
 		return x.Stage
 	}
 	return Pair_APART
+}
+
+func (x *Pair) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
 }
 
 type RollCall struct {
@@ -809,10 +818,11 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\"8\n" +
 	"\aRefusal\x12\x19\n" +
 	"\bentry_id\x18\x01 \x01(\fR\aentryId\x12\x12\n" +
-	"\x04busy\x18\x02 \x01(\bR\x04busy\"\x8f\x01\n" +
+	"\x04busy\x18\x02 \x01(\bR\x04busy\"\xa4\x01\n" +
 	"\x04Pair\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x123\n" +
-	"\x05stage\x18\x02 \x01(\x0e2\x1d.boreal.replica.v1.Pair.StageR\x05stage\"8\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1d.boreal.replica.v1.Pair.StageR\x05stage\x12\x13\n" +
+	"\x04held\x18\xc8\v \x01(\x04R\x04held\"8\n" +
 	"\x05Stage\x12\t\n" +
 	"\x05APART\x10\x00\x12\v\n" +
 	"\aPARTING\x10\x01\x12\v\n" +
