@@ -15,7 +15,8 @@ Its replica B resumed only as `PLEDGED`, so it could not answer for A, which wai
 
 But the logs tell those apart. A paired replica now saves `held`, an index that all of the pair have applied. A log that has lost nothing never again ends before that, and nor does one that has caught up since a loss.
 So a shorter log proves that B has forgotten. Only a minority forgets at a time, so A's disk is current. Among five, either the asker's is, or that of a member which answers as paired.
-The leader appends an empty entry as it pledges, so that this works in an idle group too.
+An idle leader appends an empty entry as it pledges, so that the log grows then too. At first a busy one did as well, and
+`TestALeaderIsElectedThoughVotesTakeLongerToSaveThanTheTimeout` failed in 130 runs of 300. In the one that we read, the leader stepped down beside a slow disk.
 
 If both disks went back, the two now start, as they always did when both went back to a time when they were paired. That is a rollback of most disks, which [the stations catch](bug-502-the-last-second.md).
 

@@ -162,7 +162,8 @@ func (l *loop) enterStage() {
 	l.config.Log.Info("the pair changed", "stage", l.pair.GetStage(), "members", set(l.pair.GetMembers()).members())
 	l.allPaired = false
 	l.changeSession() // what outsiders have said is no longer counted, or is asked for again
-	if l.pair.GetStage() == replicapb.Pair_PLEDGED && l.view.RaftState == raft.StateLeader {
+	idle := l.appendsOwing == 0 && l.disk.log.last().index == l.view.GetCommit()
+	if l.pair.GetStage() == replicapb.Pair_PLEDGED && l.view.RaftState == raft.StateLeader && idle {
 		// With an empty entry, a disk from before the pair has a shorter log even in an idle group. Any later entry does as well.
 		_ = l.node.Propose(nil)
 	}
