@@ -21,3 +21,7 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 - A halted nation answers 503 to a new token, a change of a station and a setting of the time, though they take effect (820, 832).
 - An order that a halted nation never sent up stays open until the new life, or for a week (890).
 - Disks from over four keys ago answer 503 until a partner is in reach (823).
+
+## Gifts beside loans
+- A loan that would dip into its lender's reserve is funded from what that has borrowed, so its proof is longer, and it falls if the first loan does (842).
+- A loan that a gift's deed passed on is repaid from the share. If that loan then falls, both the gift and the repayment are lost (843).

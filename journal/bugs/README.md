@@ -33,10 +33,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
 | [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
-| [840](bug-840-floor-keeps-loan-after-gift.md) | A nation at its floor keeps an idle loan from a partner to which it had made a gift |
-| [841](bug-841-gift-that-was-lent-repays-a-loan.md) | An unused gift that was lent on and came back is sent to its giver to repay a used loan |
-| [842](bug-842-reserve-keeps-loan-after-loan.md) | A nation that has lent part of an hour keeps a third nation's idle loan as its reserve |
-| [843](bug-843-gift-is-paid-from-a-loan.md) | A gift of both seconds and energy is paid from an idle loan, which then never goes back |
 
 ## Open, with no test
 
@@ -232,6 +228,10 @@ These have neither a whole fix nor a test that is expected to fail.
 | [846](bug-846-quick-restart-refuses-on-a-lifted-blackout.md) | After a quick restart, a final refusal rested on a lifted blackout |
 | [856](bug-856-a-search-and-a-watch-from-old-disks.md) | STAPI's search answered from old disks |
 | [860](bug-856-a-search-and-a-watch-from-old-disks.md) | A halted nation's watch answered from old disks |
+| [840](bug-840-floor-keeps-loan-after-gift.md) | A nation at its floor keeps an idle loan from a partner to which it had made a gift |
+| [841](bug-841-gift-that-was-lent-repays-a-loan.md) | An unused gift that was lent on and came back is sent to its giver to repay a used loan |
+| [842](bug-842-reserve-keeps-loan-after-loan.md) | A nation that has lent part of an hour keeps a third nation's idle loan as its reserve |
+| [843](bug-843-gift-is-paid-from-a-loan.md) | A gift of both seconds and energy is paid from an idle loan, which then never goes back |
 
 ## Not a bug
 

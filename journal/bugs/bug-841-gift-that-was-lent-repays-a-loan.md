@@ -4,5 +4,6 @@ A model that checked a record of requests against the promises found it on real 
 An order on the gift got a final `no_energy`.
 
 `Book.Repayable` took the third nation's return for a new, unused loan.
+It now counts a partner's deeds as loans only as far as the nation owes that partner.
 
 Test: `TestAGiftThatWasLentOnAndCameBackRepaysNoLoan`.

@@ -5,7 +5,6 @@ package control_test
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 )
@@ -21,9 +20,6 @@ func (a *accord) expectGrant(i int, r *ledger.Request, what string) *ledger.Requ
 }
 
 func TestAFloorKeepsNoLoanFromTheReceiverOfAGift(t *testing.T) {
-	if knownbug.Open(t, 840, `what the lender owns is refused`) {
-		return
-	}
 	a := newAccordOf(t, 2)
 	shareJ := a.Charter.Share(0, 0).EnergyJ
 	a.closeOtherLanes(0)
@@ -34,9 +30,6 @@ func TestAFloorKeepsNoLoanFromTheReceiverOfAGift(t *testing.T) {
 }
 
 func TestAGiftThatWasLentOnAndCameBackRepaysNoLoan(t *testing.T) {
-	if knownbug.Open(t, 841, `an order on the gift is refused`) {
-		return
-	}
 	a := newAccordOf(t, 3)
 	shareJ := a.Charter.Share(0, 0).EnergyJ
 	a.lendNothing(2)
@@ -51,9 +44,6 @@ func TestAGiftThatWasLentOnAndCameBackRepaysNoLoan(t *testing.T) {
 }
 
 func TestAReserveKeepsNoLoanInPlaceOfWhatIsLent(t *testing.T) {
-	if knownbug.Open(t, 842, `the lender's own share is refused`) {
-		return
-	}
 	a := newAccordOf(t, 3)
 	shareJ := a.Charter.Share(0, 0).EnergyJ
 	a.setPolicy(1, &ledger.Policy{RefusedPartners: []int32{2}})
@@ -66,9 +56,6 @@ func TestAReserveKeepsNoLoanInPlaceOfWhatIsLent(t *testing.T) {
 }
 
 func TestAGiftOfSecondsAndEnergyStrandsNoLoan(t *testing.T) {
-	if knownbug.Open(t, 843, `J, and owns`) {
-		return
-	}
 	a := newAccordOf(t, 3)
 	shareJ := a.Charter.Share(0, 0).EnergyJ
 	a.cancelOrder(0, a.expectGrant(0, a.requestAt(escrow.Hour(a.Slot.Hour).End-60, 60, 3*shareJ), "the loan"))
@@ -78,5 +65,21 @@ func TestAGiftOfSecondsAndEnergyStrandsNoLoan(t *testing.T) {
 		if got, want := a.FreeJ(i), int64(i)*shareJ; got != want {
 			t.Errorf("nation %d has %d J, and owns %d", i, got, want)
 		}
+	}
+}
+
+func TestLendingALoanOnLeavesTheReserveWhole(t *testing.T) {
+	a := newAccordOf(t, 3)
+	shareJ := a.Charter.Share(0, 0).EnergyJ
+	a.setPolicy(0, &ledger.Policy{ReservePercent: 50})
+	a.setPolicy(1, &ledger.Policy{RefusedPartners: []int32{2}})
+	a.lendNothing(2)
+	a.cancelOrder(0, a.expectGrant(0, a.Request(5, shareJ*3/2), "the loan"))
+	a.expectGrant(2, a.Request(5, shareJ*19/10), "the loan of the loan")
+	for range 8 {
+		a.order(2, a.Request(5, shareJ/8))
+	}
+	if a.idle(); a.FreeJ(0) < shareJ/2 {
+		t.Errorf("%d J are left of a reserve of %d", a.FreeJ(0), shareJ/2)
 	}
 }

@@ -61,26 +61,56 @@ func (b *Book) Owed(slot Slot, nation, partner int) (owed Bundle) {
 	return owed
 }
 
-// Net returns, by partner, how much of a nation's share of a slot's budget is with that partner. It is negative where
-// the nation holds budget that came from the partner. What a deed passes on of such budget takes nothing of the share.
-func (b *Book) Net(slot Slot, nation int) []charter.Budget {
-	net := make([]charter.Budget, len(b.charter.Nations))
-	heldOf := func(partner int) charter.Budget { return Excess(charter.Budget{}, net[partner]) }
+// A Position says where a nation's share of a slot's budget is.
+type Position struct {
+	Own      charter.Budget   // what it still holds of its share, claimed or not
+	Lent     charter.Budget   // what is out on loan of its share
+	Borrowed []charter.Budget // by partner, what it holds of that partner's loans
+}
+
+// Position follows a nation's share through a slot's deeds. What a deed passes on of partners' budget takes nothing
+// of the share. A loan undoes only a loan, and a gift only a gift.
+func (b *Book) Position(slot Slot, nation int) Position {
+	nations := len(b.charter.Nations)
+	// How much of the share each partner has on loan, and then as a gift. It is negative where the nation holds the partner's.
+	net := make([]charter.Budget, 2*nations)
+	heldOf := func(account int) charter.Budget { return Excess(charter.Budget{}, net[account]) }
+	// A gift ends no debt. If its deed passes a loan on, as much of the share stands in for that loan.
+	var standIn charter.Budget
 	for _, d := range b.honoured(slot) {
+		first := nations
+		if d.Loan {
+			first = 0
+		}
 		switch nation {
 		case d.Receiver:
-			net[d.ID.Giver] = Minus(net[d.ID.Giver], d.Budget)
+			net[first+d.ID.Giver] = Minus(net[first+d.ID.Giver], d.Budget)
 		case d.ID.Giver:
-			onward := Excess(Least(d.PassedOn, d.Budget), heldOf(d.Receiver))
-			net[d.Receiver] = Plus(net[d.Receiver], d.Budget)
-			for source := 0; source < len(net) && onward != (charter.Budget{}); source++ {
+			to, passedOn := first+d.Receiver, Least(d.PassedOn, d.Budget)
+			if d.Loan {
+				part := Least(standIn, Minus(d.Budget, passedOn))
+				passedOn, standIn = Plus(passedOn, part), Minus(standIn, part)
+			}
+			onward := Excess(passedOn, heldOf(to))
+			net[to] = Plus(net[to], d.Budget)
+			for source := first; source < len(net) && onward != (charter.Budget{}); source++ {
 				part := Least(onward, heldOf(source))
 				net[source], onward = Plus(net[source], part), Minus(onward, part)
-				net[d.Receiver] = Minus(net[d.Receiver], part)
+				net[to] = Minus(net[to], part)
+			}
+			for source := range first {
+				part := Least(onward, heldOf(source))
+				standIn, onward = Plus(standIn, part), Minus(onward, part)
 			}
 		}
 	}
-	return net
+	p := Position{Own: b.charter.Share(slot.Satellite, nation), Borrowed: net[:nations]}
+	for account, out := range net {
+		if p.Own = Excess(p.Own, NotNegative(out)); account < nations {
+			p.Lent, p.Borrowed[account] = Plus(p.Lent, NotNegative(out)), heldOf(account)
+		}
+	}
+	return p
 }
 
 func (b *Book) honoured(slot Slot) []*Deed {
@@ -95,7 +125,19 @@ func (b *Book) honoured(slot Slot) []*Deed {
 // What it has lent on goes back only once it has come back. Paid from the nation's own share, it would be lost if the loan
 // then fell. Nor may an unused gift repay a loan. Orders are taken to use quota in the order in which that came.
 func (b *Book) Repayable(slot Slot, nation int, free charter.Budget) charter.Budget {
-	repayable := Least(free, b.Unspent(slot, nation))
+	owed := make([]charter.Budget, len(b.charter.Nations)) // by lender; a partner's return of a loan is no debt
+	inHand := b.Position(slot, nation).Lent                // comes to the paid loans that were not lent on, even if a gift's deed passed them on
+	for _, d := range b.honoured(slot) {
+		switch {
+		case !d.Loan:
+		case d.ID.Giver == nation:
+			owed[d.Receiver], inHand = Minus(owed[d.Receiver], d.Budget), Minus(inHand, d.Budget)
+		case d.Receiver == nation:
+			owed[d.ID.Giver], inHand = Plus(owed[d.ID.Giver], d.Budget), Plus(inHand, d.paid())
+		}
+	}
+	var gifts charter.Budget // that are unused
+	rest := free
 	gone := map[int]charter.Budget{} // what later deeds have undone: of loans by lender, and of gifts under Nobody
 	for _, d := range slices.Backward(b.honoured(slot)) {
 		lender, borrower := Nobody, Nobody
@@ -106,11 +148,15 @@ func (b *Book) Repayable(slot Slot, nation int, free charter.Budget) charter.Bud
 		case d.ID.Giver == nation:
 			gone[borrower] = Plus(gone[borrower], d.Budget)
 		case d.Receiver == nation:
-			unused := Least(free, Excess(d.Budget, gone[lender]))
-			if free, gone[lender] = Minus(free, unused), Excess(gone[lender], d.Budget); !d.Loan {
-				repayable = Excess(repayable, unused)
+			unused := Least(rest, Excess(d.Budget, gone[lender]))
+			if d.Loan {
+				unused = Least(unused, NotNegative(owed[lender]))
+				owed[lender] = Minus(owed[lender], unused)
+			} else {
+				gifts = Plus(gifts, unused)
 			}
+			rest, gone[lender] = Minus(rest, unused), Excess(gone[lender], d.Budget)
 		}
 	}
-	return repayable
+	return Least(Excess(free, gifts), Most(Excess(b.Unspent(slot, nation), gifts), inHand))
 }

@@ -42,7 +42,7 @@ func (l *Ledger) Unreserved(nation int, slot escrow.Slot, quota escrow.Bundle) e
 	owned := l.book.Owned(slot, nation)
 	own := quota.Time.Intersect(dealt).Intersect(owned.Time)
 	reserved := own.Minus(own.First(own.Len() - dealt.Len()*percent/100))
-	share := escrow.Least(l.charter.Share(slot.Satellite, nation), escrow.NotNegative(owned.Budget)) // no loan makes up for what it has given away
+	share := l.book.Position(slot, nation).Own // no loan makes up for what it has given away or lent
 	beyondShare := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, nation), share)
 	kept := escrow.Least(l.Reserve(slot.Satellite, nation), escrow.Excess(quota.Budget, beyondShare))
 	return escrow.Bundle{Time: quota.Time.Minus(reserved), Budget: escrow.Minus(quota.Budget, kept)}
@@ -54,9 +54,18 @@ func (l *Ledger) LeavingReserve(slot escrow.Slot, gift escrow.Bundle) escrow.Bun
 		return gift
 	}
 	time := l.Unreserved(l.self, slot, l.Free(slot.Satellite, slot.Hour)).Time
-	reserve := escrow.Least(l.Reserve(slot.Satellite, l.self), l.book.Owned(slot, l.self).Budget) // no loan makes up for what it has given away
+	reserve := escrow.Least(l.Reserve(slot.Satellite, l.self), l.book.Position(slot, l.self).Own)
 	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), reserve)
 	return escrow.Bundle{Time: gift.Time.Intersect(time), Budget: escrow.Least(gift.Budget, above)}
+}
+
+// fundAboveReserve returns how much of a loan must come out of what partners have brought, so that the reserve stays the nation's own.
+func (l *Ledger) fundAboveReserve(slot escrow.Slot, loan charter.Budget) charter.Budget {
+	if l.terms[l.self].ReservePercent == 0 {
+		return charter.Budget{}
+	}
+	kept := escrow.Plus(l.Reserve(slot.Satellite, l.self), l.lanes[slot.Satellite].used(slot.Hour))
+	return escrow.Excess(loan, escrow.Excess(l.book.Position(slot, l.self).Own, kept))
 }
 
 func (p *Policy) terms() *msg.Terms {
