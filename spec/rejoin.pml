@@ -7,6 +7,7 @@
  * at any time, even after the leader has gone. A cut is a step that isn't taken.
  *
  * With PAIR, a bare majority may pair up and part. pair.pml has those rules, and their mistakes.
+ * With MARKS, the stations stand in for pairs. marks.pml has that design, which is not built.
  *
  * Not modelled: liveness, snapshots, reads, PreVote, and an operator's vouching.
  *
@@ -118,6 +119,16 @@ inline change_session(i) {
 #define TORN(i) false
 #endif
 
+#ifdef MARKS
+#include "marks.pml"
+#else
+#define MAY_LEAD(i) true
+#define MAY_APPLY(i) true
+#define claim(i) skip
+#define before_apply(i) skip
+#define end_reading(i) skip
+#endif
+
 inline respond(i, to) {
   if
   :: HAS(news[to], i) -> new_tally(to, BIT(to))
@@ -205,7 +216,7 @@ inline heed(i) {
 
 inline restart(i) {
   restarts++;
-  end_looks(i);
+  end_looks(i); end_reading(i);
   role[i] = starting; settled = settled & ~BIT(i);
   floor[i] = 0; answered[i] = 0; remembering[i] = 0; best[i] = 0; heard[i] = 0;
   new_tally(i, 0); change_session(i)
@@ -236,7 +247,8 @@ end:
   :: d_step { MAY_VOTE(_pid, 1) -> vote(_pid, 1) }
   :: d_step { MAY_VOTE(_pid, 2) -> vote(_pid, 2) }
   :: d_step {
-       role[_pid] == candidate && COUNT(tally[_pid]) >= MAJORITY ->
+       role[_pid] == candidate && COUNT(tally[_pid]) >= MAJORITY && MAY_LEAD(_pid) ->
+       claim(_pid);
        assert(value[term[_pid]] == 0); /* one leader a term */
        value[term[_pid]] = (last[_pid] -> value[last[_pid]] : term[_pid]);
        role[_pid] = leader; last[_pid] = term[_pid]; new_tally(_pid, BIT(_pid))
@@ -245,7 +257,8 @@ end:
   :: d_step { MAY_APPEND(_pid, 2) -> append(_pid, 2) }
   :: d_step { MAY_APPEND(_pid, 3) -> append(_pid, 3) }
   :: d_step {
-       role[_pid] == leader && COUNT(tally[_pid]) >= MAJORITY ->
+       role[_pid] == leader && COUNT(tally[_pid]) >= MAJORITY && MAY_APPLY(_pid) ->
+       before_apply(_pid);
        assert(committed == 0 || committed == value[term[_pid]]); /* nothing committed is lost */
 #ifdef WITNESS
        assert(!HAS(forgot_commit, _pid));
@@ -259,6 +272,9 @@ end:
      }
 #ifdef PAIR
   PAIR_STEPS
+#endif
+#ifdef MARKS
+  MARK_STEPS
 #endif
   :: d_step { MAY_ASK(_pid, 0) -> ask(_pid, 0) }
   :: d_step { MAY_ASK(_pid, 1) -> ask(_pid, 1) }

@@ -4,6 +4,7 @@ import "testing"
 
 const (
 	twoLeaders = "value[term[_pid]]==0"
+	lostCommit = "committed==value"
 	five       = "N=5 CANDIDATES=3 "
 	twoForget  = five + "TERMS=1 RESTARTS=2 RESTARTERS=12 ONE_ROLL_CALL"
 )
@@ -25,8 +26,19 @@ func TestPair(t *testing.T) {
 	})
 }
 
+func TestStationsInPlaceOfPairs(t *testing.T) {
+	checkModel(t, "rejoin.pml", []check{
+		{defines: "MARKS"},
+		{defines: "MARKS RESTARTS=2", long: true},
+		{defines: "MARKS MARKS_WITNESS", violates: "forgetful"},
+		{defines: "MARKS TERMS=1 NO_CLAIM", violates: twoLeaders},
+		{defines: "MARKS BLIND_CLAIM", violates: lostCommit},
+		{defines: "MARKS ANY_MARK", violates: lostCommit},
+		{defines: "MARKS APPLY_FIRST", violates: lostCommit},
+	})
+}
+
 func TestRejoin(t *testing.T) {
-	const lostCommit = "committed==value"
 	checkModel(t, "rejoin.pml", []check{
 		{defines: "RESTARTS=2"},
 		{defines: "RESTARTS=2 TERMS=3", long: true},

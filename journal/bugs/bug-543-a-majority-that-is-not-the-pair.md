@@ -4,6 +4,7 @@
 
 **Cause.** A pair works with nobody else until both agree to part. That is what lets it restart without the third.
 
-**Not tried yet.** Once a quorum of stations holds every answer (bug 502), that may guard against old disks in the pairs' place.
+**Tried.** The replicas alone can't mend this without bringing back bug 32. The stations can, but not with the quorum that they have now.
+[The proof, and a design that is modelled and not built](../stations-in-place-of-pairs.md).
 
 **Test.** `TestASoundMajorityAnswersWhileOneOfAPairIsCutOff` is expected to fail.

@@ -4,6 +4,7 @@
 
 **Cause.** Only a bare majority pairs up. Two that start then need the dead one, or three that are settled.
 
-**Not tried yet.** It goes with [bug 543](bug-543-a-majority-that-is-not-the-pair.md).
+**Tried.** Letting four pair up would only trade this for a new case of [bug 543](bug-543-a-majority-that-is-not-the-pair.md).
+[The proof, and a design that is modelled and not built](../stations-in-place-of-pairs.md).
 
 **Test.** `TestFourOfFiveGoOnAfterTwoOfThemRestart` is expected to fail.
