@@ -32,6 +32,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [raft-on-pebble](raft-on-pebble.md): the log and the state are two stores, and only the log waits for fsync.
 - [disks-that-forget](disks-that-forget.md): every start calls the roll, since an old disk looks like a good one.
 - [two-survivors-pair-up](two-survivors-pair-up.md): beside a dead replica, the rest promise to work only together, and so can answer for each other.
+- [stations-in-place-of-pairs](stations-in-place-of-pairs.md): the stations could replace pairs, but only by taking part in every election and commit.
 - [a-copy-elsewhere](a-copy-elsewhere.md): a nation's records go to its stations and two partners, whose heads also catch a rollback.
 - [a-new-life](a-new-life.md): a halted nation comes back by its partners' vote, and assumes the worst of what it lost.
 - [replaced-tests-recovery](replaced-tests-recovery.md): the tests that changed with recovery, and why each is as strict.
@@ -108,6 +109,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [judging-a-drill](judging-a-drill.md): the auditor bounds each event in time, and doesn't guess.
 - [simulator](simulator.md): one seed drives the real rules through many faults.
 - [testing-the-tests](testing-the-tests.md): planted mistakes, and which test found each.
+- [limits-row-by-row](limits-row-by-row.md): which limits follow from physics or the brief, and which are bugs.
 - [replaced-tests](replaced-tests.md): each fault test that was replaced, and its review ([up to `164d889`](replaced-tests-earlier.md)).
 - [promises-at-ledger-42](promises-at-ledger-42.md): what the outside check found in earmarks and direct delivery, and how much of it did not run.
 - [promises-at-ledger-41](promises-at-ledger-41.md): what the outside check found in the controller, recovery and rosters, and what a disaster costs.

@@ -6,6 +6,7 @@ import (
 
 	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/knownbug"
 )
 
 func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {
@@ -34,6 +35,24 @@ func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Most of a window of one second goes by in the freeze.
+func TestABriefFreezeThatSendsNoSignalCutsAnOrderShort(t *testing.T) {
+	if knownbug.Open(t, 163, `will be reported executed`) {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		s, _ := launch(t)
+		defer s.disk.Close()
+		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1})
+		s.stalls.looked = time.Now() // and nothing looks again
+		s.moment()
+		clock.Pause(t.Context(), 900*time.Millisecond)
+		if m, _ := s.moment(); !m.Paused {
+			t.Error("the rules hear of no pause, so a running order will be reported executed")
+		}
+	})
 }
 
 func TestAWindowThatOpenedInAStallHasNoGrace(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/lab/links"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/socket"
 	"accord.example/boreal/internal/rules/health"
 )
@@ -36,6 +37,24 @@ func TestANewConnectionOnAVerySlowLinkAnswersInFourRoundTrips(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Partners' orders must show within 10 s of a link's return, which leaves room for three round trips here.
+func TestANewConnectionOnASlowLinkAnswersWithinTenSeconds(t *testing.T) {
+	if knownbug.Open(t, 989, `the first answer took 12s`) {
+		return
+	}
+	inVirtualTime(t, func(t *testing.T, a testAccord) {
+		a.serve(a.endpoint(server, ""))
+		began := time.Now()
+		abroad := a.dial(a.endpoint(partner, a.links(links.Conditions{RTT: 3 * time.Second}).Proxy(1)))
+		if _, err := NewSiblingClient(abroad).Time(t.Context(), new(TimeRequest), grpc.WaitForReady(true)); err != nil {
+			t.Fatal(err)
+		}
+		if took := time.Since(began); took > 10*time.Second {
+			t.Errorf("the first answer took %v", took)
+		}
+	})
 }
 
 func (a testAccord) cut(network *links.Network) (heal func()) {

@@ -14,6 +14,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [60](bug-60-checks-that-excuse.md) | The auditor and the simulator excused real violations |
 | [107](bug-107-strangers-handshakes.md) | Nothing bounds the processor time of strangers' handshakes |
 | [129](bug-129-deeds-that-nobody-signs.md) | A gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever |
+| [163](bug-163-a-freeze-without-a-signal.md) | An order was `executed` though its satellite was frozen |
 | [201](bug-201-a-change-of-key-undoes-a-reinstatement.md) | A change of key undid a reinstatement that was open beside it |
 | [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
@@ -32,6 +33,16 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [813](bug-810-what-the-fixes-of-blackouts-broke.md) | A second restart in safe mode has queued orders granted |
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
 | [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
+| [980](bug-980-the-edge-of-a-pass.md) | `best_angle` gets the edge of a pass once many are full |
+| [981](bug-981-no-time-after-256-deeds.md) | A lender that has made 256 deeds for an hour causes a final `no_time` |
+| [982](bug-982-late-sealing-in-a-flood.md) | In a flood, grants are sealed only for their last contacts |
+| [983](bug-983-away-for-over-a-week.md) | After a week away, partners' old orders never come, and deeds stay in transit |
+| [984](bug-984-two-crashes-before-a-pair.md) | A sound majority answers nothing after two crashes close together |
+| [985](bug-985-a-whole-copy-needs-partners.md) | A nation whose stations have its whole copy still needs its partners' vote |
+| [986](bug-986-own-quota-waits-for-a-loan.md) | An order that fits the nation's own quota waits for a loan |
+| [987](bug-987-a-time-set-in-a-halt.md) | A time that is set during a halt halts the newer disks |
+| [988](bug-988-a-full-keeper-drops-young-pieces.md) | A full keeper drops pieces that it has just confirmed |
+| [989](bug-989-four-round-trips.md) | On a slow link, a new connection takes longer than the 10 s |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 
 ## Open, with no test

@@ -26,3 +26,7 @@ Its tests fail without it. We played the smoke drill on two cores, and held its 
 - **A cost:** a drill bears a shorter stall of its machine than it did. One of 2.2 s failed 3 runs of 4, on `grants_run` or on a `cut_short` that no fault explained. One of 1.5 s passed.
   Without the fix, 2.2 s passed 4 of 4, 3 s passed, and 4 s failed. The satellites' answers were true, so the auditor has no new excuse.
 - **Still open:** a shorter freeze ends `executed` (`TestABriefFreezeThatSendsNoSignalCutsAnOrderShort`).
+
+## Open again
+That expected failure was deleted in `b7a446e3` with no fix, and the rest of the bug was called a limit. A model that [went through the limits](../limits-row-by-row.md) put it back.
+Some freeze is always too short to see, but one of 0.9 s is seen, and is passed over only to spare orders on a busy host. An ending that gave the gap would be true in both cases. That was not tried.

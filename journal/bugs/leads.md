@@ -13,6 +13,7 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 ## Only read
 - Many refused writes with ids might push older pieces out of the keepers, since the fix of bug 690.
 - A restore doesn't scrub a folder that bears the mark of a crash.
+- A late ruling may shorten a retirement's week (bug 752).
 
 ## Since the stations' quorum
 - With one station away for 8.5 days, one refilled and the third down, a recovery lacked an order of that age. Seen once.
@@ -28,9 +29,5 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 - With 80% taken away, six more trials failed, one of them with an untraced `no_record`.
 - Read: a request whose own time ran out may be told that the stations were slow (`awaitSafe`).
 
-## Limits that may be bugs
-A model that read `docs/limits.md` found no reason in physics or the brief for these rows: a freeze of under a second; 512 parts of passes; 256 deeds for a satellite's hour; late sealing in a flood;
-seven days away; a deed `in_transit` for four days; a rolled-back ledger's words; an impossible contact; and a thief who pushes out the copy. A late ruling may also shorten a retirement's week (bug 752).
-
 ## Not tried
-The systemd units, and a loss of power in an upgrade. No tester has reached the triggers of bugs 380 and 541 on real processes, or aimed a run at the fixes of 518, 565 to 568, 570, 745, 746, 750 to 753, 785 and 787.
+The systemd units, a loss of power in an upgrade, and filling a real disk to test the rooms, whose sizes are only calculated. No tester has reached the triggers of bugs 380 and 541 on real processes, or aimed a run at the fixes of 518, 565 to 568, 570, 745, 746, 750 to 753, 785 and 787.

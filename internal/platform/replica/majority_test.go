@@ -36,6 +36,18 @@ func TestFourOfFiveGoOnAfterTwoOfThemRestart(t *testing.T) {
 	})
 }
 
+func TestASoundMajorityAnswersThoughTwoCrashedTogether(t *testing.T) {
+	if knownbug.Open(t, 984, `until it hears from replicas \[0\]`) {
+		return
+	}
+	withGroup(t, 3, func(g *group) {
+		g.crash(0)
+		g.crash(1)
+		g.start(1)
+		g.awaitReady(1, 2)
+	})
+}
+
 // A replica's /readyz says 200 if it is ready and a barrier passes. The hung follower is the leader's only one.
 func TestALeaderThatCommitsNothingIsNotReady(t *testing.T) {
 	withWholeLogs(t, func(g *group) {

@@ -1,0 +1,178 @@
+package ledger_test
+
+// These tests show limits that follow from neither physics nor the brief, and so are open bugs.
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/mirror"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// A grant is meant to be sealed in time for two of its nation's own contacts, so that it runs though one fails in a cut.
+// The log takes ticks and orders in turn.
+func TestAGrantInAFloodIsSealedInTimeForTwoOwnContacts(t *testing.T) {
+	if knownbug.Open(t, 982, `with 1500 grants between ticks, \d+ were not sealed`) {
+		return
+	}
+	for _, grants := range []int{300, 1500} {
+		f := newFleet(t, 64)
+		cutoff, notBefore := f.now+contactEveryS-f.Charter().CutoffS, f.now+2*contactEveryS+contactS
+		for f.now = cutoff - 60; f.now < cutoff; f.now += 10 {
+			f.order(grants, notBefore)
+			f.tick()
+		}
+		late := 0
+		for o := range (ledger.Archive{Reader: f.store}).Orders(ledger.Listing{}) {
+			if o.State == msg.State_ACCEPTED && o.History[0].At <= cutoff-30 {
+				late++
+			}
+		}
+		if late > 0 {
+			t.Fatalf("with %d grants between ticks, %d were not sealed for the first of their two contacts", grants, late)
+		}
+	}
+}
+
+// awayFor has only nation 1 go on for some days.
+func (w *world) awayFor(days int) {
+	for range 4 * days {
+		w.now += dayS / 4
+		w.tick(1)
+	}
+	w.tick(0)
+}
+
+func TestANationThatWasLongAwayGetsEveryOrderThatItsPartnerKeeps(t *testing.T) {
+	if knownbug.Open(t, 983, `after 10 days its owner lists the order, and the partner does not`) {
+		return
+	}
+	for _, days := range []int{3, 10} {
+		w := newWorld(t)
+		o := w.order(1, w.inHour(1, 1))
+		w.passes(1)
+		w.wait(o.Start + hourS)
+		w.passes(1)
+		w.awayFor(days)
+		saved := store.NewMemory()
+		m := mirror.New(w.charter, saved, func(write func(store.Store)) { write(saved) })
+		claims := chain.Log{Nation: 1, Kind: msg.Log_CLAIMS}
+		_, refused, err := m.Accept(1, claims.Publish(w.nations[1].store, w.charter, w.keys.Nations[1], 0, 0))
+		w.must(refused)
+		w.must(err)
+		if _, shown := m.Claim(1, o.Serial); !shown && len(w.orders(1)) == 1 {
+			t.Fatalf("after %d days its owner lists the order, and the partner does not", days)
+		}
+	}
+}
+
+func TestADeedToANationThatWasLongAwayEndsItsTransit(t *testing.T) {
+	if knownbug.Open(t, 983, `after 10 days .* the deed is still in transit`) {
+		return
+	}
+	for _, days := range []int{3, 10} {
+		w := newWorld(t)
+		gift := w.give(1, &ledger.Give{Id: "gift", Hour: w.now/hourS + 1, EnergyJ: 1})
+		w.must(gift.Err)
+		w.awayFor(days)
+		w.must(w.hear(0, 1, false))
+		w.awayFor(5)
+		if w.must(w.hear(1, 0, false)); w.archive(1).InTransit(gift.Deed) {
+			t.Fatalf("after %d days away and 5 in touch, the deed is still in transit", days)
+		}
+	}
+}
+
+// loseDisksAndReadCopy leaves nation 0 only its stations' copy, which is whole.
+func (w *world) loseDisksAndReadCopy() {
+	elsewhere := w.copyOf(0)
+	w.restore(0, store.NewMemory())
+	w.readBack(0, elsewhere)
+}
+
+func TestACutOffNationGrantsAgainFromItsStationsCopy(t *testing.T) {
+	if knownbug.Open(t, 985, `with its whole copy read, an order on its own quota got`) {
+		return
+	}
+	w := newWorld(t)
+	w.order(0, w.inHour(1, 1))
+	w.loseDisksAndReadCopy()
+	w.askForLife(0, lifeNumber) // which reaches no partner
+	w.wait(w.now + hourS)
+	r := w.inHour(5, 1)
+	r.Id = "next"
+	if got := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}}); got.Order.GetStart() == 0 {
+		t.Errorf("with its whole copy read, an order on its own quota got %v", got.Err)
+	}
+}
+
+func TestAnOrderForLaterRunsThoughItsNationLostItsDisks(t *testing.T) {
+	if knownbug.Open(t, 985, `it is expired superseded`) {
+		return
+	}
+	w := newWorld(t)
+	o := w.order(0, w.inHour(10, 1))
+	w.loseDisksAndReadCopy()
+	w.newLife(0)
+	for w.now < o.Start+hourS {
+		w.passes(0)
+		w.wait(w.now + hourS)
+	}
+	w.passes(0)
+	if o = w.orders(0)[0]; o.State != msg.State_EXECUTED {
+		t.Errorf("the nation was back ten hours before its window, and it is %s %s", o.State.Word(), o.Reason.Word())
+	}
+}
+
+func TestPartnersTransferQuotaThoughTheirWitnessLostItsDisks(t *testing.T) {
+	if knownbug.Open(t, 985, `lost: true; the deed brought 0 J`) {
+		return
+	}
+	for _, lost := range []bool{false, true} {
+		w := newWorld(t)
+		if w.order(0, w.inHour(1, 1)); lost {
+			w.loseDisksAndReadCopy()
+			w.newLife(0)
+		}
+		hour := w.start/hourS + 10
+		w.must(w.give(1, &ledger.Give{Id: "gift", Receiver: 2, Hour: hour, EnergyJ: 1}).Err)
+		w.must(w.hear(2, 1, false))
+		if gainedJ := w.nations[2].Book().Balance(0, hour, 2).EnergyJ - w.charter.Share(0, 2).EnergyJ; gainedJ != 1 {
+			t.Fatalf("lost: %t; the deed brought %d J", lost, gainedJ)
+		}
+	}
+}
+
+// A halted nation confirms no setting of the time, so the newer disks lack nothing that was confirmed.
+func TestATimeThatWasSetInAHaltDoesNotHaltTheNewerDisks(t *testing.T) {
+	if knownbug.Open(t, 987, `time set: true; the newer disks halt`) {
+		return
+	}
+	for _, set := range []bool{false, true} {
+		w := newWorld(t)
+		old := w.nations[0].store.Clone()
+		w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: w.now/hourS + 2, EnergyJ: 1}).Err)
+		w.must(w.hear(1, 0, false))
+		newer := w.nations[0].store.Clone()
+		w.restore(0, old)
+		if w.showHead(0, 1); w.nations[0].Halted() == "" {
+			t.Fatal("the old disks did not halt")
+		}
+		if w.wait(w.now + 60); set {
+			w.must(w.setTime(0))
+		}
+		// It still answers a satellite that calls in a partner's contact.
+		w.reboot(w.disk)
+		if report := w.uplink(0, w.sign(1, w.nations[1].Draft(0, w.contact()))); w.downlink(0, report) {
+			w.uplink(0, w.sign(0, w.nations[0].Answer(report, w.contact())))
+		}
+		w.restore(0, newer)
+		if w.passes(0); w.nations[0].Halted() != "" {
+			t.Fatalf("time set: %t; the newer disks halt: %s", set, w.nations[0].Halted())
+		}
+	}
+}
