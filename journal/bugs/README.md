@@ -51,6 +51,9 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [950](bug-950-rosters-without-a-quorum.md) | A change of the roster that no station has is confirmed, and can be lost |
+| [951](bug-950-rosters-without-a-quorum.md) | Old disks that have heard no station list a replaced key and a removed station |
+| [952](bug-950-rosters-without-a-quorum.md) | In a cut, disks from before the first change of key don't halt, so no order can be read |
 | [830](bug-830-blackouts-across-an-upgrade.md) | Lifting a dead blackout of ledger 42 closes a satellite |
 | [831](bug-830-blackouts-across-an-upgrade.md) | Across an upgrade, an order runs in a stand-in's blackout |
 | [870](bug-870-after-a-new-life-or-a-removal.md) | A new life drops open votes |
