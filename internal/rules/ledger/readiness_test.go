@@ -99,3 +99,19 @@ func TestASecondRestartEndsNoKnownSafeMode(t *testing.T) {
 		t.Error("the satellite still waits, and an order was granted")
 	}
 }
+
+// A thief has spent an hour of the nation's, so no report from the satellite could give an order a window there.
+func TestAFinalRefusalBlamesNoSafeMode(t *testing.T) {
+	w := newWorld(t)
+	w.steal(w.start/hourS+2, nil, 1)
+	w.reinstate()
+	w.spreadNews()
+	w.reboot(w.disk)
+	w.passes(0, 0)
+	w.wait(w.start + hourS)
+	w.pass(0)
+	w.expectRetryable(w.tryHour(0, 3, false), msg.Reason_SAFE_MODE)
+	if o := w.tryHour(0, 2, false); o.Reason != msg.Reason_UNCLEARED || o.Retryable() {
+		t.Errorf("the order is %v %v, and awaits %v", o.State, o.Reason, o.Missing)
+	}
+}
