@@ -93,13 +93,17 @@ type Closure struct {
 // Closures returns those of one kind that count and are not over, by satellite or station and then by start.
 func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
 	for _, k := range l.closures.inUse() {
-		if k.kind == kind && l.counts(k) {
+		if k.kind == kind && l.counts(k) && !l.ofRemovedStation(k) {
 			for _, c := range l.closures.after(k, l.Now()) {
 				found = append(found, Closure{c, k.subject, k.nation})
 			}
 		}
 	}
 	return found
+}
+
+func (l *Ledger) ofRemovedStation(k closureKey) bool {
+	return k.kind == msg.Closures_OUTAGES && l.charter.Station(k.subject).OutOfService
 }
 
 // Pilot returns the nation that speaks for a satellite now.
@@ -131,7 +135,7 @@ func (l *Ledger) speaker(kind msg.Closures_Kind, subject int) closureKey {
 func (l *Ledger) ownList(kind msg.Closures_Kind, subject int32) (closureKey, error) {
 	k := l.speaker(kind, int(subject))
 	switch {
-	case kind == msg.Closures_OUTAGES && l.charter.Station(k.subject).OutOfService:
+	case l.ofRemovedStation(k):
 		return k, invalid("station", "there is no station %d in service", subject)
 	case k.nation == escrow.Nobody:
 		return k, invalid("satellite", "there is no satellite %d; give 0 to %d", subject, len(l.lanes)-1)

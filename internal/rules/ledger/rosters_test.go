@@ -63,3 +63,22 @@ func TestANewCharterKeyUndoesNoChangeOfTheRosterThatWasConfirmed(t *testing.T) {
 	}
 	w.must(commit(administrator.Make(administrator.NewCharterKey(2))))
 }
+
+func TestARemovedStationIsListedAsClosedNowhere(t *testing.T) {
+	w := acquainted(t)
+	n, station := rostertest.New(t, w.charter, w.keys, 0), w.charter.FirstAddedStation(0)
+	added := n.Make(n.NewStation("Vardo"))
+	w.must(errors.Join(w.takeRoster(0, added), w.takeRoster(1, added), w.close(0, &ledger.Close{Kind: msg.Closures_OUTAGES, Subject: int32(station)}), w.hear(1, 0, false)))
+	expect := func(when string, want int) {
+		for nation := range 2 {
+			l := w.nations[nation]
+			if listed, closed := len(l.Closures(msg.Closures_OUTAGES)), len(l.FlightSummary().ClosedStations); listed != want || closed != want {
+				t.Errorf("%s, nation %d lists %d outages and %d closed stations", when, nation, listed, closed)
+			}
+		}
+	}
+	expect("before the removal", 1)
+	removal := n.Make(rostertest.Removal(station))
+	w.must(errors.Join(w.takeRoster(0, removal), w.takeRoster(1, removal)))
+	expect("after it", 0)
+}
