@@ -79,7 +79,15 @@ func (c *Client) Audit(ctx context.Context, paging Paging) (Page[Act], error) {
 
 // Backup copies a consistent snapshot of the nation's ledger to w.
 func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err error) {
-	body, err := c.stream(ctx, "/v1/backup")
+	body, err := c.stream(ctx, hasMajority, "/v1/backup")
+	for CodeOf(err) == CodeUnavailable && !c.config.NoRetry { // as until a nation that has started has heard its stations
+		select {
+		case <-time.After(4 * retryPause):
+		case <-ctx.Done():
+			return 0, gaveUp(ctx, err)
+		}
+		body, err = c.stream(ctx, hasMajority, "/v1/backup")
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -151,7 +151,7 @@ func TestAWatchDoesNotSkipChangesInSilence(t *testing.T) {
 
 func TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNot(t *testing.T) {
 	full := func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/readyz" {
+		if r.URL.Path != "/readyz" && r.URL.Path != "/v1/rosters" {
 			fail(http.StatusTooManyRequests, CodeOverloaded)(w, r)
 		}
 	}
@@ -173,6 +173,20 @@ func TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNot(t *testing.T) {
 		c, _ := form(t, Config{}, full, open)
 		if _, err := c.Backup(soon(t), io.Discard); err != nil {
 			t.Errorf("a backup: %v", err)
+		}
+	})
+}
+
+func TestABackupWaitsForANationThatHasJustStarted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		began := time.Now()
+		c, _ := form(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/rosters" && time.Since(began) < time.Second {
+				fail(http.StatusServiceUnavailable, CodeUnavailable)(w, r)
+			}
+		})
+		if _, err := c.Backup(soon(t), io.Discard); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -5,7 +5,7 @@ groups:
   - name: boreal
     rules:
       - alert: BorealReplicaDown
-        expr: up{job=~"boreal.*"} == 0 or boreal_ready == 0
+        expr: up{job=~"boreal.*"} == 0 or (boreal_ready == 0 unless on (job, instance) (boreal_awaits_stations == 1 unless on (job) boreal_raft_leader * boreal_ready == 1))
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -21,12 +21,20 @@ groups:
           runbook: docs/runbook.md#a-lost-disk
 
       - alert: BorealNoLeader
-        expr: max by (job) (boreal_raft_leader * boreal_ready) == 0 or max by (job) (up{job=~"boreal.*"}) == 0
+        expr: (max by (job) (boreal_raft_leader * boreal_ready) == 0 unless on (job) boreal_raft_leader * boreal_awaits_stations == 1) or max by (job) (up{job=~"boreal.*"}) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: The nation has no leader, and takes no orders.
           runbook: docs/runbook.md#a-lost-disk
+
+      - alert: BorealTooFewStations
+        expr: max by (job) (boreal_awaits_stations) == 1 unless on (job) boreal_raft_leader * boreal_ready == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Too few of the nation's own stations take its copy, so it confirms nothing. Leave the replicas running.
+          runbook: docs/runbook.md#too-few-stations
 
       - alert: BorealLeaderKeepsChanging
         expr: max by (job) (delta(boreal_raft_term[10m])) > 5
@@ -56,7 +64,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Most of the nation's stations lack its newest records, so it confirms no order.
-          runbook: docs/recovery.md#too-few-stations
+          runbook: docs/runbook.md#too-few-stations
 
       - alert: BorealRevoked
         expr: max by (job) (boreal_revoked_satellites) > 0

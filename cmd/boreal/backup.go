@@ -21,7 +21,7 @@ func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup FILE", Short: "Save a consistent copy of the nation's ledger, targets included", Args: cobra.ExactArgs(1)}
 	cmd.Long = cmd.Short + ".\n\nA file is replaced only by a whole backup. FILE may also be a pipe or a device, or - for standard output."
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
-		if _, err := d.Whoami(ctx); err != nil {
+		if _, err := d.Rosters(ctx); err != nil { // a wrong token fails here, before a pipe waits for its reader
 			return err
 		}
 		path, save := args[0], d.backUpToFile

@@ -57,3 +57,16 @@ func TestAWatchThatNoReplicaOpensEndsWithTheTimeout(t *testing.T) {
 		t.Errorf("it ended with %v, and its context with %v", err, ctx.Err())
 	}
 }
+
+func TestABackupWaitsForNoStation(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/backup" && r.URL.Path != "/v1/rosters" { // the others here wait for the stations
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(w, "{}")
+	}))
+	defer node.Close()
+	if output, ok := runBoreal(t, []string{"BOREAL_ENDPOINT=" + node.URL, "BOREAL_TOKEN=t"}, "backup", "-"); !ok {
+		t.Error(output)
+	}
+}

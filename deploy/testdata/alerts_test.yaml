@@ -25,6 +25,41 @@ tests:
           - {labels: '{alertname="BorealNoLeader"}', value: 1}
           - {labels: '{alertname="BorealReplicaDown"}', value: 1}
 
+  - name: missing stations are not blamed on the replicas, and hide no fault of theirs
+    interval: 1m
+    input_series:
+      - {series: 'boreal_raft_leader{job="boreal", instance="a0"}', values: 1x9 0x5}
+      - {series: 'boreal_raft_leader{job="boreal", instance="a1"}', values: 0x15}
+      - {series: 'boreal_ready{job="boreal", instance="a0"}', values: 1 0x14}
+      - {series: 'boreal_ready{job="boreal", instance="a1"}', values: 1 0x14}
+      - {series: 'boreal_awaits_stations{job="boreal", instance="a0"}', values: 0 1x8 0x5}
+      - {series: 'boreal_awaits_stations{job="boreal", instance="a1"}', values: 0 1x4 0x9}
+    promql_expr_test:
+      - {eval_time: 0m, expr: ALERTS, exp_samples: []}
+      - eval_time: 4m
+        expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BorealTooFewStations", severity="critical"}', value: 1}]
+      - eval_time: 9m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BorealTooFewStations"}', value: 1}
+          - {labels: '{alertname="BorealReplicaDown", instance="a1"}', value: 1}
+      - eval_time: 14m
+        expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BorealNoLeader"}', value: 1}]
+
+  - name: a follower that alone awaits the stations is down
+    interval: 1m
+    input_series:
+      - {series: 'boreal_raft_leader{job="boreal", instance="a0"}', values: 1x5}
+      - {series: 'boreal_ready{job="boreal", instance="a0"}', values: 1x5}
+      - {series: 'boreal_ready{job="boreal", instance="a1"}', values: 0x5}
+      - {series: 'boreal_awaits_stations{job="boreal", instance="a1"}', values: 1x5}
+    promql_expr_test:
+      - eval_time: 4m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BorealReplicaDown"}', value: 1}]
+
   - name: segments get late, and an order misses its window
     interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -75,6 +76,8 @@ type Status struct {
 	replica.Status
 	Halted   string
 	AsksSent uint64
+	// AwaitsStations says that the replica is sound and has its majority, but is not ready for want of the nation's stations.
+	AwaitsStations bool
 }
 
 // Status never waits for other replicas.
@@ -90,19 +93,19 @@ func (n *Node) Status() Status {
 	if err == nil && n.config.CheckOut && !n.checkedOut.Load() {
 		err = errCheckingOut
 	}
-	if err == nil && !n.checked() {
-		err = errUnchecked
+	lack := n.CheckQuorum()
+	if !n.checked() {
+		lack = errUnchecked
+	} else if s.Halted == "" && n.CheckCorroborated() != nil {
+		lack = errFewStations
 	}
-	if err == nil && s.Halted == "" && n.CheckCorroborated() != nil {
-		err = errFewStations
-	}
-	if err == nil {
-		err = n.CheckQuorum()
-	}
-	if err != nil && s.Ready {
+	d, stuck := n.watchdog.stuck()
+	stuck = stuck && s.Role == replica.Leader
+	s.AwaitsStations = s.Ready && !stuck && lack != nil
+	if err = cmp.Or(err, lack); err != nil && s.Ready {
 		s.Ready, s.Waiting = false, err.Error()
 	}
-	if d, stuck := n.watchdog.stuck(); stuck && s.Ready && s.Role == replica.Leader {
+	if stuck && s.Ready {
 		s.Ready, s.Waiting = false, fmt.Sprint("it leads, but is stuck in ", d)
 	}
 	return s

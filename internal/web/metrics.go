@@ -30,6 +30,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	status := c.viewStatus()
 	raft := status.Raft
 	emit(gauge, "ready", "Whether this replica can answer.", one[status.Ready], nil)
+	emit(gauge, "awaits_stations", "Whether this replica has its majority, but is not ready for want of the nation's stations.", one[c.node.Status().AwaitsStations], nil)
 	emit(gauge, "halted", "Whether the nation has stopped granting.", one[status.Halted != ""], nil)
 	emit(gauge, "copy_lag_seconds", "Mission time since the first commit that most stations' copies lack.", float64(status.Copy.LagS), nil)
 	emit(gauge, "raft_paired", "Whether this replica has paired up with others, while the rest are away.", one[status.Raft.Pair != nil], nil)
