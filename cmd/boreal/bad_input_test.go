@@ -63,3 +63,13 @@ func TestAnEarlierReleaseIsNotUpgradedWithoutMostOfItsStations(t *testing.T) {
 		}
 	}
 }
+
+func TestTheZeroTimeIsNotTakenForOneThatWasLeftOut(t *testing.T) {
+	url, writes := stub(t, func(*http.Request) string { return `{"items":[]}` })
+	for _, command := range []string{"close --from 0001-01-01 --until 0001-01-01", "close --until 0001-01-01T01:00:00+01:00", "open --at 0001-01-01"} {
+		output, ok := runBoreal(t, []string{"BOREAL_ENDPOINT=" + url, "BOREAL_TOKEN=t"}, strings.Fields(command+" --satellite 0")...)
+		if ok || len(writes) > 0 || !strings.Contains(output, "before the mission") {
+			t.Fatalf("%s made %d writes, and said %s", command, len(writes), output)
+		}
+	}
+}

@@ -25,6 +25,9 @@ func parseWhen(text string, now time.Time) (time.Time, error) {
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, time.DateOnly} {
 		if t, err := time.Parse(layout, text); err == nil {
+			if t.Truncate(time.Second).IsZero() { // which the client would take for a time that was left out
+				return time.Time{}, fmt.Errorf("%q is before the mission; give another time, or leave the flag out", text)
+			}
 			return t.UTC(), nil
 		}
 	}
