@@ -1,6 +1,7 @@
 package charter
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -115,7 +116,10 @@ func LoadKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := parseKey(text)
+	if bytes.HasPrefix(text, []byte{0xff, 0xfe}) || bytes.HasPrefix(text, []byte{0xfe, 0xff}) {
+		return nil, fmt.Errorf("the key %s is in UTF-16; save it as plain text", path)
+	}
+	key, err := parseKey(bytes.TrimPrefix(text, []byte("\uFEFF")))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; make one with `boreal keys new`", path, err)
 	}

@@ -2,6 +2,7 @@ package charter
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/pem"
 	"errors"
 	"os"
@@ -99,6 +100,30 @@ func TestKeyFiles(t *testing.T) {
 	}
 	if _, err := LoadKey(path); err == nil || !strings.Contains(err.Error(), "chmod 600") {
 		t.Errorf("loading a world-readable key: %v", err)
+	}
+}
+
+func TestAKeyFileThatAnEditorHasSavedIsNotCalledNoKey(t *testing.T) {
+	_, key := NewKey()
+	path := filepath.Join(t.TempDir(), "key")
+	if err := SaveKey(path, key); err != nil {
+		t.Fatal(err)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	load := func(text string) (ed25519.PrivateKey, error) {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return LoadKey(path)
+	}
+	if loaded, err := load("\uFEFF" + strings.ReplaceAll(string(text), "\n", "\r\n")); err != nil || !loaded.Equal(key) {
+		t.Errorf("with a byte-order mark: %v", err)
+	}
+	if _, err := load("\xff\xfe" + strings.Join(strings.Split(string(text), ""), "\x00") + "\x00"); err == nil || !strings.Contains(err.Error(), "UTF-16") {
+		t.Errorf("in UTF-16: %v", err)
 	}
 }
 
