@@ -29,6 +29,9 @@ const (
 	askLeaderEvery = 25 * time.Millisecond
 )
 
+// errOutOfTime is for a caller whose own deadline left the stations less than safeWithin.
+var errOutOfTime = fmt.Errorf("%w, or the request's time ran out before its last changes were confirmed, so their outcome is unknown", ErrUnavailable)
+
 // A QuorumError means that too few of the nation's stations have taken its copy. It counts as ErrUnavailable.
 type QuorumError struct {
 	Missing []int32 // stations, if the leader has named any
@@ -37,7 +40,7 @@ type QuorumError struct {
 }
 
 func (e *QuorumError) Error() string {
-	why := "most of this nation's stations have not taken its copy in time"
+	why := "this replica has not heard in time that most of the nation's stations have its copy"
 	if len(e.Missing) > 0 {
 		why = fmt.Sprintf("too few of this nation's stations take its copy (stations %v are missing)", e.Missing)
 	}
@@ -91,6 +94,9 @@ func (n *Node) awaitSafe(ctx context.Context, hold offsite.Hold) error {
 	} else if errors.Is(err, offsite.ErrOvertaken) {
 		return fmt.Errorf("%w, or %w", ErrUnavailable, err)
 	} else if errors.Is(err, context.DeadlineExceeded) {
+		if ctx.Err() != nil && n.CheckQuorum() == nil {
+			return errOutOfTime
+		}
 		return &QuorumError{Missing: *n.machine.missing.Load()}
 	}
 	return err

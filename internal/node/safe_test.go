@@ -73,6 +73,22 @@ func TestWithoutMostStationsNoOrderIsAnsweredOrWatchedAndItsRetrySettlesIt(t *te
 	}
 }
 
+func TestARequestWhoseOwnTimeRanOutDoesNotBlameTheStations(t *testing.T) {
+	withFreezableNation(t, func(f *freezable) {
+		n := f.nodes[f.nodes[0].replica.Status().Leader]
+		ctx, cancel := context.WithTimeout(f.Context(), time.Second)
+		defer cancel()
+		time.Sleep(time.Second) // as behind a slow commit
+		err := n.Confirm(ctx, func() error {
+			_, err := n.Do(f.Context(), &ledger.Command{Does: &ledger.Command_AddToken{AddToken: ledger.BootstrapToken("secret")}})
+			return err
+		})
+		if _, blamed := errors.AsType[*QuorumError](err); blamed || !errors.Is(err, ErrUnavailable) {
+			f.Errorf("with every station up, it got: %v", err)
+		}
+	})
+}
+
 func TestAReplicaWithAnotherHistoryIsNotToldThatItIsSafe(t *testing.T) {
 	withFreezableNation(t, func(f *freezable) {
 		leader := f.nodes[0].replica.Status().Leader
