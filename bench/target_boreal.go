@@ -111,7 +111,7 @@ func savedByBoreal(ctx context.Context, accord *launch.Accord) ([]grant, error) 
 	}
 	defer desk.Close()
 	var grants []grant
-	for order, err := range desk.AllOrders(ctx, client.OrderFilter{Paging: client.Paging{Limit: 10_000}}) {
+	for order, err := range client.EvenIfIncomplete(desk.AllOrders(ctx, client.OrderFilter{Paging: client.Paging{Limit: 10_000}})) {
 		if err != nil {
 			return nil, err
 		}

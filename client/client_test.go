@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log"
 	"math/big"
 	"net/http"
@@ -97,6 +98,24 @@ func TestAllGoesOnPastAnEmptyPage(t *testing.T) {
 	}
 	if ids != "ab" {
 		t.Errorf("got %q", ids)
+	}
+}
+
+func TestAListThatMayBeIncompleteSaysSoAfterItsLastItem(t *testing.T) {
+	pages := map[string]string{"": `{"items":[{"id":"a"}],"next":"1","incomplete":"it has halted"}`, "1": `{"items":[{"id":"b"}]}`}
+	c := connect(t, Config{}, serve(t, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, pages[r.FormValue("cursor")]) }))
+	show := func(orders iter.Seq2[Order, error]) (seen string) {
+		for order, err := range orders {
+			seen += fmt.Sprintf("%s %v, ", order.ID, err)
+		}
+		return seen
+	}
+	orders := c.AllOrders(soon(t), OrderFilter{})
+	if got := show(orders); got != "a <nil>, b <nil>,  the list may be incomplete: it has halted, " {
+		t.Errorf("got %q", got)
+	}
+	if got := show(EvenIfIncomplete(orders)); got != "a <nil>, b <nil>, " {
+		t.Errorf("a caller who takes what there is got %q", got)
 	}
 }
 

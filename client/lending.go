@@ -71,7 +71,7 @@ func (c *Client) Deeds(ctx context.Context, filter DeedFilter) (Page[Deed], erro
 	return page[Deed](ctx, c, "/v1/deeds", q, filter.Paging)
 }
 
-// AllDeeds goes through every page.
+// AllDeeds goes through every page. It ends with [ErrIncomplete] if the ledger may lack some.
 func (c *Client) AllDeeds(ctx context.Context, filter DeedFilter) iter.Seq2[Deed, error] {
 	return All(filter.Paging, func(paging Paging) (Page[Deed], error) {
 		filter.Paging = paging

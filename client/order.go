@@ -235,7 +235,7 @@ func (c *Client) Orders(ctx context.Context, filter OrderFilter) (Page[Order], e
 	return page[Order](ctx, c, "/v1/orders", q, filter.Paging)
 }
 
-// AllOrders goes through every page.
+// AllOrders goes through every page. It ends with [ErrIncomplete] if the ledger may lack some.
 func (c *Client) AllOrders(ctx context.Context, filter OrderFilter) iter.Seq2[Order, error] {
 	return All(filter.Paging, func(paging Paging) (Page[Order], error) {
 		filter.Paging = paging

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -29,13 +31,18 @@ type Page[T any] struct {
 	Incomplete string `json:"incomplete,omitempty" doc:"Why the list may lack passes, or orders or deeds that the nation had saved. Absent if it is whole"`
 }
 
-// All yields the items of every page from paging on, and stops after an error.
+// ErrIncomplete follows the last item of a list that may lack some. An order that is absent from it may have been saved.
+var ErrIncomplete = errors.New("the list may be incomplete")
+
+// All yields the items of every page from paging on, and stops after an error. If any page
+// is marked Incomplete, it ends with [ErrIncomplete] and the reason.
 // Its pages are large unless paging says otherwise.
 func All[T any](paging Paging, read func(Paging) (Page[T], error)) iter.Seq2[T, error] {
 	if paging.Limit == 0 {
 		paging.Limit = 10_000
 	}
 	return func(yield func(T, error) bool) {
+		why := ""
 		for next := paging; ; {
 			page, err := read(next)
 			if err != nil {
@@ -47,10 +54,21 @@ func All[T any](paging Paging, read func(Paging) (Page[T], error)) iter.Seq2[T, 
 					return
 				}
 			}
+			why = cmp.Or(why, page.Incomplete)
 			if next.Cursor = page.Next; page.Next == "" {
-				return
+				break
 			}
 		}
+		if why != "" {
+			yield(*new(T), fmt.Errorf("%w: %s", ErrIncomplete, why))
+		}
+	}
+}
+
+// EvenIfIncomplete leaves [ErrIncomplete] out of a list, for a caller who wants whatever there is.
+func EvenIfIncomplete[T any](list iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		list(func(item T, err error) bool { return errors.Is(err, ErrIncomplete) || yield(item, err) })
 	}
 }
 

@@ -14,7 +14,7 @@ const recentHours = 90
 
 // granted returns a replica's own orders of the recent hours and of all to come, as a partner should see them.
 func (n *nation) granted(ctx context.Context, replica int) (claims []client.Claim, err error) {
-	for o, err := range n.desks[replica].AllOrders(ctx, client.OrderFilter{From: n.ago(recentHours)}) {
+	for o, err := range client.EvenIfIncomplete(n.desks[replica].AllOrders(ctx, client.OrderFilter{From: n.ago(recentHours)})) {
 		if err != nil {
 			return nil, err
 		}

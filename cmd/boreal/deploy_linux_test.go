@@ -133,7 +133,7 @@ func (o *operator) keepOrdering(desk *client.Client) func() []client.Order {
 func (o *operator) expectKept(desk *client.Client, answers []client.Order) {
 	o.Helper()
 	windows := map[string]*client.Window{}
-	for order, err := range desk.AllOrders(o.Context(), client.OrderFilter{}) {
+	for order, err := range client.EvenIfIncomplete(desk.AllOrders(o.Context(), client.OrderFilter{})) {
 		o.must(err)
 		windows[order.ID] = order.Window
 	}

@@ -63,11 +63,11 @@ See "A new life" in docs/runbook.md.`,
 func notingDoubt[T any](paging client.Paging, read func(client.Paging) (client.Page[T], error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		var why string
-		client.All(paging, func(paging client.Paging) (client.Page[T], error) {
+		client.EvenIfIncomplete(client.All(paging, func(paging client.Paging) (client.Page[T], error) {
 			page, err := read(paging)
 			why = cmp.Or(why, page.Incomplete)
 			return page, err
-		})(yield)
+		}))(yield)
 		if why != "" {
 			fmt.Fprintf(os.Stderr, "The list may be incomplete: %s.\n", printable(why))
 		}

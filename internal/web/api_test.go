@@ -257,7 +257,7 @@ func pagesAgree[T any](t *testing.T, read func(client.Paging) (client.Page[T], e
 	t.Helper()
 	whole := must(read(client.Paging{Limit: 1000}))(t).Items
 	var paged []T
-	for item, err := range client.All(client.Paging{Limit: 2}, read) {
+	for item, err := range client.EvenIfIncomplete(client.All(client.Paging{Limit: 2}, read)) {
 		paged = append(paged, must(item, err)(t))
 	}
 	if len(whole) <= 2 || !slices.EqualFunc(whole, paged, func(a, b T) bool { return key(a) == key(b) }) {

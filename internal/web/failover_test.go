@@ -70,7 +70,7 @@ func TestFailover(t *testing.T) {
 	inflict("killed", a.Kill)
 
 	saved := 0
-	for order, err := range c.AllOrders(ctx, client.OrderFilter{}) {
+	for order, err := range client.EvenIfIncomplete(c.AllOrders(ctx, client.OrderFilter{})) {
 		saved++
 		if told := answered[must(order, err)(t).ID]; told.Serial != order.Serial || told.LaneNumber != order.LaneNumber || *told.Window != *order.Window {
 			t.Errorf("the desk was told %+v, and the ledger has %+v", told, order)

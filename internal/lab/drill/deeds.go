@@ -86,7 +86,7 @@ func (r *deedReading) list(ctx context.Context, desks []*desk, filter func(natio
 	var mu sync.Mutex
 	found := map[deedKey]record.Deed{}
 	r.each(desks, "deeds", func(k *desk) error {
-		for listed, err := range k.client.AllDeeds(ctx, filter(k.nation)) {
+		for listed, err := range client.EvenIfIncomplete(k.client.AllDeeds(ctx, filter(k.nation))) {
 			if err != nil {
 				return err
 			}

@@ -207,7 +207,7 @@ func restoreBackup(t *testing.T, binary, dir string, saved *Result) {
 	}
 	desk := launchtest.Client(t, launchtest.Start(t, launchConfig(saved.Workload, dir, binary)), 1)
 	restored, checked := map[string]record.Order{}, 0
-	for order, err := range desk.AllOrders(t.Context(), client.OrderFilter{}) {
+	for order, err := range client.EvenIfIncomplete(desk.AllOrders(t.Context(), client.OrderFilter{})) {
 		must(t, err)
 		restored[order.ID] = recordedOrder(&order)
 	}

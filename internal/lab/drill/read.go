@@ -33,7 +33,7 @@ func (d *drill) read(ctx context.Context) {
 		return
 	}
 	d.each(up, "orders", func(k *desk) error {
-		orders, err := collect(k.client.AllOrders(ctx, client.OrderFilter{History: true}), func(o client.Order) record.Order { return recordedOrder(&o) })
+		orders, err := collect(client.EvenIfIncomplete(k.client.AllOrders(ctx, client.OrderFilter{History: true})), func(o client.Order) record.Order { return recordedOrder(&o) })
 		d.note(func(r *record.Record) { r.Orders = append(r.Orders, orders...) })
 		return err
 	})
@@ -125,10 +125,10 @@ func (d *drill) readMirrors(ctx context.Context, k *desk) error {
 
 func (d *drill) readContacts(ctx context.Context, k *desk) error {
 	filter := client.PassFilter{From: time.Unix(d.run.Began, 0), To: time.Unix(d.run.Mission(d.now())+2*3600, 0)}
-	passes := client.All(client.Paging{}, func(paging client.Paging) (client.Page[client.Pass], error) {
+	passes := client.EvenIfIncomplete(client.All(client.Paging{}, func(paging client.Paging) (client.Page[client.Pass], error) {
 		filter.Paging = paging
 		return k.client.Passes(ctx, filter)
-	})
+	}))
 	contacts, err := collect(passes, func(p client.Pass) record.Contact {
 		return record.Contact{Station: p.Station, Satellite: p.Satellite, Start: p.Start.Unix(), End: p.End.Unix()}
 	})
@@ -156,7 +156,7 @@ func (d *drill) awaitEndings(ctx context.Context) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, recovery)
 		defer cancel()
-		for order, err := range k.client.AllOrders(ctx, live) {
+		for order, err := range client.EvenIfIncomplete(k.client.AllOrders(ctx, live)) {
 			if err != nil || strings.HasPrefix(order.ID, d.run.IDPrefix) {
 				return true
 			}

@@ -48,7 +48,7 @@ func (tr trial) flood() (stop func(), turnedAway *atomic.Int64) {
 			return err
 		})
 		send(8, func() error {
-			for _, err := range desk.AllOrders(ctx, client.OrderFilter{}) {
+			for _, err := range client.EvenIfIncomplete(desk.AllOrders(ctx, client.OrderFilter{})) {
 				if err != nil {
 					return err
 				}
@@ -161,7 +161,7 @@ func TestAFloodOfGrantsLosesNoneOfThem(t *testing.T) {
 		}
 	}
 	due, lost := 0, 0
-	for order, err := range tr.desks[0].AllOrders(tr.within(passPatience), client.OrderFilter{Paging: client.Paging{Limit: 10_000}}) {
+	for order, err := range client.EvenIfIncomplete(tr.desks[0].AllOrders(tr.within(passPatience), client.OrderFilter{Paging: client.Paging{Limit: 10_000}})) {
 		tr.must(err)
 		isDue := order.Window != nil && order.Window.Start.Before(judged)
 		if isDue {

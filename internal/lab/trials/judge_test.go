@@ -36,7 +36,7 @@ type orderKey struct {
 func (tr trial) allOrders(ctx context.Context) (map[orderKey]client.Order, error) {
 	orders := map[orderKey]client.Order{}
 	for nation, desk := range tr.desks {
-		for order, err := range desk.AllOrders(ctx, client.OrderFilter{}) {
+		for order, err := range client.EvenIfIncomplete(desk.AllOrders(ctx, client.OrderFilter{})) {
 			if err != nil {
 				return nil, err
 			}
