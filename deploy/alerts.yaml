@@ -34,7 +34,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Too few of the nation's own stations take its copy, so it confirms nothing. Leave the replicas running.
-          runbook: docs/runbook.md#too-few-stations
+          runbook: docs/recovery.md#too-few-stations
 
       - alert: BorealLeaderKeepsChanging
         expr: max by (job) (delta(boreal_raft_term[10m])) > 5
@@ -64,7 +64,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Most of the nation's stations lack its newest records, so it confirms no order.
-          runbook: docs/runbook.md#too-few-stations
+          runbook: docs/recovery.md#too-few-stations
 
       - alert: BorealRevoked
         expr: max by (job) (boreal_revoked_satellites) > 0

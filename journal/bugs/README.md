@@ -58,8 +58,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [831](bug-830-blackouts-across-an-upgrade.md) | Across an upgrade, an order runs in a stand-in's blackout |
 | [870](bug-870-after-a-new-life-or-a-removal.md) | A new life drops open votes |
 | [871](bug-870-after-a-new-life-or-a-removal.md) | A removed station stays closed |
-| [857](bug-857-without-most-stations.md) | `boreal backup` fails while most stations are down |
-| [858](bug-857-without-most-stations.md) | Without most stations, the alert says that there is no leader |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
@@ -243,6 +241,13 @@ These have neither a whole fix nor a test that is expected to fail.
 | [846](bug-846-quick-restart-refuses-on-a-lifted-blackout.md) | After a quick restart, a final refusal rested on a lifted blackout |
 | [856](bug-856-a-search-and-a-watch-from-old-disks.md) | STAPI's search answered from old disks |
 | [860](bug-856-a-search-and-a-watch-from-old-disks.md) | A halted nation's watch answered from old disks |
+| [857](bug-857-without-most-stations.md) | `boreal backup` failed while most stations were down |
+| [858](bug-857-without-most-stations.md) | Without most stations, the alert said that there was no leader |
+| [970](bug-970-small-untruths-at-the-doors.md) | The Go client's lists dropped the mark `incomplete` |
+| [971](bug-970-small-untruths-at-the-doors.md) | A write that was never sent was said to be in doubt |
+| [972](bug-970-small-untruths-at-the-doors.md) | The zero time on the command line closed a satellite with no end |
+| [973](bug-970-small-untruths-at-the-doors.md) | A key file with a byte-order mark was called no key |
+| [974](bug-970-small-untruths-at-the-doors.md) | A request whose own time ran out blamed the stations |
 | [840](bug-840-floor-keeps-loan-after-gift.md) | A nation at its floor keeps an idle loan from a partner to which it had made a gift |
 | [841](bug-841-gift-that-was-lent-repays-a-loan.md) | An unused gift that was lent on and came back is sent to its giver to repay a used loan |
 | [842](bug-842-reserve-keeps-loan-after-loan.md) | A nation that has lent part of an hour keeps a third nation's idle loan as its reserve |

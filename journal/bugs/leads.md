@@ -3,7 +3,7 @@
 Models that tested ledger 43 and its fixes left these. None has been repeated, or has a test.
 
 ## Seen once
-- The alarm "No station" says that nothing is granted while orders still are. A console that is reloaded without a majority shows no page.
+- A console that is reloaded without a majority shows no page.
 - A revocation that was lifted still counts towards revoking on added satellites. Voters are told.
 - One damaged file of the Raft log blocks a restore from a folder whose state is sound.
 - A lone replica was moved with no new key, both sites were started, and both halted.
@@ -20,14 +20,13 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 - After a cut of over a week, partners' orders that were open as it began get 404. Seen once.
 - `TestAFloodOfGrantsLosesNoneOfThem` missed 47 of 118,441 windows once, on overloaded cores. A grant's notice then left out the wait for the stations.
 - A few loans in slots with gifts had not gone back after 43 s. A halted nation's audit trail omits lost entries without saying so.
-- A watch keeps `overdue` after the time is set back. `close --from 0001-01-01 --until 0001-01-01` closes with no end. A key file with a byte-order mark gets only "not a private key".
+- A watch keeps `overdue` after the time is set back.
 - Read: a snapshot of running machines that is put back can show an order's earlier state for 3 s. Bug 680 remains for folders of ledger 42, and for nations with no station.
 - Read: a cut-off nation that hears of an open-ended blackout from a satellite spoils even orders that were granted after its lift. A returning pilot's forced elements may replace a stand-in's fresher ones.
 
 ## On starved cores
 - `TestAThawedNationTakesTheTimeFromItsStations` failed once with 60% of its cores taken away: a replica never took its clock to be behind. The cause is not known.
 - With 80% taken away, six more trials failed, one of them with an untraced `no_record`.
-- Read: a request whose own time ran out may be told that the stations were slow (`awaitSafe`).
 
 ## Not tried
 The systemd units, a loss of power in an upgrade, and filling a real disk to test the rooms, whose sizes are only calculated. No tester has reached the triggers of bugs 380 and 541 on real processes, or aimed a run at the fixes of 518, 565 to 568, 570, 745, 746, 750 to 753, 785 and 787.
