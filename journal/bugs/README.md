@@ -51,6 +51,8 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [930](bug-930-a-recovery-cancels-a-spoiled-order.md) | After a loss of disks, an order that a blackout had spoiled ends `cancelled` |
+| [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [950](bug-950-rosters-without-a-quorum.md) | A change of the roster that no station has is confirmed, and can be lost |
 | [951](bug-950-rosters-without-a-quorum.md) | Old disks that have heard no station list a replaced key and a removed station |
 | [952](bug-950-rosters-without-a-quorum.md) | In a cut, disks from before the first change of key don't halt, so no order can be read |

@@ -1,0 +1,11 @@
+# Bug 931: after a stop of two seconds, a final refusal rests on a lifted blackout
+
+**Found by** a model that tested the fix of [bug 846](bug-846-quick-restart-refuses-on-a-lifted-blackout.md). It is open.
+
+**How it shows.** A pilot lifts a blackout while a partner has lost two replicas of three, or has all of them paused. The partner is back 1.8 s later. Its first orders are refused for good,
+though they were sent over 1.5 s after the lift. After a stop of 5 s none is.
+
+**Cause.** `proposeUnchecked` stamps a batch with the term before Raft parks it. So a batch that waits for an election bears the old term, and is applied first in the new one.
+A pause needs no election at all, and the ledger doubts its news only after `freshFor`, which is 2.5 s.
+
+**Script.** `bench/bugs/931-short-stop-refuses-on-a-lifted-blackout/run`.
