@@ -129,6 +129,11 @@ func (c *Client) Stations(ctx context.Context) ([]Station, error) {
 	return list[Station](ctx, c, "/v1/stations")
 }
 
+// StationsPage is Stations, and also says if they may be old.
+func (c *Client) StationsPage(ctx context.Context) (Page[Station], error) {
+	return get[Page[Station]](ctx, c, "/v1/stations", nil)
+}
+
 // Quota returns some hours of a satellite, starting with the one that holds
 // from, or with the present one if from is zero.
 func (c *Client) Quota(ctx context.Context, satellite int, from time.Time, hours int) (Quota, error) {

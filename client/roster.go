@@ -52,7 +52,13 @@ type Heard struct {
 
 // SignedRosters is every nation's, as a charter's file keeps them.
 type SignedRosters struct {
-	Rosters []byte `json:"rosters"`
+	Rosters    []byte `json:"rosters"`
+	Incomplete string `json:"incomplete,omitempty" doc:"Why they may lack changes that the nation had confirmed"`
+}
+
+// RostersPage is Rosters, and also says if they may be old.
+func (c *Client) RostersPage(ctx context.Context) (Page[Roster], error) {
+	return get[Page[Roster]](ctx, c, "/v1/rosters", nil)
 }
 
 // Rosters lists every nation's, as far as this one has heard.

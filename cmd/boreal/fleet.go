@@ -134,17 +134,18 @@ func satellitesCommand() *cobra.Command {
 
 func stationsCommand() *cobra.Command {
 	return atDesk(&cobra.Command{Use: "stations", Short: "List the ground stations"}, func(ctx context.Context, d *desk, _ []string) error {
-		stations, err := d.Stations(ctx)
+		stations, err := d.StationsPage(ctx)
 		if err != nil {
 			return err
 		}
+		noteDoubt(stations.Incomplete)
 		names, err := d.nationNames(ctx)
 		if err != nil {
 			return err
 		}
 		return showRows(d, "STATION|NAME|OWNER|AT|ANTENNAS|REACHABLE", func(s client.Station) []any {
 			return []any{s.Station, s.Name, names[s.Nation], showLonLat(s.Position), s.Antennas, wordIf(s.Reachable, "yes")}
-		}, stations...)
+		}, stations.Items...)
 	})
 }
 

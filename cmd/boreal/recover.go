@@ -51,7 +51,8 @@ See "A new life" in docs/runbook.md.`,
 			return d.printJSON(proposal)
 		}
 		_, err = fmt.Fprintf(d.out, "Put %s in the --mandate-keys folder of every replica. Then read this out to the partners.\n"+
-			"One of them runs it, and the others vote for its motion:\n\n    boreal motion grant %d --key %s --new-life %s\n",
+			"One of them runs it, and the others vote for its motion:\n\n    boreal motion grant %d --key %s --new-life %s\n\n"+
+			"The nation's open votes end with its old key, so cast them again in the new life.\n",
 			args[0], status.Nation, base64.StdEncoding.EncodeToString(proposal.Key), proposal.NewLife)
 		return err
 	})
@@ -68,9 +69,13 @@ func notingDoubt[T any](paging client.Paging, read func(client.Paging) (client.P
 			why = cmp.Or(why, page.Incomplete)
 			return page, err
 		}))(yield)
-		if why != "" {
-			fmt.Fprintf(os.Stderr, "The list may be incomplete: %s.\n", printable(why))
-		}
+		noteDoubt(why)
+	}
+}
+
+func noteDoubt(why string) {
+	if why != "" {
+		fmt.Fprintf(os.Stderr, "The list may be incomplete: %s.\n", printable(why))
 	}
 }
 

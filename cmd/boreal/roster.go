@@ -30,11 +30,12 @@ func (d *desk) roster(ctx context.Context, of string) (client.Roster, error) {
 	if err != nil {
 		return client.Roster{}, err
 	}
-	rosters, err := d.Rosters(ctx)
+	rosters, err := d.RostersPage(ctx)
 	if err != nil {
 		return client.Roster{}, err
 	}
-	for nation, r := range rosters[:min(len(rosters), len(names))] {
+	noteDoubt(rosters.Incomplete)
+	for nation, r := range rosters.Items[:min(len(rosters.Items), len(names))] {
 		if isNamed(of, names[nation], nation) || of == "" && nation == d.status.Nation {
 			return r, nil
 		}

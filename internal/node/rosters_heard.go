@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,7 +30,18 @@ type Heard struct {
 }
 
 // RosterHeard calls every replica and station of the Accord.
-func (n *Node) RosterHeard(ctx context.Context) (all []Heard) {
+func (n *Node) RosterHeard(ctx context.Context) []Heard {
+	return n.compareRosters(ctx, func(Heard) bool { return false })
+}
+
+// RosterKept reports whether a station or a partner has the nation's newest roster, which then outlives the replicas' disks.
+func (n *Node) RosterKept(ctx context.Context) bool {
+	keeps := func(h Heard) bool { return h.Current && (h.Role == wire.Station || h.Nation != n.Nation()) }
+	return slices.ContainsFunc(n.compareRosters(ctx, keeps), keeps)
+}
+
+// compareRosters gives up on the rest once one answer is enough.
+func (n *Node) compareRosters(ctx context.Context, enough func(Heard) bool) (all []Heard) {
 	rosters := n.NewestRosters()
 	for nation, members := range rosters.Charter().Nations {
 		for replica := range members.Replicas {
@@ -46,7 +58,9 @@ func (n *Node) RosterHeard(ctx context.Context) (all []Heard) {
 		calling.Go(func() {
 			head, lacks, err := n.endpoint.Compare(ctx, all[i].Identity)
 			current := err == nil && bytes.Equal(head.GetDigest(), rosters.Head(n.Nation()).Digest)
-			all[i] = Heard{all[i].Identity, head != nil, current, lacks, err == nil}
+			if all[i] = (Heard{all[i].Identity, head != nil, current, lacks, err == nil}); enough(all[i]) {
+				cancel()
+			}
 		})
 	}
 	calling.Wait()

@@ -42,11 +42,17 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 
 func (s *server) confirmWrite(ctx context.Context, to route, handle func() error) error {
 	switch {
-	case slices.Contains(stationRoutes, to.id), to.id == "change-replica" && len(s.charter.Nations[s.nation].Replicas) == 1: // which its stations then shut out
-		var err error
-		soon, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_ = s.node.Confirm(soon, func() error { err = handle(); return err })
+	case slices.Contains(stationRoutes, to.id):
+		safe, err := s.confirmBriefly(ctx, handle)
+		if err == nil && !safe && !s.node.RosterKept(ctx) {
+			return errRosterUnkept
+		}
+		return err
+	case to.id == "change-replica" && len(s.charter.Nations[s.nation].Replicas) == 1: // its stations shut it out as they hear, so it asks them first
+		if !s.node.ReplacedAlone() && !s.node.Reread(ctx) {
+			return unavailable.say("too few of this nation's stations answer to keep the change of its only replica, so nothing was changed: start them, or relist the replica")
+		}
+		_, err := s.confirmBriefly(ctx, handle)
 		return err
 	case !slices.Contains(urgentRoutes, to.id):
 		if err := s.node.CheckQuorum(); err != nil {
@@ -54,6 +60,16 @@ func (s *server) confirmWrite(ctx context.Context, to route, handle func() error
 		}
 	}
 	return s.node.Confirm(ctx, handle)
+}
+
+var errRosterUnkept = unavailable.say("that is in force on these disks, but no station or partner has it yet, so it is lost if they are: save the roster, start the stations, and send it again")
+
+// confirmBriefly runs a handler that may itself take the quorum away.
+func (s *server) confirmBriefly(ctx context.Context, handle func() error) (safe bool, err error) {
+	soon, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	unsafe := s.node.Confirm(soon, func() error { err = handle(); return err })
+	return unsafe == nil, err
 }
 
 // unconfirmed answers for a halted nation, whose disks may be old, and may yet be replaced by newer ones.

@@ -56,6 +56,7 @@ func (s *server) listStations(ctx context.Context, _ *struct{}) (page client.Pag
 	if err := s.catchUp(ctx); err != nil {
 		return page, err
 	}
+	page.Incomplete = s.whyRostersMayBeOld()
 	reachable, err := s.reachableStations()
 	for i, station := range s.node.Rosters().Charter().StationsInService() {
 		page.Items = append(page.Items, client.Station{

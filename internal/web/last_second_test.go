@@ -231,6 +231,42 @@ func TestTheOldProcessesOfMovedStationsVouchForNoOldDisk(t *testing.T) {
 	})
 }
 
+func TestARosterThatNobodyElseHasIsNotConfirmed(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		stop0, stop1, _ := k.startStation(0), k.startStation(1), k.found()
+		stop0()
+		stop1()
+		k.expect(http.StatusServiceUnavailable, "PUT", "/v1/roster/replicas/0", `{"address":"127.0.0.1:9"}`)
+		if k.node.ReplacedAlone() {
+			k.Fatal("the only replica has shut itself out")
+		}
+		address := k.network.Address()
+		move := fmt.Sprintf(`{"address":%q}`, address)
+		if said := k.expect(http.StatusServiceUnavailable, "PUT", "/v1/roster/stations/0", move); !strings.Contains(said, "in force") {
+			k.Error("it doesn't say that the change has taken effect:", said)
+		}
+		k.startStationAt(0, address)
+		k.expect(http.StatusOK, "PUT", "/v1/roster/stations/0", move)
+	})
+}
+
+func TestDisksThatHaveHeardNoStationSayThatTheirRostersMayBeOld(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		expect := func(marked bool) {
+			for _, path := range []string{"/v1/rosters", "/v1/stations", "/v1/rosters/signed"} {
+				if said := k.expect(http.StatusOK, "GET", path, ""); strings.Contains(said, `"incomplete"`) != marked {
+					k.Errorf("that %s is marked is %v", path, !marked)
+				}
+			}
+		}
+		k.found()
+		expect(true)
+		_, _ = k.startStation(0), k.startStation(1)
+		time.Sleep(15 * time.Second)
+		expect(false)
+	})
+}
+
 func TestTheCopyHasTheNationsRoster(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
 		_, _, _ = k.startStation(0), k.startStation(1), k.found()

@@ -116,13 +116,16 @@ func (k *keptNation) revokeAndStop() {
 }
 
 func TestARevokedSecretRemovesNoStationWhileNoneIsHeard(t *testing.T) {
-	if knownbug.Open(t, 505, `stations/0 got 200`) {
+	if knownbug.Open(t, 505, `the station is removed`) {
 		return
 	}
 	withKeptNation(t, func(k *keptNation) {
 		k.revokeAndStop()
 		k.found()
 		k.expect(http.StatusServiceUnavailable, "DELETE", "/v1/roster/stations/0", "")
+		if k.node.Rosters().Charter().Station(0).OutOfService {
+			k.Error("the station is removed")
+		}
 	})
 }
 

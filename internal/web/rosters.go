@@ -86,8 +86,17 @@ func viewRoster(rosters *roster.Set, nation int) client.Roster {
 	return view
 }
 
+// whyRostersMayBeOld marks the reads that can't wait for the stations, since they are needed to get those back. It takes no lock.
+func (s *server) whyRostersMayBeOld() string {
+	if s.node.CheckCorroborated() == nil && !s.node.AwaitsCopy() {
+		return ""
+	}
+	return "this ledger has yet to read a majority of the nation's stations, which may have later changes of the roster"
+}
+
 func (s *server) listRosters(ctx context.Context, _ *struct{}) (page client.Page[client.Roster], err error) {
 	err = s.catchUp(ctx)
+	page.Incomplete = s.whyRostersMayBeOld()
 	for nation := range s.charter.Nations {
 		page.Items = append(page.Items, viewRoster(s.node.Rosters(), nation))
 	}
@@ -100,7 +109,9 @@ func (s *server) signedRosters(ctx context.Context, _ *struct{}) (client.SignedR
 		all.Chains = s.node.NewestRosters().All()
 		return client.SignedRosters{Rosters: msg.Encode(all)}, nil
 	}
+	var doubt string
 	err := s.read(ctx, func(l *ledger.Ledger) {
+		doubt = s.whyRostersMayBeOld()
 		all.Chains = l.Rosters().All()
 		for nation := range s.charter.Nations {
 			for _, ruling := range l.Rosters().NewGrants(nation, l.Mandates()) {
@@ -108,7 +119,7 @@ func (s *server) signedRosters(ctx context.Context, _ *struct{}) (client.SignedR
 			}
 		}
 	})
-	return client.SignedRosters{Rosters: msg.Encode(all)}, err
+	return client.SignedRosters{Rosters: msg.Encode(all), Incomplete: doubt}, err
 }
 
 func (s *server) rosterHeard(ctx context.Context, _ *struct{}) (page client.Page[client.Heard], err error) {

@@ -159,6 +159,9 @@ func (c *Copy) cannotJudge(signed *msg.Signed) bool {
 	if head.UnmarshalVT(signed.GetBody()) != nil || len(head.Endorsements) == 0 || slices.ContainsFunc(head.Endorsements, known) || c.Halted() {
 		return false
 	}
+	if _, lost, _ := c.judge(signed); lost { // as by a ledger that has only its charter key, which signs every head
+		return false
+	}
 	lacks := true // until there is a ledger to say
 	c.View(func(r store.Reader) {
 		lacks = ledger.Archive{Reader: r}.LacksChanges(c.Charter, c.changes.Nation, signed, nil)

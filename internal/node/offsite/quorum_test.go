@@ -280,6 +280,21 @@ func TestAStationWhoseCopyHasADamagedEndVouchesForNoStart(t *testing.T) {
 	})
 }
 
+func TestDisksFromBeforeTheFirstNewKeyHalt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		_, key := charter.NewKey()
+		r.hold(key)
+		r.loseDisks(1)
+		r.unheardOf.Store(key.Public())
+		r.voice.Store(new([]ed25519.PublicKey))
+		c, stop := r.start(store.NewMemory())
+		defer stop()
+		if r.pass(time.Minute); !c.Halted() {
+			r.Error("the heads bear the only key that it has had, and it has not halted")
+		}
+	})
+}
+
 func TestDisksFromManyKeysAgoAreNotTakenForCurrent(t *testing.T) {
 	withRig(t, func(r *rig) {
 		_, early := charter.NewKey()
