@@ -371,3 +371,6 @@ Not yet checked by a second model.
 | `TestAHaltedNationEndsNoOrderThatMayRun` | It demanded `no_record` after the window. It now demands that the order is open, and still that a receipt makes it `executed`. A queued one must end after a week. |
 | `TestARestoredNationDoesNotCallAnOrderThatRanExpired` | It allowed `executed` or `no_record`. The order must now end `executed`. |
 | `TestARestoreBringsNoRevokedBootstrapSecretBack` | Its last step demanded that the new secret makes a token. That must now get `halted`, and the token must work. |
+
+## With the fix of bug 950
+`TestARevokedSecretRemovesNoStationWhileNoneIsHeard` would have passed on the new 503, though the station is removed. It now also demands that the station stays, and is still expected to fail. That only adds a check.

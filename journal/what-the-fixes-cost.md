@@ -25,3 +25,6 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 ## Gifts beside loans
 - A loan that would dip into its lender's reserve is funded from what that has borrowed, so its proof is longer, and it falls if the first loan does (842).
 - A loan that a gift's deed passed on is repaid from the share. If that loan then falls, both the gift and the repayment are lost (843).
+
+## Rosters
+- A change of a station gets 503 while no station or partner is in reach, and may take 4 s more. An only replica can't be changed without most stations, but by `roster relist` (950).

@@ -53,13 +53,8 @@ These have neither a whole fix nor a test that is expected to fail.
 |---|---|
 | [930](bug-930-a-recovery-cancels-a-spoiled-order.md) | After a loss of disks, an order that a blackout had spoiled ends `cancelled` |
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
-| [950](bug-950-rosters-without-a-quorum.md) | A change of the roster that no station has is confirmed, and can be lost |
-| [951](bug-950-rosters-without-a-quorum.md) | Old disks that have heard no station list a replaced key and a removed station |
-| [952](bug-950-rosters-without-a-quorum.md) | In a cut, disks from before the first change of key don't halt, so no order can be read |
 | [830](bug-830-blackouts-across-an-upgrade.md) | Lifting a dead blackout of ledger 42 closes a satellite |
 | [831](bug-830-blackouts-across-an-upgrade.md) | Across an upgrade, an order runs in a stand-in's blackout |
-| [870](bug-870-after-a-new-life-or-a-removal.md) | A new life drops open votes |
-| [871](bug-870-after-a-new-life-or-a-removal.md) | A removed station stays closed |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
@@ -229,6 +224,10 @@ These have neither a whole fix nor a test that is expected to fail.
 | [792](bug-792-a-silent-station-cost-the-best-angle.md) | A silent station cost an order its best angle, and the grant didn't say so |
 | [810](bug-810-what-the-fixes-of-blackouts-broke.md) | An upgrade revived a former stand-in's blackout |
 | [811](bug-810-what-the-fixes-of-blackouts-broke.md) | After an upgrade, a lifted blackout spoiled orders |
+| [871](bug-870-after-a-new-life-or-a-removal.md) | A removed station stays closed |
+| [950](bug-950-rosters-without-a-quorum.md) | A change of the roster that no station has is confirmed, and can be lost |
+| [951](bug-950-rosters-without-a-quorum.md) | Old disks that have heard no station list a replaced key and a removed station |
+| [952](bug-950-rosters-without-a-quorum.md) | In a cut, disks from before the first change of key don't halt, so no order can be read |
 | [960](bug-960-a-final-refusal-for-safe-mode.md) | A final refusal blamed safe mode, and named nobody |
 | [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |
 | [855](bug-855-a-late-second-press.md) | A late second press of Announce counted from the first |
@@ -262,3 +261,4 @@ These have neither a whole fix nor a test that is expected to fail.
 | [410](bug-551-what-the-held-back-work-showed.md#bug-410) | The copy lacked lane numbers that only unreleased work changes |
 | [660](bug-551-what-the-held-back-work-showed.md#bug-660) | A list of deeds drops `pending` before the giver has published the deed |
 | [747](bug-747-a-retirement-and-a-running-order.md) | A retirement doesn't stop a running order |
+| [870](bug-870-after-a-new-life-or-a-removal.md) | A new life drops open votes |
