@@ -234,7 +234,8 @@ The authors of images, flight notices, data and the fleet's change each changed 
 | `true_refusals`, and the search for room | They leave out a satellite from the proposal to retire it | Sound for `--at now`, the only kind that is played. It is 2 s earlier than need be |
 | `sealed_in_time`, and all that use contacts | Contacts in an outage are left out | Sound. With no outage nothing changes |
 
-The same model made these allowances, so **nobody else has checked them.**
+The same model made these allowances. Another read them as they are now, and ran nothing. The first three went with earmarks. The fourth is sound, since it goes by the satellite's own least cost.
+The last is sound, though it dates such a vote from when it was sent, which may be too early.
 
 | check | now allows | bounded by |
 |---|---|---|
@@ -358,19 +359,23 @@ It **loses some cover:** a freeze now seldom comes at a random moment, such as i
 ## With the fix of bug 330
 
 The auditor's `refusals_name_the_missing`, and the same check in `bench/promises`, now allow `timetable_pending` for one mission hour after a nation has heard fresh elements of a satellite that the order could go on.
-They had demanded the final refusal that was the bug. Nothing else in them changed. Not yet checked by anyone else.
+They had demanded the final refusal that was the bug. Nothing else in them changed.
+
+A second model read both as they are now. **Looser, and right:** the excuse needs elements for a satellite that the order could go on, and ends an hour after they were heard. The auditor has cases on both sides of that end.
 
 ## `transfers_are_whole`: a deed that is credited and pending
-The check now passes one whose giver has lost its quorum of witnesses with their ledgers ([bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md)). `within_quota` lets an order count on a promise that its lender lost ([bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md)). Neither has been reviewed yet.
+The check now passes one whose giver has lost its quorum of witnesses with their ledgers ([bug 357](bugs/bug-357-lost-pleas-and-lost-answers.md)). `within_quota` lets an order count on a promise that its lender lost ([bug 355](bugs/bug-355-a-promise-that-its-lender-forgot.md)).
+
+A second model found that **both excuses are gone.** `TestALostWitnessExcusesNoDeedThatIsCreditedAndPending` and `TestNoOrderMayRestOnAPromiseThatItsLenderLost` now demand the blame.
 
 ## With the fixes of bugs 832 and 890
-Not yet checked by a second model.
+A second model, which wrote neither fix, read each test as it was and is. It ran the first two with the fix of 890 undone.
 
-| test | change |
-|---|---|
-| `TestAHaltedNationEndsNoOrderThatMayRun` | It demanded `no_record` after the window. It now demands that the order is open, and still that a receipt makes it `executed`. A queued one must end after a week. |
-| `TestARestoredNationDoesNotCallAnOrderThatRanExpired` | It allowed `executed` or `no_record`. The order must now end `executed`. |
-| `TestARestoreBringsNoRevokedBootstrapSecretBack` | Its last step demanded that the new secret makes a token. That must now get `halted`, and the token must work. |
+| test | change | verdict |
+|---|---|---|
+| `TestAHaltedNationEndsNoOrderThatMayRun` | It demanded `no_record` after the window. It now demands that the order is open, and still that a receipt makes it `executed`. A queued one must end after a week. | The old one demanded the bug. **But the new one had lost two things:** that a held order ends with no receipt, and that a receipt corrects that ending. With the rule for the first taken out, all the ledger's short tests passed. `TestAHaltedNationGivesUpAHeldOrderAfterAWeekAndALateReceiptCorrectsThat` now demands both, and fails without that rule. |
+| `TestARestoredNationDoesNotCallAnOrderThatRanExpired` | It allowed `executed` or `no_record`. The order must now end `executed`. | Stricter. **But it shows neither bug 890 nor the one in its name:** it passed with 890's fix undone, and both forms passed with a halted ledger that calls such an order `missed`. Probably the copy brings the ending first. Only the test above guards those rules. |
+| `TestARestoreBringsNoRevokedBootstrapSecretBack` | Its last step demanded that the new secret makes a token. That must now get `halted`, and the token must work. | Stricter, since the old one never used the token. What it demands of the revoked secret is the same. |
 
 ## With the fix of bug 950
 `TestARevokedSecretRemovesNoStationWhileNoneIsHeard` would have passed on the new 503, though the station is removed. It now also demands that the station stays, and is still expected to fail. That only adds a check.

@@ -17,7 +17,12 @@ Answers now wait for [the stations](bugs/bug-502-the-last-second.md), and loans 
 
 An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5% more processor time, on a noisy host. The program had grown from 62 to 70 MB by then, for the frozen rules of [bug 501](bugs/bug-501-a-killed-ledger-opens-in-no-release.md).
 
+## Elections and lost stations
+- For a moment after each election, until the new leader's first tick, a refusal for a blackout is retryable and not final (846).
+- Without most stations, a STAPI search gets 503 (856).
+
 ## Halts
+- A watch at a halted nation gets 503 until the copy is read (860).
 - A halted nation answers 503 to a new token, a change of a station and a setting of the time, though they take effect (820, 832).
 - An order that a halted nation never sent up stays open until the new life, or for a week (890).
 - Disks from over four keys ago answer 503 until a partner is in reach (823).

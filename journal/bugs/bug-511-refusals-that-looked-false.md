@@ -10,3 +10,5 @@ Only the revoked one's were refused: `TestARevocationFreezesOnlyTheRevokedNation
 If any of the nine came just after the reinstatement, it may have been [bug 633](bug-633-a-missed-reinstatement.md), which is fixed.
 
 `TestNoRaceAroundARevocationEndsInAFalseRefusal` adds races among five nations, before and during a revocation. Every final refusal there is for seconds that are claimed or frozen.
+
+**Why no test is expected to fail.** No record of those runs exists, and every staging of them passes. A test that failed would be of some other bug, as those of [512](bug-512-no-time-for-an-uncleared-hour.md) and [981](bug-981-no-time-after-256-deeds.md) are.

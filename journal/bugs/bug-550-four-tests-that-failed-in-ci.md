@@ -15,3 +15,14 @@ A model reproduced the first three with each fsync delayed by 150 ms. They share
 `TestALenderThatIsHeardAgainAfterACutCanBeAsked` and `TestAnOrderIsNotRefusedWhileItsLoanIsOnItsWay` both order as soon as the status says `direct` after a cut. [Bug 517](bug-517-direct-too-soon.md) refuses such an order, and was seen to fail the second.
 
 Why `TestAReplicaWhoseLedgerRotsHealsWithNobodyToRestartIt` failed is not known. It zeroes tables under a running replica, so Pebble's cache or a compaction can hide the damage, [as once before](../upgrades.md).
+
+## Why no test is expected to fail
+**550.** The wait is still there. On busy cores, with each fsync delayed by 150 ms, the longest was 17.7 s, and every promise held. This shows it, in `internal/lab/drill`:
+
+    go test -c && BOREAL_LONG=1 ../../../bench/bugs/lib/slow-fsync 150 ./drill.test -test.run 'TestTheNextRelease/nations'
+
+That takes two minutes and real processes, and a starved host has caused the same failure, so in CI it would prove little.
+We tried for a test in virtual time. There, stopping and starting three replicas takes 27 fsyncs at each before the first answer, which is at most 4 s of the wait. So it doesn't show the bug.
+The rest was not traced. The virtual Accord of package `node` has no slow disk and no upgrade.
+
+**554.** Each test failed once. Two have a probable cause, bug 517, which is fixed and has its own test. The third has no known trigger.

@@ -50,3 +50,4 @@ In `named-witnesses`, seed 8401, one retryable refusal called a lender silent th
 The scenario needs a held-back feature, and has not been replayed.
 `TestNoRefusalCallsALenderSilentThatIsWithinReach` sends orders through such a cut in virtual time. It passed 20 runs of 20, and so did a split of nine nations, so this is not reproduced.
 A lender that is Up is named only if the order's last ask to it failed, which a starved machine can cause.
+A test could lose that ask on purpose, but the lender would then have been silent, and the reason true. So no test is expected to fail.

@@ -46,4 +46,5 @@ So a head that covers entries which the ledger lacks, and bears only keys that t
 
 The cost: such a nation answers 503 until a partner is in reach or the newer disks are back. A thief who has both the charter key and a replica's, and writes such heads to most stations, stops the nation until their copies are emptied or they are removed.
 
-Test: `TestDisksFromManyKeysAgoAreNotTakenForCurrent`.
+Test: `TestDisksFromManyKeysAgoAreNotTakenForCurrent`. A second model saw it fail with the fix undone. But the package's tests all passed without the rule for sending, and without that for a fresh reading.
+`TestAHeadOfUnknownKeysVouchesForNoReadAndIsNotWrittenOver` fails without either.

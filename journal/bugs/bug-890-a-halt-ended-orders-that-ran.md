@@ -11,3 +11,5 @@ A model that judged the recovery scenarios with `literal_check.py` found it: thr
 **Left.** After that week the order ends `no_record`, like one whose satellite is [silent for so long](bug-24-an-order-that-never-ends.md), and a receipt still corrects that. So it does where two branches gave out one serial or window.
 
 **Test.** `TestAHaltedNationEndsNoOrderThatMayRun`, which [used to demand the first step](../replaced-tests.md).
+A second model saw it fail with the fix undone, and with each of its three parts undone alone: sealing, the queue and receipts.
+It passed without the rule that gives up a held order after a week, so that has its own test now: `TestAHaltedNationGivesUpAHeldOrderAfterAWeekAndALateReceiptCorrectsThat`.

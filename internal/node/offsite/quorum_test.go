@@ -316,3 +316,24 @@ func TestDisksFromManyKeysAgoAreNotTakenForCurrent(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeadOfUnknownKeysVouchesForNoReadAndIsNotWrittenOver(t *testing.T) {
+	withRig(t, func(r *rig) {
+		_, early := charter.NewKey()
+		_, late := charter.NewKey()
+		r.hold(late)
+		r.loseDisks(1)
+		r.hold(early)
+		r.unheardOf.Store(late.Public())
+		r.voice.Store(&[]ed25519.PublicKey{early.Public().(ed25519.PublicKey)})
+		old := store.NewMemory()
+		for _, start := range []string{"first", "second"} {
+			c, stop := r.start(old)
+			r.save(0)
+			if r.pass(time.Minute); c.HeardEnough() || c.Reread(r.Context()) {
+				r.Errorf("at its %s start, the stations vouch for the old ledger", start)
+			}
+			stop()
+		}
+	})
+}

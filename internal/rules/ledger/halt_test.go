@@ -85,6 +85,27 @@ func TestAHaltedNationEndsNoOrderThatMayRun(t *testing.T) {
 	}
 }
 
+// The order is held in the backup, and runs. No report comes for over a week.
+func TestAHaltedNationGivesUpAHeldOrderAfterAWeekAndALateReceiptCorrectsThat(t *testing.T) {
+	w := newWorld(t)
+	end := w.order(0, w.inHour(8, 1)).Window().End
+	backup := w.nations[0].store.Clone()
+	w.wait(w.start + 7*hourS)
+	w.pass(0)
+	w.restoreMarked(0, backup)
+	if w.wait(end + 7*dayS); w.orders(0)[0].State != msg.State_HELD {
+		t.Errorf("within a week it is %v", w.orders(0)[0])
+	}
+	if w.wait(w.now + 1); w.orders(0)[0].Reason != msg.Reason_NO_RECORD {
+		t.Errorf("after a week it is %v", w.orders(0)[0])
+	}
+	w.downlink(0, w.uplink(0, w.sign(1, w.nations[1].Draft(0, w.contact()))))
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
+		t.Errorf("its receipt has come, and it is %v", o)
+	}
+	w.compareTwins()
+}
+
 // One boot refuses an order, and a station keeps that report back. The next boot runs the order.
 func TestARestoredNationDoesNotBelieveARefusalThatALaterBootMayHaveUndone(t *testing.T) {
 	w := newWorld(t)
