@@ -55,6 +55,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [830](bug-830-blackouts-across-an-upgrade.md) | Lifting a dead blackout of ledger 42 closes a satellite |
 | [831](bug-830-blackouts-across-an-upgrade.md) | Across an upgrade, an order runs in a stand-in's blackout |
+| [940](bug-940-a-press-long-after.md) | The console says "Announced" and closes nothing |
+| [941](bug-941-a-choice-that-slides.md) | The console gives a new key to another station than was chosen |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
