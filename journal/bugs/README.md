@@ -51,6 +51,7 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [932](bug-932-a-restart-refuses-beside-an-unread-gift.md) | Just after a restart, a final refusal overlooks a gift |
 | [930](bug-930-a-recovery-cancels-a-spoiled-order.md) | After a loss of disks, an order that a blackout had spoiled ends `cancelled` |
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [830](bug-830-blackouts-across-an-upgrade.md) | Lifting a dead blackout of ledger 42 closes a satellite |
