@@ -253,6 +253,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [972](bug-970-small-untruths-at-the-doors.md) | The zero time on the command line closed a satellite with no end |
 | [973](bug-970-small-untruths-at-the-doors.md) | A key file with a byte-order mark was called no key |
 | [974](bug-970-small-untruths-at-the-doors.md) | A request whose own time ran out blamed the stations |
+| [940](bug-940-the-console-did-something-else.md) | A second press of Announce said so, though another desk had lifted the first |
+| [941](bug-940-the-console-did-something-else.md) | The console gave a key to another station than the chosen one |
 | [840](bug-840-floor-keeps-loan-after-gift.md) | A nation at its floor keeps an idle loan from a partner to which it had made a gift |
 | [841](bug-841-gift-that-was-lent-repays-a-loan.md) | An unused gift that was lent on and came back is sent to its giver to repay a used loan |
 | [842](bug-842-reserve-keeps-loan-after-loan.md) | A nation that has lent part of an hour keeps a third nation's idle loan as its reserve |

@@ -51,3 +51,43 @@ func TestASecondPressOfAnnounceIsTheSameWrite(t *testing.T) {
 	b.eval(t, press)
 	b.expect(t, "sent.length + ' presses, ' + new Set(sent).size + ' writes'", "5 presses, 3 writes")
 }
+
+func TestASecondPressStandsThoughAnotherDeskUndidTheFirst(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "(window.confirm = () => true, location.hash = 'flight')")
+	b.see(t, ".closures select", "Aldmark-1")
+	b.eval(t, `(real => {
+		window.otherDesk = (verb, body) => real('/v1/satellites/3/' + verb, { method: 'POST', body, headers: { Authorization: 'Bearer ' + sessionStorage.token, 'Content-Type': 'application/json' } }).then(r => r.status);
+		window.fetch = (path, options) => real(path, options).then(answer => {
+			if (options.method !== 'POST' || !window.loseNext) return answer;
+			window.loseNext = false;
+			window.closing ??= options.body;
+			throw new Error('the answer is lost');
+		});
+	})(fetch)`)
+	const blackouts = "import('./api.js').then(({ list }) => list('blackouts')).then(all => all.length)"
+	const announce = "(f => { f.path.value = 'satellites/3'; f.start.value = '2100-01-01T00:00'; f.reason.value = 'burn'; f.requestSubmit(); })(document.querySelector('.closures form'))"
+	b.eval(t, "window.loseNext = true")
+	b.eval(t, announce)
+	b.see(t, ".closures .wrong", "does not answer")
+	b.expect(t, "otherDesk('open', '{}')", "200")
+	b.eval(t, announce)
+	b.see(t, ".closures .outcome", "Announced")
+	b.expect(t, blackouts, "1")
+
+	b.see(t, ".closures td", "burn")
+	b.eval(t, "(window.loseNext = true, window.lift = document.querySelector('.closures td button').onclick, lift())")
+	b.see(t, ".closures .wrong", "does not answer")
+	b.expect(t, "otherDesk('close', closing)", "200")
+	b.eval(t, "lift()")
+	b.see(t, ".closures .outcome", "Lifted")
+	b.expect(t, blackouts, "0")
+
+	// If nobody has undone the first press, the second doubles nothing.
+	b.eval(t, "window.loseNext = true")
+	b.eval(t, announce)
+	b.see(t, ".closures .wrong", "does not answer")
+	b.eval(t, announce)
+	b.see(t, ".closures .outcome", "Announced")
+	b.expect(t, blackouts, "1")
+}

@@ -23,10 +23,12 @@ let unanswered; // the last write, until it has a final answer
 
 export const newWriteId = () => crypto.getRandomValues(new Uint32Array(4)).join('-');
 
+const describe = (method, path, text) => `${method} ${path} ${text}`;
+
 async function call(path, options, id) {
   const secret = token.get();
   // The id keeps a copy of a write from taking effect again, whether a proxy makes it or a second press.
-  const request = options?.method && `${options.method} ${path} ${options.body}`;
+  const request = options?.method && describe(options.method, path, options.body);
   if (request && unanswered?.request !== request) unanswered = { request, id: newWriteId() };
   const write = request && { 'Boreal-Write-Id': id ?? unanswered.id };
   let response, body;
@@ -49,6 +51,14 @@ export const query = parameters => new URLSearchParams(Object.entries(parameters
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
 export const send = (method, path, body, id) => call(path, { method, body: JSON.stringify(body) }, id);
 export const post = (path, body = {}, id) => send('POST', path, body, id);
+
+// ensure is send for a write that another desk can undo. The answer to a second press says only that the first took effect at some time.
+// So a new write follows, unless stands finds the change in that answer.
+export async function ensure(method, path, body, stands) {
+  const repeats = unanswered?.request === describe(method, path, JSON.stringify(body));
+  const answer = await send(method, path, body);
+  return repeats && !stands?.(answer) ? send(method, path, body) : answer;
+}
 
 // A page may end early, even empty, so only its next says whether there is more.
 // list returns every item, and its limit is only the size of a page. onPage sees all else that a page says.

@@ -80,9 +80,9 @@ export function table(headings, rows, empty) {
 export const panel = (name, title, body, ...tools) => h(`section.panel.${name}`, h('header', h('h2', title), tools), body);
 export const field = (label, control) => h('label', h('span', label), control);
 
-// Options are [value, text].
+// Options are [value, text]. If the chosen one goes, the browser takes the first, so a list that can shrink needs an empty one there.
 export const select = (attributes, options, chosen) =>
-  h('select', attributes, options.map(([value, text]) => h('option', { value, selected: `${value}` === `${chosen}` }, text)));
+  h('select', attributes, options.map(([value, text]) => h('option', { value, 'data-key': value, selected: `${value}` === `${chosen}` }, text)));
 
 export const form = (name, submit, ...parts) => h(`form.${name}`, {
   onsubmit(event) {

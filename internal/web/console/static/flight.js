@@ -1,6 +1,6 @@
 // Blackouts, station outages and the age of each orbit, and how the nation announces its own.
 
-import { list, newWriteId, poll, post } from './api.js';
+import { ensure, list, newWriteId, poll, post } from './api.js';
 import { field, form, h, panel, show, table } from './dom.js';
 import { live, mayAdminister, now, seconds, stamp } from './live.js';
 import { badge, count, failure, length, nationTag, plural, satelliteLink, satelliteName, sentence, stationName, time, together } from './words.js';
@@ -37,7 +37,7 @@ export function open(root, _, signal) {
   function lift({ path, name, nation, start, end, reason }) {
     if (!confirm(`Open ${name} for that time again?`)) return;
     for (const asked of unanswered.keys()) if (JSON.parse(asked)[0] === path) unanswered.delete(asked);
-    attempt(closed, () => post(`${path}/open`, { only: { nation, start, end, reason } }).then(() => `Lifted. Orders that it has spoiled stay so.`));
+    attempt(closed, () => ensure('POST', `${path}/open`, { only: { nation, start, end, reason } }).then(() => `Lifted. Orders that it has spoiled stay so.`));
   }
   // Announcements that have no final answer yet. A second press repeats the same write, unless its "now" is two minutes old.
   const unanswered = new Map();
@@ -47,7 +47,10 @@ export function open(root, _, signal) {
     const repeated = unanswered.has(asked) && (start || now() - unanswered.get(asked).fromS < 120);
     if (!repeated) unanswered.set(asked, { id: newWriteId(), fromS: start ? seconds(`${start}Z`) : now() });
     const { id, fromS } = unanswered.get(asked);
-    attempt(closed, () => post(`${path}/close`, { start: stamp(fromS), end: hours ? stamp(fromS + 3600 * hours) : undefined, reason }, id).then(() => {
+    const announce = id => post(`${path}/close`, { start: stamp(fromS), end: hours ? stamp(fromS + 3600 * hours) : undefined, reason }, id);
+    // Another desk may have lifted the first press's closure. If it stands, announcing it anew changes nothing.
+    const anew = () => announce(unanswered.set(asked, { id: newWriteId(), fromS }).get(asked).id);
+    attempt(closed, () => announce(id).then(() => repeated && anew()).then(() => {
       unanswered.delete(asked);
       return `Announced for ${name}.${repeated && !start ? ' It counts from the first press.' : ''}`;
     }, problem => {

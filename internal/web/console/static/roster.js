@@ -1,6 +1,6 @@
 // Rosters: each nation's replicas and stations, and how the nation changes its own.
 
-import { get, list, poll, send } from './api.js';
+import { ensure, get, list, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { live, mayAdminister, nations } from './live.js';
 import { failure, nationName, together } from './words.js';
@@ -20,9 +20,9 @@ export function open(root, _, signal) {
     show(tools, mayChange && forms(roster, change));
   });
 
-  async function change(method, path, body, question) {
+  async function change(method, path, body, question, stands = () => true) {
     if (!confirm(question)) return;
-    show(outcome, await send(method, `roster/${path}`, body).then(() => 'Done. Run “boreal roster save” before you start a process with a new key or address.', problem => h('span.wrong', failure(problem))));
+    show(outcome, await ensure(method, `roster/${path}`, body, stands).then(() => 'Done. Run “boreal roster save” before you start a process with a new key or address.', problem => h('span.wrong', failure(problem))));
     hurry();
   }
   async function check() {
@@ -40,7 +40,7 @@ export function open(root, _, signal) {
 }
 
 function memberTable({ replicas, stations }, remove) {
-  const row = role => member => h('tr', h('td', `${role} ${member.number}`), h('td', member.name), h('td', member.address), h('td', member.api), h('td', h('code', member.key)),
+  const row = role => member => h('tr', { 'data-key': `${role} ${member.number}` }, h('td', `${role} ${member.number}`), h('td', member.name), h('td', member.address), h('td', member.api), h('td', h('code', member.key)),
     h('td', role === 'station' && remove && h('button', { onclick: () => remove(member) }, 'Remove')));
   return table(['Process', 'Name', 'Address', 'API', 'Key', ''], [...replicas.map(row('replica')), ...stations.map(row('station'))], '');
 }
@@ -49,9 +49,14 @@ function forms({ replicas, stations }, change) {
   const input = (name, label, more) => h('input', { name, placeholder: label, 'aria-label': label, autocomplete: 'off', ...more });
   const degrees = most => ({ type: 'number', min: -most, max: most, step: 'any', required: true });
   const processes = [...replicas.map(r => [`replicas/${r.number}`, `replica ${r.number}`]), ...stations.map(s => [`stations/${s.number}`, s.name])];
+  function give({ process, key, address, api }) {
+    const wanted = { key: key || undefined, address, api }, [kind, number] = process.split('/');
+    const stands = roster => roster[kind].some(member => member.number === +number && Object.entries(wanted).every(([name, value]) => !value || member[name] === value));
+    change('PUT', process, wanted, `Change ${new Map(processes).get(process)}? It is shut out until it is started anew.`, stands);
+  }
   return [
-    form('tools', ({ process, key, address, api }) => change('PUT', process, { key: key || undefined, address, api }, 'Change it? It is shut out until it is started anew.'),
-      field('Give', select({ name: 'process' }, processes)), input('key', 'New public key'), input('address', 'New address'), input('api', 'New API address'), h('button', 'Change')),
+    form('tools', give, field('Give', select({ name: 'process', required: true }, [['', 'choose…'], ...processes])),
+      input('key', 'New public key'), input('address', 'New address'), input('api', 'New API address'), h('button', 'Change')),
     form('tools', ({ name, lon, lat, antennas, key, address }) => change('POST', 'stations', { name, position: [+lon, +lat], mask_deg: 5, antennas: +antennas, key, address }, `Add the station ${name}?`),
       input('name', 'Station’s name', { required: true }), input('lon', 'Longitude', degrees(180)), input('lat', 'Latitude', degrees(90)),
       input('antennas', 'Antennas', { type: 'number', min: 1, max: 1000, required: true }), input('key', 'Public key', { required: true }), input('address', 'Address', { required: true }), h('button', 'Add')),
