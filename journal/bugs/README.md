@@ -51,6 +51,8 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [954](bug-953-after-a-change-of-stations.md) | One station of three confirms a change of stations, which is lost with it |
+| [953](bug-953-after-a-change-of-stations.md) | After a station's removal, `boreal up` no longer starts |
 | [932](bug-932-a-restart-refuses-beside-an-unread-gift.md) | Just after a restart, a final refusal overlooks a gift |
 | [930](bug-930-a-recovery-cancels-a-spoiled-order.md) | After a loss of disks, an order that a blackout had spoiled ends `cancelled` |
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |

@@ -1,0 +1,53 @@
+"""Runs the README's tour as it is written, with `up` on free ports and in a folder of its own.
+
+Usage: tour.py PROGRAM
+"""
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+
+from ops import free_ports, need, program, say, spawn, verdict
+
+README = os.path.join(os.path.dirname(os.path.realpath(__file__)), "..", "..", "..", "README.md")
+
+
+def up(log: str, port: int) -> subprocess.Popen[bytes]:
+    """Returns the launcher once the Accord is ready."""
+    launcher = spawn(["./boreal", "up", "--port", str(port)], log)
+    need(lambda: "Ctrl-C stops" in open(log).read(), 90, "the Accord to start")
+    return launcher
+
+
+def run(line: str) -> subprocess.CompletedProcess[str]:
+    """Runs one line in a shell, and prints how it went."""
+    done = subprocess.run(line, shell=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    say(f"$ {line}\n{done.stdout[:1200]}exit {done.returncode}")
+    return done
+
+
+def main() -> None:
+    """Expects only a line whose comment says `refused` to fail, and the next `up` to have every order."""
+    with open(README) as readme:
+        tour = readme.read().split("## A short tour")[1].split("\n## ")[0]
+    lines = [line.strip() for line in tour.splitlines() if line.startswith(("    ./boreal", "    sleep"))]
+    binary, port, folder = program(), free_ports(600), tempfile.mkdtemp(prefix="boreal-")
+    os.chdir(folder)
+    os.symlink(binary, "boreal")
+    launcher = up("first.log", port)
+    wrong = [line for line in lines if run(line).returncode != int("# refused" in line)]
+    count = "./boreal order list --json | wc -l"
+    before = run(count).stdout
+    launcher.send_signal(signal.SIGINT)
+    launcher.wait()
+    launcher = up("second.log", port)
+    wrong += [count] * (run(count).stdout != before)
+    launcher.send_signal(signal.SIGINT)
+    launcher.wait()
+    shutil.rmtree(folder)
+    verdict(int(bool(wrong)), f"of {len(lines)} lines, these went wrong: {wrong}")
+
+
+if __name__ == "__main__":
+    main()

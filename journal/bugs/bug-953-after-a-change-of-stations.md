@@ -1,0 +1,9 @@
+# Bugs 953 and 954: after a change of stations
+
+A model that tested upgrades and the fix of bug 950 found them, each in 2 runs of 2 or more. Their scripts are in `bench/bugs`.
+
+**953.** Once a station is removed and has heard so, `boreal up` no longer starts its folder, unless `roster save` was run on its charter first. That command needs a running nation.
+The launcher knows of removals only from the charter's file (`launch/rosters.go`), and the station exits with `the charter has no station 6`. Ledgers 42 and 43 do the same.
+
+**954.** With two stations of three down and no partner in reach, a station's new key gets 200. If the third station then loses its disk with the replicas, the new life lists the replaced key.
+`RosterKept` (`node/rosters_heard.go`) takes one process's word, though a recovery reads only a majority of the stations.
