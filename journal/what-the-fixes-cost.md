@@ -33,3 +33,6 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 
 ## Rosters
 - A change of a station gets 503 while no station or partner is in reach, and may take 4 s more. An only replica can't be changed without most stations, but by `roster relist` (950).
+
+## Blackouts and safe mode
+- If a satellite restarts while a nation knows it to be in safe mode, that nation grants there again one contact later than it could (813).

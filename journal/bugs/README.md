@@ -29,8 +29,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [655](bug-655-a-new-life-lost-the-era.md) | After a setting of the time, a second recovery dropped a blackout |
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
-| [812](bug-810-what-the-fixes-of-blackouts-broke.md) | A cut-off nation keeps a blackout that the satellite has reported lifted |
-| [813](bug-810-what-the-fixes-of-blackouts-broke.md) | A second restart in safe mode has queued orders granted |
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
 | [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
 | [980](bug-980-the-edge-of-a-pass.md) | `best_angle` gets the edge of a pass once many are full |
@@ -234,6 +232,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [950](bug-950-rosters-without-a-quorum.md) | A change of the roster that no station has is confirmed, and can be lost |
 | [951](bug-950-rosters-without-a-quorum.md) | Old disks that have heard no station list a replaced key and a removed station |
 | [952](bug-950-rosters-without-a-quorum.md) | In a cut, disks from before the first change of key don't halt, so no order can be read |
+| [812](bug-810-what-the-fixes-of-blackouts-broke.md) | A cut-off nation kept a blackout that the satellite had reported lifted |
+| [813](bug-810-what-the-fixes-of-blackouts-broke.md) | A second restart in safe mode had queued orders granted |
 | [960](bug-960-a-final-refusal-for-safe-mode.md) | A final refusal blamed safe mode, and named nobody |
 | [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |
 | [855](bug-855-a-late-second-press.md) | A late second press of Announce counted from the first |

@@ -93,8 +93,8 @@ type Closure struct {
 // Closures returns those of one kind that count and are not over, by satellite or station and then by start.
 func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
 	for _, k := range l.closures.inUse() {
-		if k.kind == kind && l.counts(k) && !l.ofRemovedStation(k) {
-			for _, c := range l.closures.after(k, l.Now()) {
+		for _, c := range l.inForce(k) {
+			if k.kind == kind && c.End > l.Now() && !l.ofRemovedStation(k) {
 				found = append(found, Closure{c, k.subject, k.nation})
 			}
 		}

@@ -68,22 +68,42 @@ func (ln *lane) mayLack(nation int, list *msg.Closures) bool {
 	return listOf(nation, ln.BlackoutsAboard).GetVersion() < list.Version
 }
 
+// newerAboard returns a partner's blackouts as its satellite has reported them, if that list is later than the one in the partner's log.
+func (l *Ledger) newerAboard(k closureKey) *msg.BlackoutsAboard {
+	list, newest := l.closures.lists[k], listOf(k.nation, l.lanes[k.subject].NewestAboard)
+	mandate, _ := l.mandates.Current(k.nation, k.subject)
+	dated := list == nil || list.Version > 0 // ledger 42 neither published nor kept the version
+	if k.nation == l.self || !dated || newest.GetMandate() != mandate || newest.GetVersion() <= list.GetVersion() {
+		return nil
+	}
+	return newest
+}
+
+// inForce returns as much of a list in a log as counts, and is not known from its satellite to have been lifted.
+func (l *Ledger) inForce(k closureKey) []*msg.Closure {
+	if !l.counts(k) {
+		return nil
+	}
+	listed := l.closures.lists[k].GetClosures()
+	if k.kind == msg.Closures_OUTAGES {
+		return listed
+	}
+	if newer := l.newerAboard(k); newer != nil {
+		return pilot.Clip(listed, pilot.Seconds(newer.Closures))
+	}
+	return listed
+}
+
 // blackoutsOf returns those of a lane in three sets, each of which includes the one before: what is in the logs, what is known
 // to be closed, and what the satellite may heed. The nation's own list goes up with its commands, so that one needs no report.
 func (l *Ledger) blackoutsOf(ln *lane) (announced, known, heeded []*msg.Closure) {
 	for _, nation := range l.closers(ln.satellite) {
-		list := l.closures.lists[blackoutsKey(ln.satellite, nation)]
-		if l.counts(blackoutsKey(ln.satellite, nation)) {
-			announced = append(announced, list.GetClosures()...)
-		}
-		if nation == l.self {
+		k := blackoutsKey(ln.satellite, nation)
+		if announced = append(announced, l.inForce(k)...); nation == l.self {
 			continue
 		}
-		mandate, _ := l.mandates.Current(nation, ln.satellite)
-		dated := list == nil || list.Version > 0 // ledger 42 neither published nor kept the version
-		if newest := listOf(nation, ln.NewestAboard); dated && newest.GetMandate() == mandate && newest.GetVersion() > list.GetVersion() {
-			known = append(known, newest.Closures...)
-		}
+		known = append(known, l.newerAboard(k).GetClosures()...)
+		list := l.closures.lists[k]
 		if heeded = append(heeded, listOf(nation, ln.BlackoutsAboard).GetClosures()...); list != nil && ln.mayLack(nation, list) {
 			heeded = append(heeded, list.Lifted...)
 		}
@@ -110,8 +130,19 @@ func (l *Ledger) closedFor(ln *lane) escrow.Runs {
 // noteSafeMode takes in the newest report of a lane's boot. Partners that this nation can't reach may still end safe mode
 // through their own stations, so at first only the windows before the next such contact are barred. If it outlasts a
 // contact of as many partners as it needs, nobody can say when it will end, and all are barred.
-func (l *Ledger) noteSafeMode(ln *lane, safeMode bool) {
-	if !safeMode {
+//
+// A boot doesn't speak of safe mode until the contact in which it first hears the nation is over. So if the last boot
+// was in safe mode, only a report from a later contact than that one ends it.
+func (l *Ledger) noteSafeMode(ln *lane, d *Downlink) {
+	if !d.Report.SafeMode && ln.SafeModeUnsureTo != 0 {
+		if d.Report.Heard {
+			ln.SafeModeUnsureTo = min(ln.SafeModeUnsureTo, max(l.Now(), d.Pass.GetStart()))
+		}
+		if d.Pass.GetStart() <= ln.SafeModeUnsureTo {
+			return
+		}
+	}
+	if ln.SafeModeUnsureTo = 0; !d.Report.SafeMode {
 		if ln.SafeModeTo != 0 {
 			l.stir(ln.satellite)
 		}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
@@ -73,22 +72,21 @@ func TestARestartedSatelliteCannotTellACutFromALostRevocation(t *testing.T) {
 }
 
 func TestACutOffNationTakesTheSatellitesWordForALift(t *testing.T) {
-	if knownbug.Open(t, 812, `reported the lift, and the order is REFUSED BLACKOUT`) {
-		return
-	}
 	w := closedAboard(t)
 	w.must(w.hear(2, 0, false))
 	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
 	w.passes(0, 2)
 	if o := w.tryHour(2, 5, false); o.Start == 0 {
 		t.Errorf("the satellite has reported the lift, and the order is %v %v", o.State, o.Reason)
+	} else if listed := w.nations[2].Closures(msg.Closures_BLACKOUTS); listed != nil {
+		t.Errorf("it still lists %v", listed)
+	} else {
+		w.wait(w.start + 4*hourS)
+		w.expectExecution(2, o)
 	}
 }
 
 func TestASecondRestartEndsNoKnownSafeMode(t *testing.T) {
-	if knownbug.Open(t, 813, `still waits, and an order was granted`) {
-		return
-	}
 	w := restartedAlone(t)
 	w.wait(w.start + hourS)
 	w.pass(0)
@@ -98,6 +96,28 @@ func TestASecondRestartEndsNoKnownSafeMode(t *testing.T) {
 	if queued.Start == 0 && w.archive(0).Order(queued.Serial).Start != 0 {
 		t.Error("the satellite still waits, and an order was granted")
 	}
+	w.wait(w.start + 2*hourS)
+	w.pass(0)
+	w.expectRetryable(w.tryHour(0, 8, false), msg.Reason_SAFE_MODE)
+	w.pass(1)
+	w.wait(w.start + 3*hourS)
+	w.pass(0)
+	w.wait(w.start + 8*hourS)
+	w.expectExecution(0, queued)
+}
+
+// The satellite never says that its second boot was in safe mode, so it must still tell the nation that it is not.
+func TestASecondRestartThatPartnersAnswerEndsAKnownSafeMode(t *testing.T) {
+	w := restartedAlone(t)
+	w.wait(w.start + hourS)
+	w.pass(0)
+	queued := w.tryHour(0, 9, true)
+	w.reboot(w.disk)
+	w.passes(1, 2, 0)
+	w.wait(w.start + 2*hourS)
+	w.pass(0)
+	w.wait(w.start + 8*hourS)
+	w.expectExecution(0, queued)
 }
 
 // A thief has spent an hour of the nation's, so no report from the satellite could give an order a window there.

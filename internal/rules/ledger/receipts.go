@@ -69,7 +69,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		}
 		if report.WatchS >= ln.ReportedWatchS {
 			l.noteBlackoutsAboard(ln, report.Blackouts)
-			l.noteSafeMode(ln, report.SafeMode)
+			l.noteSafeMode(ln, d)
 		}
 		l.noteLead(ln, report)
 		if !retry {
@@ -89,6 +89,9 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
 	ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = 0, 0, 0
 	ln.Gap, ln.LeadS = 0, 0
+	if ln.SafeModeTo != 0 {
+		ln.SafeModeUnsureTo = maxTime
+	}
 	if l.Era() > 0 {
 		ln.EarlyTo = max(ln.EarlyTo, ln.lastSetBack())
 	}

@@ -473,12 +473,13 @@ type LaneState struct {
 	SpoilageDue int64 `protobuf:"varint,1364,opt,name=spoilage_due,json=spoilageDue,proto3" json:"spoilage_due,omitempty"`
 	LostAt      int64 `protobuf:"varint,1365,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	// See readiness.go for these.
-	BlackoutsAboard []*msg.BlackoutsAboard `protobuf:"bytes,1360,rep,name=blackouts_aboard,json=blackoutsAboard,proto3" json:"blackouts_aboard,omitempty"` // as in the last report
-	NewestAboard    []*msg.BlackoutsAboard `protobuf:"bytes,1361,rep,name=newest_aboard,json=newestAboard,proto3" json:"newest_aboard,omitempty"`          // each nation's newest that any boot has reported
-	SafeModeTo      int64                  `protobuf:"varint,1362,opt,name=safe_mode_to,json=safeModeTo,proto3" json:"safe_mode_to,omitempty"`             // no window is granted before this; 0 unless the last report said safe mode
-	SafeModeDue     int64                  `protobuf:"varint,1363,opt,name=safe_mode_due,json=safeModeDue,proto3" json:"safe_mode_due,omitempty"`          // when enough partners will have had a contact to end it
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	BlackoutsAboard  []*msg.BlackoutsAboard `protobuf:"bytes,1360,rep,name=blackouts_aboard,json=blackoutsAboard,proto3" json:"blackouts_aboard,omitempty"`         // as in the last report
+	NewestAboard     []*msg.BlackoutsAboard `protobuf:"bytes,1361,rep,name=newest_aboard,json=newestAboard,proto3" json:"newest_aboard,omitempty"`                  // each nation's newest that any boot has reported
+	SafeModeTo       int64                  `protobuf:"varint,1362,opt,name=safe_mode_to,json=safeModeTo,proto3" json:"safe_mode_to,omitempty"`                     // no window is granted before this; 0 unless the satellite was last known to be in safe mode
+	SafeModeDue      int64                  `protobuf:"varint,1363,opt,name=safe_mode_due,json=safeModeDue,proto3" json:"safe_mode_due,omitempty"`                  // when enough partners will have had a contact to end it
+	SafeModeUnsureTo int64                  `protobuf:"varint,1530,opt,name=safe_mode_unsure_to,json=safeModeUnsureTo,proto3" json:"safe_mode_unsure_to,omitempty"` // after a restart in safe mode, only a contact that starts later can tell of its end
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
@@ -686,6 +687,13 @@ func (x *LaneState) GetSafeModeDue() int64 {
 	return 0
 }
 
+func (x *LaneState) GetSafeModeUnsureTo() int64 {
+	if x != nil {
+		return x.SafeModeUnsureTo
+	}
+	return 0
+}
+
 var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
@@ -751,7 +759,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
 	"ownReplans\x12\"\n" +
 	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStations\x12\x13\n" +
-	"\x04term\x18\xf0\v \x01(\x04R\x04termJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\x8b\a\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04termJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xbb\a\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -789,7 +797,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"safeModeTo\x12#\n" +
 	"\rsafe_mode_due\x18\xd3\n" +
-	" \x01(\x03R\vsafeModeDueJ\x04\b3\x104J\x04\b4\x105B-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	" \x01(\x03R\vsafeModeDue\x12.\n" +
+	"\x13safe_mode_unsure_to\x18\xfa\v \x01(\x03R\x10safeModeUnsureToJ\x04\b3\x104J\x04\b4\x105B-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_state_proto_rawDescOnce sync.Once

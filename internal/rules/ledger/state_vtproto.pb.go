@@ -594,6 +594,13 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SafeModeUnsureTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafeModeUnsureTo))
+		i--
+		dAtA[i] = 0x5f
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.LostAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAt))
 		i--
@@ -1073,6 +1080,9 @@ func (m *LaneState) SizeVT() (n int) {
 	}
 	if m.LostAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAt))
+	}
+	if m.SafeModeUnsureTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafeModeUnsureTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3253,6 +3263,25 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafeModeUnsureTo", wireType)
+			}
+			m.SafeModeUnsureTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafeModeUnsureTo |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

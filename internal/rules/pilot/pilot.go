@@ -88,6 +88,18 @@ func Spans(closed escrow.Runs) (blackouts []*msg.Closure) {
 	return blackouts
 }
 
+// Clip returns the parts of some blackouts that lie within some seconds.
+func Clip(blackouts []*msg.Closure, to escrow.Runs) (parts []*msg.Closure) {
+	for _, b := range blackouts {
+		for _, run := range to {
+			if start, end := max(b.Start, run.Start), min(b.End, run.End); start < end {
+				parts = append(parts, &msg.Closure{Start: start, End: end, Reason: b.Reason})
+			}
+		}
+	}
+	return parts
+}
+
 // CallsOff reports whether any of a station's outages calls off its contact from start to end.
 func CallsOff(outages []*msg.Closure, start, end int64) bool {
 	return slices.ContainsFunc(outages, func(o *msg.Closure) bool { return o.Start < end && start < o.End && start >= o.SparesBefore })
