@@ -379,3 +379,9 @@ A second model, which wrote neither fix, read each test as it was and is. It ran
 
 ## With the fix of bug 950
 `TestARevokedSecretRemovesNoStationWhileNoneIsHeard` would have passed on the new 503, though the station is removed. It now also demands that the station stays, and is still expected to fail. That only adds a check.
+
+## With the fix of bug 831
+Not yet checked by a second model.
+
+`TestAStandInsBlackoutOfLedger42EndsWithTheReinstatement` now makes the stand-in's own list one of ledger 42's too. It had left that with ledger 43's mark, which is bug 831's case and must count.
+`StripClosures` keeps the version of a nation's own list, as ledger 42 did. The test expects what it did.

@@ -36,3 +36,4 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 
 ## Blackouts and safe mode
 - If a satellite restarts while a nation knows it to be in safe mode, that nation grants there again one contact later than it could (813).
+- A former stand-in repeats its blackouts at each ruling on their satellite (831). A pilot's forced elements overrule newer ones only during that term (886).

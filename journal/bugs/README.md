@@ -30,6 +30,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
+| [885](bug-885-a-former-stand-in-closes.md) | A former stand-in that lies can close a satellite |
 | [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
 | [980](bug-980-the-edge-of-a-pass.md) | `best_angle` gets the edge of a pass once many are full |
 | [981](bug-981-no-time-after-256-deeds.md) | A lender that has made 256 deeds for an hour causes a final `no_time` |
@@ -54,8 +55,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [932](bug-932-a-restart-refuses-beside-an-unread-gift.md) | Just after a restart, a final refusal overlooks a gift |
 | [930](bug-930-a-recovery-cancels-a-spoiled-order.md) | After a loss of disks, an order that a blackout had spoiled ends `cancelled` |
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
-| [830](bug-830-blackouts-across-an-upgrade.md) | Lifting a dead blackout of ledger 42 closes a satellite |
-| [831](bug-830-blackouts-across-an-upgrade.md) | Across an upgrade, an order runs in a stand-in's blackout |
 | [940](bug-940-a-press-long-after.md) | The console says "Announced" and closes nothing |
 | [941](bug-941-a-choice-that-slides.md) | The console gives a new key to another station than was chosen |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
@@ -234,6 +233,9 @@ These have neither a whole fix nor a test that is expected to fail.
 | [952](bug-950-rosters-without-a-quorum.md) | In a cut, disks from before the first change of key don't halt, so no order can be read |
 | [812](bug-810-what-the-fixes-of-blackouts-broke.md) | A cut-off nation kept a blackout that the satellite had reported lifted |
 | [813](bug-810-what-the-fixes-of-blackouts-broke.md) | A second restart in safe mode had queued orders granted |
+| [830](bug-830-blackouts-across-an-upgrade.md) | Lifting a dead blackout of ledger 42 closed a satellite |
+| [831](bug-830-blackouts-across-an-upgrade.md) | Across an upgrade, an order ran in a stand-in's blackout |
+| [886](bug-886-forced-elements-come-back.md) | A returning pilot's forced elements replaced its stand-in's fresher ones |
 | [960](bug-960-a-final-refusal-for-safe-mode.md) | A final refusal blamed safe mode, and named nobody |
 | [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |
 | [855](bug-855-a-late-second-press.md) | A late second press of Announce counted from the first |

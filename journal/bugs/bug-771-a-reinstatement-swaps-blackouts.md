@@ -9,7 +9,7 @@ Only the present pilot closes a satellite, but any nation lifts what it has anno
 
 To drop a pilot's blackouts at its revocation would lose true ones after every stolen key. To have the returning pilot take the stand-in's list over would leave the satellite open until it had heard that list and carried it up.
 
-**Cost.** A former stand-in that lies can close the satellite until it too is revoked there. A revoked pilot's lift reaches the satellite only at its first contact after the reinstatement, and orders before that expire.
+**Cost.** A former stand-in that lies can close the satellite until it too is revoked there, which is [bug 885](bug-885-a-former-stand-in-closes.md). A revoked pilot's lift reaches the satellite only at its first contact after the reinstatement, and orders before that expire.
 Voters are not told of blackouts that will count again, and those are not listed meanwhile. The runbook has the pilot lift them first.
 
 **Test.** `TestAReinstatedPilotEndsNoBlackoutOfItsStandIn`.

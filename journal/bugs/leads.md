@@ -22,7 +22,7 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 - A few loans in slots with gifts had not gone back after 43 s. A halted nation's audit trail omits lost entries without saying so.
 - A watch keeps `overdue` after the time is set back.
 - Read: a snapshot of running machines that is put back can show an order's earlier state for 3 s. Bug 680 remains for folders of ledger 42, and for nations with no station.
-- Read: a cut-off nation that hears of an open-ended blackout from a satellite spoils even orders that were granted after its lift. A returning pilot's forced elements may replace a stand-in's fresher ones.
+- Read: a cut-off nation that hears of an open-ended blackout from a satellite spoils even orders that were granted after its lift.
 
 ## On starved cores
 - `TestAThawedNationTakesTheTimeFromItsStations` failed once with 60% of its cores taken away: a replica never took its clock to be behind. The cause is not known.

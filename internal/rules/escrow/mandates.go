@@ -96,6 +96,11 @@ func (m *Mandates) holds(certificate *msg.Certificate) bool {
 	return false
 }
 
+// OpenCertificate returns the ruling that a certificate makes, whether that is known or not, and adds nothing.
+func (m *Mandates) OpenCertificate(certificate *msg.Certificate) (*Ruling, error) {
+	return m.rule(certificate)
+}
+
 // rule checks a certificate's votes, and returns the ruling that they make.
 func (m *Mandates) rule(certificate *msg.Certificate) (*Ruling, error) {
 	if assents := certificate.GetRuling(); assents != nil {

@@ -35,10 +35,13 @@ func PutOrder(s store.Store, o *Order) { s.Set(key(livePrefix, o.Serial), msg.En
 // PutWire writes straight to a store which wire version a nation has said that it reads.
 var PutWire = saveWire
 
-// StripClosures leaves of each stored list what ledger 42 kept of a partner's.
-func StripClosures(s *store.Memory) {
+// StripClosures leaves of each stored list what ledger 42 kept, which includes the version only of the nation's own.
+func StripClosures(s *store.Memory, self int) {
 	for k, value := range scan(s.Clone(), closuresPrefix) {
 		list := decode(value, new(msg.Closures))
-		s.Set(k, msg.Encode(&msg.Closures{Kind: list.Kind, Subject: list.Subject, Closures: list.Closures}))
+		if int(keyNumber(k, 2)) != self {
+			list.Version = 0
+		}
+		s.Set(k, msg.Encode(&msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Closures: list.Closures}))
 	}
 }

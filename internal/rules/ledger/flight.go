@@ -81,7 +81,7 @@ func (l *Ledger) republishFlight() {
 	var orbits []*msg.Orbit
 	for satellite := range l.lanes {
 		if o := l.orbits.inUse[satellite]; o != nil && !o.Own && l.totals.AllReadFlight && l.Pilot(satellite) == l.self {
-			orbits = append(orbits, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: o.Corrects})
+			orbits = append(orbits, l.noticeOf(o))
 		}
 	}
 	l.publishOrbits(orbits)

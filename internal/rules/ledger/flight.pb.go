@@ -231,9 +231,10 @@ type OrbitInUse struct {
 	Own           bool                   `protobuf:"varint,3,opt,name=own,proto3" json:"own,omitempty"`                                            // they were loaded here, and no pilot has published them
 	NewestEpochUs int64                  `protobuf:"varint,4,opt,name=newest_epoch_us,json=newestEpochUs,proto3" json:"newest_epoch_us,omitempty"` // a pilot's elements replace them only if they are newer than this
 	Since         int64                  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
-	Version       uint64                 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"`     // of the ledger, then
-	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`         // if they were loaded here: the mandate of that life
-	Corrects      bool                   `protobuf:"varint,1180,opt,name=corrects,proto3" json:"corrects,omitempty"` // they, or earlier ones that were loaded here, overruled elements that a partner may take for newer
+	Version       uint64                 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"`                              // of the ledger, then
+	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`                                  // if they were loaded here: the mandate of that life
+	Corrects      bool                   `protobuf:"varint,1180,opt,name=corrects,proto3" json:"corrects,omitempty"`                          // they, or earlier ones that were loaded here, overruled elements that a partner may take for newer
+	CorrectedIn   uint64                 `protobuf:"varint,1530,opt,name=corrected_in,json=correctedIn,proto3" json:"corrected_in,omitempty"` // Ledger.pilotsTerm, when they did
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +323,13 @@ func (x *OrbitInUse) GetCorrects() bool {
 		return x.Corrects
 	}
 	return false
+}
+
+func (x *OrbitInUse) GetCorrectedIn() uint64 {
+	if x != nil {
+		return x.CorrectedIn
+	}
+	return 0
 }
 
 // A Recheck is what the leader has worked out from a satellite's orbit. That takes floating point, on which replicas might differ.
@@ -456,7 +464,7 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\n" +
 	"LoadOrbits\x12%\n" +
 	"\x06orbits\x18\x01 \x03(\v2\r.boreal.OrbitR\x06orbits\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xf4\x01\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x98\x02\n" +
 	"\n" +
 	"OrbitInUse\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12,\n" +
@@ -466,7 +474,8 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x06R\aversion\x12\x13\n" +
 	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x1b\n" +
-	"\bcorrects\x18\x9c\t \x01(\bR\bcorrects\"\x84\x01\n" +
+	"\bcorrects\x18\x9c\t \x01(\bR\bcorrects\x12\"\n" +
+	"\fcorrected_in\x18\xfa\v \x01(\x04R\vcorrectedIn\"\x84\x01\n" +
 	"\aRecheck\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12'\n" +

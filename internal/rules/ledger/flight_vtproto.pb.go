@@ -225,6 +225,13 @@ func (m *OrbitInUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CorrectedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CorrectedIn))
+		i--
+		dAtA[i] = 0x5f
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Corrects {
 		i--
 		if m.Corrects {
@@ -507,6 +514,9 @@ func (m *OrbitInUse) SizeVT() (n int) {
 	}
 	if m.Corrects {
 		n += 3
+	}
+	if m.CorrectedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CorrectedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1156,6 +1166,25 @@ func (m *OrbitInUse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Corrects = bool(v != 0)
+		case 1530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorrectedIn", wireType)
+			}
+			m.CorrectedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CorrectedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

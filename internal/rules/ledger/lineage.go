@@ -62,5 +62,6 @@ func (l *Ledger) joinBranches(a, b *msg.Closures) *msg.Closures {
 	})
 	joined := l.successor(a, b)
 	joined.Closures = mergeClosures(base, a.Closures, b.Closures)
+	joined.Lasting = a.Lasting || b.Lasting
 	return joined
 }

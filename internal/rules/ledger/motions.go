@@ -243,6 +243,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	} else {
 		l.note("", "ruling", "a majority voted to %s", l.describe(ruling.Motion))
 	}
+	l.awaitRevoked(ruling)
 	l.yieldToLife(ruling)
 	l.changeVoices(voices)
 	l.findOpposition()
@@ -253,6 +254,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 			l.noteReinstatement(&l.lanes[i])
 			l.adopt(&l.lanes[i], ruling)
 			l.heedBlackouts(&l.lanes[i])
+			l.repeatAsStandIn(i)
 			l.review(&l.lanes[i])
 		}
 	}

@@ -9,8 +9,15 @@ import (
 )
 
 func (w *world) keepClosuresAsLedger42(n int) {
-	ledger.StripClosures(w.nations[n].store)
+	ledger.StripClosures(w.nations[n].store, n)
 	w.restore(n, w.nations[n].store)
+}
+
+func (w *world) keepBlackoutsAsWire12() {
+	for name, saved := range w.disk {
+		w.disk[name] = bytes.ReplaceAll(saved, []byte(`,"Lasting":true`), nil)
+	}
+	w.reboot(w.disk)
 }
 
 func TestNoReportSpoilsAnOrderForABlackoutThatLedger42HeardLifted(t *testing.T) {
@@ -32,13 +39,48 @@ func TestAStandInsBlackoutOfLedger42EndsWithTheReinstatement(t *testing.T) {
 	w.pass(1)
 	w.carry(w.motion(msg.Motion_GRANT, 0))
 	w.spreadNews()
+	w.keepClosuresAsLedger42(1)
 	w.keepClosuresAsLedger42(2)
 	w.fetchKey()
 	w.pass(0)
-	for name, saved := range w.disk {
-		w.disk[name] = bytes.ReplaceAll(saved, []byte(`,"Lasting":true`), nil)
-	}
-	w.reboot(w.disk)
+	w.keepBlackoutsAsWire12()
 	w.passes(0, 1, 2, 0, 1, 2)
 	w.expectExecution(2, w.tryHour(2, 2, false))
+}
+
+func TestLiftingADeadBlackoutOfLedger42ClosesNothing(t *testing.T) {
+	w := closedByStandIn(t, 0)
+	w.reinstatePilot()
+	for n := range w.nations {
+		w.keepClosuresAsLedger42(n)
+	}
+	w.keepBlackoutsAsWire12()
+	w.passes(0, 1, 2, 0, 1, 2)
+	w.must(w.reopen(1, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.spreadNews()
+	w.passes(1, 2)
+	w.expectExecution(2, w.tryHour(2, 2, false))
+}
+
+func TestAStandInsBlackoutOutlastsUpgradesAndAReinstatement(t *testing.T) {
+	for name, upgraded := range map[string][]int{"its partners": {0, 2}, "the stand-in too": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			w := closedByStandIn(t, 0)
+			for _, n := range upgraded {
+				w.keepClosuresAsLedger42(n)
+			}
+			w.keepBlackoutsAsWire12()
+			w.wait(w.now + 1)
+			w.reinstatePilot()
+			w.spreadNews()
+			for n, l := range w.nations {
+				if listed := l.Closures(msg.Closures_BLACKOUTS); len(listed) != 1 {
+					t.Errorf("nation %d lists %v", n, listed)
+				}
+			}
+			if w.passes(0, 1, 2, 0, 1, 2); len(w.heededAboard()) == 0 {
+				t.Error("the satellite is open")
+			}
+		})
+	}
 }

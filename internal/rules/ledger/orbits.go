@@ -110,7 +110,7 @@ func (l *Ledger) useOwnOrbit(o *OrbitInUse, published []*msg.Orbit) []*msg.Orbit
 	if o.Own {
 		return published
 	}
-	return append(published, &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: o.Corrects})
+	return append(published, l.noticeOf(o))
 }
 
 func (l *Ledger) copyOrbit(o *OrbitInUse) {
@@ -149,7 +149,9 @@ func (l *Ledger) loadElements(load *LoadOrbits, by string) error {
 		if own { // or the pilot's daily repeat would bring back what has just been overruled
 			fresh.NewestEpochUs = max(epoch, had.NewestEpochUs)
 		}
-		fresh.Corrects = had.Corrects || load.Force || epoch <= had.NewestEpochUs
+		if fresh.Corrects, fresh.CorrectedIn = had.Corrects, had.CorrectedIn; load.Force || epoch <= had.NewestEpochUs {
+			fresh.Corrects, fresh.CorrectedIn = true, l.pilotsTerm(int(o.Satellite))
+		}
 		published = l.useOwnOrbit(fresh, published)
 		loaded++
 	}
@@ -167,7 +169,8 @@ func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
 			return err
 		}
 		had, fresh := l.Orbit(int(o.Satellite)), pilot.Pack(pilot.Unpack(o.Elements))
-		newer := fresh.EpochUs > had.NewestEpochUs || o.Corrects && !had.Own && !had.has(fresh) || had.Own && had.has(fresh)
+		corrects := o.Corrects && !l.unawareOfRevocation(nation, int(o.Satellite))
+		newer := fresh.EpochUs > had.NewestEpochUs || corrects && !had.Own && !had.has(fresh) || had.Own && had.has(fresh)
 		if newer && l.Pilot(int(o.Satellite)) == nation && fresh.EpochUs/1e6 <= l.Now()+pilot.MaxAheadS {
 			l.useOrbit(&OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Version()})
 		}

@@ -104,7 +104,7 @@ func (l *Ledger) blackoutsOf(ln *lane) (announced, known, heeded []*msg.Closure)
 		}
 		known = append(known, l.newerAboard(k).GetClosures()...)
 		list := l.closures.lists[k]
-		if heeded = append(heeded, listOf(nation, ln.BlackoutsAboard).GetClosures()...); list != nil && ln.mayLack(nation, list) {
+		if heeded = append(heeded, listOf(nation, ln.BlackoutsAboard).GetClosures()...); list != nil && l.counts(k) && ln.mayLack(nation, list) {
 			heeded = append(heeded, list.Lifted...)
 		}
 	}

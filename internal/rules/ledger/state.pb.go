@@ -26,57 +26,58 @@ const (
 
 // Totals is the ledger's state apart from its lanes, orders and deeds.
 type Totals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Charter       []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
-	Nation        int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
-	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
-	Revision      uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // see Ledger.Version
-	Orders        uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
-	Granted       uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
-	Acts          uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
-	Records       uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
-	NoticeS       int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
-	Unreachable   []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted       []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                            // as in the last Tick that was surveyed, but see doubtOldNews
-	LastStarts    []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`    // as in the last Tick
-	Backlogged    []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                      // likewise
-	Behind        []int32                `protobuf:"varint,1360,rep,packed,name=behind,proto3" json:"behind,omitempty"`                             // likewise, but see doubtOldNews
-	LogHeardAt    []int64                `protobuf:"varint,1361,rep,packed,name=log_heard_at,json=logHeardAt,proto3" json:"log_heard_at,omitempty"` // by nation: when entries of its authority log last came
-	ScheduledTo   int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`         // the first hour without a timetable of the nation's own
-	SweptThrough  uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`      // orders up to this serial are past retention
-	SweepAfter    int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
-	Halted        string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`      // why it has stopped granting, if it has
-	Restored      bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"` // it was made from a backup, and no administrator has said that nothing was lost
-	Policy        *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
-	LastDeed      []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
-	SaidDeed      []uint64               `protobuf:"varint,79,rep,packed,name=said_deed,json=saidDeed,proto3" json:"said_deed,omitempty"` // by giver: the last deed that it says it has published
-	NextLane      int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
-	NextQueued    uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
-	MissingKeys   [][]byte               `protobuf:"bytes,122,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`          // likewise
-	LeewayS       int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
-	Era           uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
-	LostEras      uint64                 `protobuf:"varint,1161,opt,name=lost_eras,json=lostEras,proto3" json:"lost_eras,omitempty"`                 // how many more eras its former lives had, by the copy; see Ledger.Version
-	LeaptS        int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
-	LeaptAt       int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
-	KeptFromHour  int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
-	CountedFrom   int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
-	Gap           uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
-	FoundedAlone  bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // only in version 40; see doubtLaunches
-	AloneSinceGap bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // no majority of the nations has borne out its time since the last gap, or since its founding
-	SaysHad       []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
-	SaysClosed    bool                   `protobuf:"varint,78,opt,name=says_closed,json=saysClosed,proto3" json:"says_closed,omitempty"`             // a new life has begun under this voice, and assumes the worst already
-	VoiceShown    []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`             // the last voice for which both logs were given an entry
-	BootstrapMark string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
-	BootstrapKept string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
-	BootstrapLife uint32                 `protobuf:"varint,1160,opt,name=bootstrap_life,json=bootstrapLife,proto3" json:"bootstrap_life,omitempty"`  // as in BootstrapRule, or nextLife
-	AllReadFlight bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"` // every nation has said that it reads closures, orbits and replans
-	OwnReplans    uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`            // see Ledger.OwnReplans
-	OldStations   []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`  // as in the last survey
-	Term          uint64                 `protobuf:"varint,1520,opt,name=term,proto3" json:"term,omitempty"`                                         // the last batch's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	Version                   uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Charter                   []byte                 `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"` // its fingerprint
+	Nation                    int32                  `protobuf:"varint,3,opt,name=nation,proto3" json:"nation,omitempty"`
+	Now                       int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
+	Revision                  uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // see Ledger.Version
+	Orders                    uint64                 `protobuf:"varint,6,opt,name=orders,proto3" json:"orders,omitempty"`
+	Granted                   uint64                 `protobuf:"varint,7,opt,name=granted,proto3" json:"granted,omitempty"`
+	Acts                      uint64                 `protobuf:"varint,8,opt,name=acts,proto3" json:"acts,omitempty"`
+	Records                   uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
+	NoticeS                   int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
+	Unreachable               []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Doubted                   []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                            // as in the last Tick that was surveyed, but see doubtOldNews
+	LastStarts                []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`    // as in the last Tick
+	Backlogged                []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                      // likewise
+	Behind                    []int32                `protobuf:"varint,1360,rep,packed,name=behind,proto3" json:"behind,omitempty"`                             // likewise, but see doubtOldNews
+	LogHeardAt                []int64                `protobuf:"varint,1361,rep,packed,name=log_heard_at,json=logHeardAt,proto3" json:"log_heard_at,omitempty"` // by nation: when entries of its authority log last came
+	ScheduledTo               int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`         // the first hour without a timetable of the nation's own
+	SweptThrough              uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`      // orders up to this serial are past retention
+	SweepAfter                int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
+	Halted                    string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`      // why it has stopped granting, if it has
+	Restored                  bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"` // it was made from a backup, and no administrator has said that nothing was lost
+	Policy                    *Policy                `protobuf:"bytes,16,opt,name=policy,proto3" json:"policy,omitempty"`
+	LastDeed                  []uint64               `protobuf:"varint,17,rep,packed,name=last_deed,json=lastDeed,proto3" json:"last_deed,omitempty"` // by giver: see Ledger.LastDeed
+	SaidDeed                  []uint64               `protobuf:"varint,79,rep,packed,name=said_deed,json=saidDeed,proto3" json:"said_deed,omitempty"` // by giver: the last deed that it says it has published
+	NextLane                  int32                  `protobuf:"varint,18,opt,name=next_lane,json=nextLane,proto3" json:"next_lane,omitempty"`        // where a tick that ran out of time goes on
+	NextQueued                uint64                 `protobuf:"varint,19,opt,name=next_queued,json=nextQueued,proto3" json:"next_queued,omitempty"`
+	Keys                      [][]byte               `protobuf:"bytes,31,rep,name=keys,proto3" json:"keys,omitempty"`                                            // as in the last Tick
+	MissingKeys               [][]byte               `protobuf:"bytes,122,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`          // likewise
+	LeewayS                   int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
+	Era                       uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
+	LostEras                  uint64                 `protobuf:"varint,1161,opt,name=lost_eras,json=lostEras,proto3" json:"lost_eras,omitempty"`                 // how many more eras its former lives had, by the copy; see Ledger.Version
+	LeaptS                    int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
+	LeaptAt                   int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
+	KeptFromHour              int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
+	CountedFrom               int64                  `protobuf:"varint,54,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`          // the latest that any batch of this era has said
+	Gap                       uint64                 `protobuf:"varint,55,opt,name=gap,proto3" json:"gap,omitempty"`                                             // names the last gap in the time, if any; see gaps.go
+	FoundedAlone              bool                   `protobuf:"varint,56,opt,name=founded_alone,json=foundedAlone,proto3" json:"founded_alone,omitempty"`       // only in version 40; see doubtLaunches
+	AloneSinceGap             bool                   `protobuf:"varint,104,opt,name=alone_since_gap,json=aloneSinceGap,proto3" json:"alone_since_gap,omitempty"` // no majority of the nations has borne out its time since the last gap, or since its founding
+	SaysHad                   []uint32               `protobuf:"varint,77,rep,packed,name=says_had,json=saysHad,proto3" json:"says_had,omitempty"`               // see Says
+	SaysClosed                bool                   `protobuf:"varint,78,opt,name=says_closed,json=saysClosed,proto3" json:"says_closed,omitempty"`             // a new life has begun under this voice, and assumes the worst already
+	VoiceShown                []byte                 `protobuf:"bytes,109,opt,name=voice_shown,json=voiceShown,proto3" json:"voice_shown,omitempty"`             // the last voice for which both logs were given an entry
+	BootstrapMark             string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
+	BootstrapKept             string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
+	BootstrapLife             uint32                 `protobuf:"varint,1160,opt,name=bootstrap_life,json=bootstrapLife,proto3" json:"bootstrap_life,omitempty"`                                    // as in BootstrapRule, or nextLife
+	AllReadFlight             bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"`                                   // every nation has said that it reads closures, orbits and replans
+	OwnReplans                uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`                                              // see Ledger.OwnReplans
+	OldStations               []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`                                    // as in the last survey
+	Term                      uint64                 `protobuf:"varint,1520,opt,name=term,proto3" json:"term,omitempty"`                                                                           // the last batch's
+	UnacknowledgedRevocations [][]byte               `protobuf:"bytes,1530,rep,name=unacknowledged_revocations,json=unacknowledgedRevocations,proto3" json:"unacknowledged_revocations,omitempty"` // the ids of those that the revoked partner's own log has yet to show
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -445,6 +446,13 @@ func (x *Totals) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Totals) GetUnacknowledgedRevocations() [][]byte {
+	if x != nil {
+		return x.UnacknowledgedRevocations
+	}
+	return nil
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -698,7 +706,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xcb\v\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\x8b\f\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -759,7 +767,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
 	"ownReplans\x12\"\n" +
 	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStations\x12\x13\n" +
-	"\x04term\x18\xf0\v \x01(\x04R\x04termJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xbb\a\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04term\x12>\n" +
+	"\x1aunacknowledged_revocations\x18\xfa\v \x03(\fR\x19unacknowledgedRevocationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xbb\a\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +

@@ -50,6 +50,17 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnacknowledgedRevocations) > 0 {
+		for iNdEx := len(m.UnacknowledgedRevocations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnacknowledgedRevocations[iNdEx])
+			copy(dAtA[i:], m.UnacknowledgedRevocations[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnacknowledgedRevocations[iNdEx])))
+			i--
+			dAtA[i] = 0x5f
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
@@ -986,6 +997,12 @@ func (m *Totals) SizeVT() (n int) {
 	}
 	if m.Term != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if len(m.UnacknowledgedRevocations) > 0 {
+		for _, b := range m.UnacknowledgedRevocations {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2716,6 +2733,38 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1530:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnacknowledgedRevocations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnacknowledgedRevocations = append(m.UnacknowledgedRevocations, make([]byte, postIndex-iNdEx))
+			copy(m.UnacknowledgedRevocations[len(m.UnacknowledgedRevocations)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

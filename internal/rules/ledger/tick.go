@@ -63,6 +63,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		l.outcome.Ticked = true
 		return false
 	}
+	l.markAsStandIn()
 	moreSpoiled := l.tendSpoilage()
 	l.tendQueue()
 	work, pressing, first := tickOrders, pressingOrders, int(l.totals.NextLane)

@@ -21,10 +21,11 @@ type blackouts struct {
 }
 
 // takeBlackouts takes those of a segment under a live mandate, unless it is a replay. A later mandate's replace all
-// earlier ones, whatever version a thief of the old key gave them.
+// earlier ones, whatever version a thief of the old key gave them. Wire 12 didn't keep that a list lasts, so a repeat may bring that.
 func (c *Computer) takeBlackouts(s *msg.Segment) {
 	had := &c.owners[s.Nation].blackouts
-	newer := cmp.Or(cmp.Compare(s.Mandate, had.Mandate), cmp.Compare(s.Blackouts.GetVersion(), had.Version)) > 0
+	order := cmp.Or(cmp.Compare(s.Mandate, had.Mandate), cmp.Compare(s.Blackouts.GetVersion(), had.Version))
+	newer := order > 0 || order == 0 && s.Blackouts.GetLasting() && !had.Lasting
 	if !newer || s.Blackouts == nil && had.Mandate == 0 || pilot.Check(s.Blackouts.GetClosures()...) != nil {
 		return
 	}
