@@ -50,6 +50,7 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [933](bug-933-newer-disks-take-an-ending-back.md) | The newer disks take back an ending that a halted nation has shown |
 | [954](bug-953-after-a-change-of-stations.md) | One station of three confirms a change of stations, which is lost with it |
 | [953](bug-953-after-a-change-of-stations.md) | After a station's removal, `boreal up` no longer starts |
 | [932](bug-932-a-restart-refuses-beside-an-unread-gift.md) | Just after a restart, a final refusal overlooks a gift |
