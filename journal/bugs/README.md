@@ -64,6 +64,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | [942](bug-942-a-retry-from-old-disks.md) | While its copy is read, a halted nation answers a retry from old disks |
+| [943](bug-943-sums-of-an-incomplete-list.md) | The sums of loans hide that deeds may be missing |
+| [944](bug-944-a-foreign-tle.md) | Another operator's TLE fails a whole catalogue |
 
 ## Fixed
 
