@@ -56,7 +56,7 @@ func (c *copier) noteToken(t *Token) {
 func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 	var serials []uint64
 	for _, o := range changed {
-		if !o.sealed() || o.Cancelling || o.History[len(o.History)-1].Acknowledges() {
+		if !o.sealed() || o.Cancelling || o.Spoiled != msg.Reason_NO_REASON || o.History[len(o.History)-1].Acknowledges() {
 			serials = append(serials, o.Filed())
 		} else if o.State == msg.State_SEALED {
 			c.changes() // a ledger from before the sealing could cancel or expire an order that is on board

@@ -15,6 +15,18 @@ const backlogNotices = 10
 
 func (l *Ledger) behind(partner int) bool { return slices.Contains(l.totals.Behind, int32(partner)) }
 
+// followGap takes the time since the last batch. Partners' news ages sooner than the stations', since to doubt it
+// costs no grant.
+func (l *Ledger) followGap(gapS, freshS int64) {
+	switch {
+	case freshS == 0:
+	case gapS > freshS:
+		l.doubtOldNews()
+	case gapS > freshS/3:
+		l.fallBehind()
+	}
+}
+
 // fallBehind follows a time without a leader.
 func (l *Ledger) fallBehind() {
 	l.totals.Behind = nil

@@ -126,3 +126,18 @@ func TestAReinstatedPilotEndsNoBlackoutOfItsStandIn(t *testing.T) {
 	w.passes(1, 2)
 	w.expectExecution(2, w.tryHour(2, 5, false))
 }
+
+func TestNoRefusalForABlackoutIsFinalJustAfterAShortStop(t *testing.T) {
+	w := acquainted(t)
+	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	w.spreadNews()
+	admitAfter := func(id string, gapS int64) *ledger.Order {
+		w.now += gapS
+		admit := &ledger.Admit{Request: &ledger.Request{Id: id, NotAfter: w.start + 25*60, DurationS: 1}}
+		return w.commit(2, &ledger.Batch{Now: w.now, FreshS: 3, Commands: []*ledger.Command{{Does: &ledger.Command_Admit{Admit: admit}}}})[0].Order
+	}
+	if o := admitAfter("running", 1); o.Reason != msg.Reason_BLACKOUT || o.Retryable() {
+		t.Errorf("with no stop, the order is %v", o)
+	}
+	w.expectRetryable(admitAfter("stopped", 2), msg.Reason_BLACKOUT)
+}
