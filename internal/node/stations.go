@@ -186,6 +186,9 @@ func (s *stations) newTick() *ledger.Tick {
 			tick.LastStarts[station] = last
 		}
 	}
+	if tick.Behind = s.node.feed.Behind(); s.detector.Waking(now) { // the first heartbeats that are read are old
+		tick.Behind = s.node.feed.AllPartners()
+	}
 	// A new leader has yet to call them all, and keeps its predecessor's view till then.
 	tick.Surveyed = len(tick.Doubted) == 0 || now > freshFor
 	return tick

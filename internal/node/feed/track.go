@@ -72,6 +72,14 @@ func (f *Feed) Behind() (partners []int32) {
 	return partners
 }
 
+// AllPartners is Behind for a leader that can take no log for read.
+func (f *Feed) AllPartners() (partners []int32) {
+	for _, nation := range f.partners() {
+		partners = append(partners, int32(nation))
+	}
+	return partners
+}
+
 // direct reports whether a partner's claims are coming in from the partner itself. It reads no store.
 func (f *Feed) direct(nation int) bool { return f.tracks[nation][msg.Log_CLAIMS].direct(time.Now()) }
 

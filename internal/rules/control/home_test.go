@@ -224,6 +224,17 @@ func TestNoFinalRefusalRestsOnTheTermsInAnUnreadLog(t *testing.T) {
 	}
 }
 
+// The lender bars the borrower, and so answers with no word of its deeds.
+func TestNoRefusalIsFinalWhileALogThatMayHoldAGiftIsUnread(t *testing.T) {
+	a := newAccordOf(t, 2)
+	a.setPolicy(1, &ledger.Policy{RefusedPartners: []int32{0}})
+	a.run(time.Second)
+	a.Partners[1].Unread = true
+	if d := a.order(0, a.beyondShare(1)); !d.Order.Retryable() {
+		t.Errorf("the order is %v", d.Order)
+	}
+}
+
 // Gifts come first, so that each is of its giver's own. Then come orders, cancellations and policies, and in the end all orders are cancelled.
 func TestOnceAllIsQuietLoansAreHomeAndGiftsHaveStayed(t *testing.T) {
 	const nations = 3

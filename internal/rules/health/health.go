@@ -44,6 +44,7 @@ type Detector struct {
 	peers []peer
 	// The present spell of pauses, with too little time between them to call anybody.
 	starvedFrom, starvedTo time.Duration
+	wakingUntil            time.Duration // on the Stopwatch
 }
 
 // A peer's times are readings of the detector's Stopwatch.
@@ -75,6 +76,9 @@ func (d *Detector) read(now time.Duration) (running time.Duration) {
 	if pause == 0 {
 		return running
 	}
+	if pause > longPause {
+		d.wakingUntil = running + wakingFor
+	}
 	if now-pause-d.starvedTo > DownAfter {
 		d.starvedFrom = now - pause
 	}
@@ -105,6 +109,12 @@ func (d *Detector) Resuming(now time.Duration) bool {
 	d.read(now)
 	return d.starvedTo-d.starvedFrom >= RedialWithin && now-d.starvedTo < RedialWithin
 }
+
+// After a pause of over longPause, what has waited in the sockets is taken in within wakingFor.
+const longPause, wakingFor = time.Second, 500 * time.Millisecond
+
+// Waking reports whether news that came during a pause of this process may still be unread.
+func (d *Detector) Waking(now time.Duration) bool { return d.read(now) < d.wakingUntil }
 
 // State judges a peer.
 func (d *Detector) State(now time.Duration, peer int) State {

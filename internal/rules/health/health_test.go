@@ -133,3 +133,21 @@ func TestLinksGetTimeToComeBackOneByOne(t *testing.T) {
 	r.run(DownAfter)
 	r.want(1, Down, "later")
 }
+
+func TestOnlyOneLongPauseLeavesNewsUnreadAndOnlyForAMoment(t *testing.T) {
+	d, now := NewDetector(0, 1, TickEvery), time.Duration(0)
+	waking := func(steps int, each time.Duration) (count int) {
+		for range steps {
+			if now += each; d.Waking(now) {
+				count++
+			}
+		}
+		return count
+	}
+	if n := waking(20, longPause/2); n != 0 {
+		t.Errorf("a starved process was waking %d times", n)
+	}
+	if waking(1, 2*longPause) != 1 || waking(int(wakingFor/TickEvery), TickEvery) == 0 || waking(20, TickEvery) != 0 {
+		t.Error("it was not waking for just a moment after a long pause")
+	}
+}

@@ -94,6 +94,8 @@ func (v View) Standing(from Source, q *Quote) Standing {
 	switch {
 	case q.later || q.credits < v.deedsTo(from):
 		return Provisional
+	case v.Partners[from.Lender].Unread: // a lender that bars us names no deed, and may yet have made us a gift
+		return Early
 	case q.lastDeed == 0 || slices.ContainsFunc(v.Ledger.Book().Newest(from.Slot), func(id escrow.DeedID) bool {
 		return id.Giver == from.Lender && id.Number >= q.lastDeed
 	}):
