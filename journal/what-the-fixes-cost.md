@@ -32,8 +32,11 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 - A loan that a gift's deed passed on is repaid from the share. If that loan then falls, both the gift and the repayment are lost (843).
 
 ## Rosters
-- A change of a station gets 503 while no station or partner is in reach, and may take 4 s more. An only replica can't be changed without most stations, but by `roster relist` (950).
+- A change of a station gets 503 while neither most stations nor a partner are in reach, and may take 4 s more. An only replica can't be changed without most stations, but by `roster relist` (950).
 
 ## Blackouts and safe mode
 - If a satellite restarts while a nation knows it to be in safe mode, that nation grants there again one contact later than it could (813).
 - A former stand-in repeats its blackouts at each ruling on their satellite (831). A pilot's forced elements overrule newer ones only during that term (886).
+
+## Short stops
+- After a second without a commit, refusals that rest on partners' news are retryable for up to half a second (931).

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -31,17 +32,30 @@ type Heard struct {
 
 // RosterHeard calls every replica and station of the Accord.
 func (n *Node) RosterHeard(ctx context.Context) []Heard {
-	return n.compareRosters(ctx, func(Heard) bool { return false })
+	return n.compareRosters(ctx, func([]Heard) bool { return false })
 }
 
-// RosterKept reports whether a station or a partner has the nation's newest roster, which then outlives the replicas' disks.
+// RosterKept reports whether most of the nation's stations have its newest roster, or most replicas of a partner.
+// It then outlives the loss of the nation's replicas, and of any one other disk.
 func (n *Node) RosterKept(ctx context.Context) bool {
-	keeps := func(h Heard) bool { return h.Current && (h.Role == wire.Station || h.Nation != n.Nation()) }
-	return slices.ContainsFunc(n.compareRosters(ctx, keeps), keeps)
+	kept := func(all []Heard) bool {
+		lead := map[int]int{} // of those that have it, by nation
+		for _, h := range all {
+			if (h.Role == wire.Station) != (h.Nation == n.Nation()) {
+				continue
+			} else if h.Current {
+				lead[h.Nation]++
+			} else {
+				lead[h.Nation]--
+			}
+		}
+		return slices.ContainsFunc(slices.Collect(maps.Values(lead)), func(by int) bool { return by > 0 })
+	}
+	return kept(n.compareRosters(ctx, kept))
 }
 
-// compareRosters gives up on the rest once one answer is enough.
-func (n *Node) compareRosters(ctx context.Context, enough func(Heard) bool) (all []Heard) {
+// compareRosters gives up on the rest once the answers are enough.
+func (n *Node) compareRosters(ctx context.Context, enough func([]Heard) bool) (all []Heard) {
 	rosters := n.NewestRosters()
 	for nation, members := range rosters.Charter().Nations {
 		for replica := range members.Replicas {
@@ -54,11 +68,14 @@ func (n *Node) compareRosters(ctx context.Context, enough func(Heard) bool) (all
 	ctx, cancel := context.WithTimeout(ctx, compareRostersWithin)
 	defer cancel()
 	var calling sync.WaitGroup
-	for i := range all {
+	var mu sync.Mutex
+	for i, asked := range slices.Clone(all) {
 		calling.Go(func() {
-			head, lacks, err := n.endpoint.Compare(ctx, all[i].Identity)
+			head, lacks, err := n.endpoint.Compare(ctx, asked.Identity)
 			current := err == nil && bytes.Equal(head.GetDigest(), rosters.Head(n.Nation()).Digest)
-			if all[i] = (Heard{all[i].Identity, head != nil, current, lacks, err == nil}); enough(all[i]) {
+			mu.Lock()
+			defer mu.Unlock()
+			if all[i] = (Heard{asked.Identity, head != nil, current, lacks, err == nil}); enough(all) {
 				cancel()
 			}
 		})

@@ -62,7 +62,7 @@ func (s *server) confirmWrite(ctx context.Context, to route, handle func() error
 	return s.node.Confirm(ctx, handle)
 }
 
-var errRosterUnkept = unavailable.say("that is in force on these disks, but no station or partner has it yet, so it is lost if they are: save the roster, start the stations, and send it again")
+var errRosterUnkept = unavailable.say("that is in force on these disks, but neither most stations nor a partner have it yet, so it can be lost: save the roster, start the stations, and send it again")
 
 // confirmBriefly runs a handler that may itself take the quorum away.
 func (s *server) confirmBriefly(ctx context.Context, handle func() error) (safe bool, err error) {

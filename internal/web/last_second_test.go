@@ -246,6 +246,8 @@ func TestARosterThatNobodyElseHasIsNotConfirmed(t *testing.T) {
 			k.Error("it doesn't say that the change has taken effect:", said)
 		}
 		k.startStationAt(0, address)
+		k.expect(http.StatusServiceUnavailable, "PUT", "/v1/roster/stations/0", move) // one of two is no majority
+		k.startStation(1)
 		k.expect(http.StatusOK, "PUT", "/v1/roster/stations/0", move)
 	})
 }

@@ -51,11 +51,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | bug | what was reported |
 |---|---|
 | [933](bug-933-newer-disks-take-an-ending-back.md) | The newer disks take back an ending that a halted nation has shown |
-| [954](bug-953-after-a-change-of-stations.md) | One station of three confirms a change of stations, which is lost with it |
-| [953](bug-953-after-a-change-of-stations.md) | After a station's removal, `boreal up` no longer starts |
-| [932](bug-932-a-restart-refuses-beside-an-unread-gift.md) | Just after a restart, a final refusal overlooks a gift |
-| [930](bug-930-a-recovery-cancels-a-spoiled-order.md) | After a loss of disks, an order that a blackout had spoiled ends `cancelled` |
-| [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [940](bug-940-a-press-long-after.md) | The console says "Announced" and closes nothing |
 | [941](bug-941-a-choice-that-slides.md) | The console gives a new key to another station than was chosen |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
@@ -231,6 +226,9 @@ These have neither a whole fix nor a test that is expected to fail.
 | [810](bug-810-what-the-fixes-of-blackouts-broke.md) | An upgrade revived a former stand-in's blackout |
 | [811](bug-810-what-the-fixes-of-blackouts-broke.md) | After an upgrade, a lifted blackout spoiled orders |
 | [871](bug-870-after-a-new-life-or-a-removal.md) | A removed station stays closed |
+| [930](bug-930-a-recovery-cancels-a-spoiled-order.md) | After a loss of disks, an order that a blackout had spoiled ends `cancelled` |
+| [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
+| [932](bug-932-a-restart-refuses-beside-an-unread-gift.md) | Just after a restart, a final refusal overlooks a gift |
 | [950](bug-950-rosters-without-a-quorum.md) | A change of the roster that no station has is confirmed, and can be lost |
 | [951](bug-950-rosters-without-a-quorum.md) | Old disks that have heard no station list a replaced key and a removed station |
 | [952](bug-950-rosters-without-a-quorum.md) | In a cut, disks from before the first change of key don't halt, so no order can be read |
@@ -239,6 +237,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [830](bug-830-blackouts-across-an-upgrade.md) | Lifting a dead blackout of ledger 42 closed a satellite |
 | [831](bug-830-blackouts-across-an-upgrade.md) | Across an upgrade, an order ran in a stand-in's blackout |
 | [886](bug-886-forced-elements-come-back.md) | A returning pilot's forced elements replaced its stand-in's fresher ones |
+| [953](bug-953-after-a-change-of-stations.md) | After a station's removal, `boreal up` no longer starts |
+| [954](bug-953-after-a-change-of-stations.md) | One station of three confirms a change of stations, which is lost with it |
 | [960](bug-960-a-final-refusal-for-safe-mode.md) | A final refusal blamed safe mode, and named nobody |
 | [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |
 | [855](bug-855-a-late-second-press.md) | A late second press of Announce counted from the first |

@@ -1,6 +1,6 @@
 # Bug 931: after a stop of two seconds, a final refusal rests on a lifted blackout
 
-**Found by** a model that tested the fix of [bug 846](bug-846-quick-restart-refuses-on-a-lifted-blackout.md). It is open.
+**Found by** a model that tested the fix of [bug 846](bug-846-quick-restart-refuses-on-a-lifted-blackout.md).
 
 **How it shows.** A pilot lifts a blackout while a partner has lost two replicas of three, or has all of them paused. The partner is back 1.8 s later. Its first orders are refused for good,
 though they were sent over 1.5 s after the lift. After a stop of 5 s none is.
@@ -9,3 +9,9 @@ though they were sent over 1.5 s after the lift. After a stop of 5 s none is.
 A pause needs no election at all, and the ledger doubts its news only after `freshFor`, which is 2.5 s.
 
 **Script.** `bench/bugs/931-short-stop-refuses-on-a-lifted-blackout/run`.
+
+**Fix.** A batch that comes over a third of `freshFor` after the last one puts every partner's log in doubt. That mended the kills, but not the pause: the leader's first tick went by heartbeats that had waited in its sockets.
+So for half a second after a pause of over a second, the leader takes no log for read. A try that only doubted a log while its entries were being taken in changed nothing.
+News can still be as old as a partner's silence may be before it counts, about 2 s.
+
+**Tests.** `TestNoRefusalForABlackoutIsFinalJustAfterAShortStop` and `TestOnlyOneLongPauseLeavesNewsUnreadAndOnlyForAMoment`. Only the script shows the pause from end to end.

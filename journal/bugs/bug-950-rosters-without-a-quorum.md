@@ -16,7 +16,7 @@ The status blames the stations. The fix of bug 823 caused this: `cannotJudge` (`
 
 | bug | fix | test |
 |---|---|---|
-| 950 | A station's change that its quorum doesn't take gets 503, unless a station or a partner shows that it has the new roster. An only replica asks a quorum afresh before it changes itself. | `TestARosterThatNobodyElseHasIsNotConfirmed` |
+| 950 | A station's change that its quorum doesn't take gets 503, unless others show that they have the new roster. One was [too few](bug-953-after-a-change-of-stations.md). An only replica asks a quorum afresh before it changes itself. | `TestARosterThatNobodyElseHasIsNotConfirmed` |
 | 951 | Those reads are marked `incomplete`, and the commands print that. They can't be refused, since they are needed to get stations back. The script now accepts the mark. | `TestDisksThatHaveHeardNoStationSayThatTheirRostersMayBeOld` |
 | 952 | A head that proves a loss is judged, whatever keys it bears. | `TestDisksFromBeforeTheFirstNewKeyHalt` |
 

@@ -7,3 +7,7 @@ The launcher knows of removals only from the charter's file (`launch/rosters.go`
 
 **954.** With two stations of three down and no partner in reach, a station's new key gets 200. If the third station then loses its disk with the replicas, the new life lists the replaced key.
 `RosterKept` (`node/rosters_heard.go`) takes one process's word, though a recovery reads only a majority of the stations.
+
+## Fixes
+- **953.** The launcher leaves down a station whose own disk says that it is removed, or has another key. `TestAStationWhoseDiskKnowsThatItIsShutOutIsNotStarted` fails without that.
+- **954.** It takes most of the nation's stations, or most replicas of a partner. `TestARosterThatNobodyElseHasIsNotConfirmed` now demands that.

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"os"
@@ -13,6 +14,11 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/world/charter"
+
+	"accord.example/boreal/internal/lab/rostertest"
+	"accord.example/boreal/internal/rules/roster"
+	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func gone(pid int) bool { return errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) }
@@ -49,6 +55,41 @@ func TestStopAndResume(t *testing.T) {
 	s := second.look(Satellite(0), "")
 	if s.Found || s.Disk != "a" || s.Now < seen || s.Now != first.Clock().Now() || second.Token(0) != first.Token(0) {
 		t.Errorf("it stopped at %d and resumed with %+v", first.Clock().Now(), s)
+	}
+}
+
+func TestAStationWhoseDiskKnowsThatItIsShutOutIsNotStarted(t *testing.T) {
+	t.Parallel()
+	config := Config{Dir: t.TempDir(), Size: charter.Size{Nations: 1, Stations: 3, Satellites: 1}}
+	first := startTrial(t, config)
+	first.must(nil, first.Stop())
+	load := func(path string) ed25519.PrivateKey {
+		key, err := charter.LoadKey(path)
+		first.must(nil, err)
+		return key
+	}
+	keys := &charter.Keyring{Nations: []ed25519.PrivateKey{load(first.NationKeyPath(0))}, Replicas: make([][]ed25519.PrivateKey, 1)}
+	for r := range first.Charter.Nations[0].Replicas {
+		keys.Replicas[0] = append(keys.Replicas[0], load(*first.hosts[Replica(0, r).Identity()].keyPath()))
+	}
+	n := rostertest.New(t, first.Charter, keys, 0)
+	lostKey, _ := charter.NewKey()
+	n.Make(rostertest.Removal(0))
+	n.Make(&msg.RosterChange{Does: &msg.RosterChange_Station{Station: &msg.Listing{Number: 1, Key: lostKey}}})
+	for i := range 3 {
+		e, err := wire.OpenEndpoint(first.Charter, Station(i).Identity(), load(first.folder.stationKey(i)), "", first.status(Station(i)).DataDir)
+		first.must(nil, err)
+		first.must(nil, e.Learn(n.Set.All()...))
+		first.await("the roster to be saved", func() bool {
+			saved, err := wire.WithSavedRosters(roster.Founding(first.Charter), first.status(Station(i)).DataDir)
+			return err == nil && saved.Digest() == n.Set.Digest()
+		})
+	}
+	second := startTrial(t, Config{Dir: config.Dir})
+	for i, want := range []bool{false, false, true} {
+		if runs := second.status(Station(i)).PID != 0; runs != want {
+			t.Errorf("that station %d runs is %v", i, runs)
+		}
 	}
 }
 

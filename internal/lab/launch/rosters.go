@@ -27,8 +27,8 @@ const addedKeysDir = "added"
 // A rosterFollower does what a nation's operators would, once they have saved rosters in the charter's file:
 // it restarts each process that has a new key or address, starts the new stations and satellites, and stops the removed stations.
 type rosterFollower struct {
-	accord  *Accord
-	edition atomic.Pointer[charter.Charter]
+	accord *Accord
+	inFile atomic.Pointer[roster.Set]
 
 	mu    sync.Mutex // guards the rest
 	saved time.Time  // the file that has been followed
@@ -36,7 +36,12 @@ type rosterFollower struct {
 }
 
 // Edition returns the charter as the rosters in its file have changed it.
-func (a *Accord) Edition() *charter.Charter { return cmp.Or(a.rosters.edition.Load(), a.Charter) }
+func (a *Accord) Edition() *charter.Charter {
+	if rosters := a.rosters.inFile.Load(); rosters != nil {
+		return rosters.Charter()
+	}
+	return a.Charter
+}
 
 func (a *Accord) followRosters() error {
 	if a.config.Spread != nil {
@@ -79,7 +84,7 @@ func (f *rosterFollower) follow() error {
 		return err
 	}
 	now := rosters.Charter()
-	f.edition.Store(now)
+	f.inFile.Store(rosters)
 	a.network.Reach(now)
 	for n, nation := range now.Nations {
 		for r, replica := range nation.Replicas {
@@ -115,7 +120,7 @@ func (f *rosterFollower) follow() error {
 func (f *rosterFollower) relist(p *process, key ed25519.PublicKey, addresses ...string) error {
 	return p.change(func() error {
 		p.removed = false
-		path := &p.args[slices.Index(p.args, "--key")+1]
+		path := p.keyPath()
 		found, err := f.findKey(key, *path)
 		if err == nil && (found != *path || !slices.Equal(addresses, p.listed)) {
 			*path, p.listed, p.addresses = found, addresses, addresses[:1]
@@ -123,6 +128,27 @@ func (f *rosterFollower) relist(p *process, key ed25519.PublicKey, addresses ...
 		}
 		return err
 	})
+}
+
+func (p *process) keyPath() *string { return &p.args[slices.Index(p.args, "--key")+1] }
+
+// shutOut reports whether a station's own disk has a roster, not yet saved in the charter's file, with which it would refuse to start.
+// The rest must start without it, since it takes a running nation to save the roster.
+func (p *process) shutOut() bool {
+	if p.id().Role != wire.Station {
+		return false
+	}
+	heard, err := wire.WithSavedRosters(cmp.Or(p.accord.rosters.inFile.Load(), roster.Founding(p.accord.Charter)), p.dataDir)
+	key, unread := charter.LoadKey(*p.keyPath())
+	if err != nil || unread != nil { // the station itself says what is wrong, if anything is
+		return false
+	}
+	station := heard.Charter().Station(p.id().Index)
+	replaced := !station.OutOfService && !station.Key.Equal(key.Public())
+	if replaced {
+		slog.Warn("a station stays down, since the roster has replaced its key: put the new one in keys/added, and run `boreal roster save`", "station", p.id().Index)
+	}
+	return station.OutOfService || replaced
 }
 
 func (f *rosterFollower) findKey(public ed25519.PublicKey, present string) (string, error) {

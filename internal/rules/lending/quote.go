@@ -29,6 +29,7 @@ type Quote struct {
 	spare    escrow.Bundle
 	floor    *floor // nil unless it keeps some of those seconds
 	later    bool
+	refused  bool
 	lastDeed uint64
 	credits  int
 	// Unwitnessed says that the lender's deeds there get no quorum, and Holder whose earmark is the cause, or escrow.Nobody.
@@ -50,7 +51,7 @@ func NewQuote(s *msg.Spare, hour int64) *Quote {
 		q.Holder = int(*s.Holder)
 	}
 	if s == nil || s.Refused {
-		q.credits = math.MaxInt
+		q.refused, q.credits = true, math.MaxInt
 	}
 	q.spare.Time = runsOf(s.GetTime(), hour)
 	q.spare.Budget = escrow.NotNegative(charter.Budget{EnergyJ: s.GetEnergyJ(), StorageMB: s.GetStorageMb()})
@@ -94,7 +95,7 @@ func (v View) Standing(from Source, q *Quote) Standing {
 	switch {
 	case q.later || q.credits < v.deedsTo(from):
 		return Provisional
-	case v.Partners[from.Lender].Unread: // a lender that bars us names no deed, and may yet have made us a gift
+	case q.refused && v.Partners[from.Lender].Unread: // it names no deed, and may yet have made us a gift
 		return Early
 	case q.lastDeed == 0 || slices.ContainsFunc(v.Ledger.Book().Newest(from.Slot), func(id escrow.DeedID) bool {
 		return id.Giver == from.Lender && id.Number >= q.lastDeed
