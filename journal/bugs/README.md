@@ -32,6 +32,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
 | [885](bug-885-a-former-stand-in-closes.md) | A former stand-in that lies can close a satellite |
 | [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
+| [933](bug-933-newer-disks-take-an-ending-back.md) | The newer disks take back an ending that a halted nation has shown |
 | [980](bug-980-the-edge-of-a-pass.md) | `best_angle` gets the edge of a pass once many are full |
 | [981](bug-981-no-time-after-256-deeds.md) | A lender that has made 256 deeds for an hour causes a final `no_time` |
 | [982](bug-982-late-sealing-in-a-flood.md) | In a flood, grants are sealed only for their last contacts |
@@ -50,7 +51,6 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
-| [933](bug-933-newer-disks-take-an-ending-back.md) | The newer disks take back an ending that a halted nation has shown |
 | [940](bug-940-a-press-long-after.md) | The console says "Announced" and closes nothing |
 | [941](bug-941-a-choice-that-slides.md) | The console gives a new key to another station than was chosen |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |

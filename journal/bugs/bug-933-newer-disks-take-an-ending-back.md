@@ -8,3 +8,8 @@ If the satellite has lost its disk meanwhile, the order ends `no_record` for goo
 **Cause.** A halted ledger sends no copy, and its gate (`offsite/gate.go`) lets every answer pass. So such an ending is told while only the disks that are about to be dropped, and the satellite, have it.
 
 **Script.** `bench/bugs/933-newer-disks-take-an-ending-back/run`.
+
+**Left to try.** No fix was tried. The ending that was shown is true, and the newer disks get it again unless the satellite has lost it.
+A halted nation could hide endings until its halt is over, but its desks would then not learn what ran for as long as a cut lasts, which the tests of bug 890 demand. Keeping them needs a second branch of the copy at the stations, which is a change of protocol.
+
+**Expected to fail.** `TestNewerDisksTakeBackNoEndingThatAHaltedNationHasShown`.
