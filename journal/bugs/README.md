@@ -61,6 +61,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [942](bug-942-a-retry-from-old-disks.md) | While its copy is read, a halted nation answers a retry from old disks |
 | [943](bug-943-sums-of-an-incomplete-list.md) | The sums of loans hide that deeds may be missing |
 | [944](bug-944-a-foreign-tle.md) | Another operator's TLE fails a whole catalogue |
+| [945](bug-945-a-final-no-from-old-disks.md) | Old disks give a final no to the repeat of a saved order |
 
 ## Fixed
 
