@@ -1,6 +1,6 @@
 # Trials that measured the machine
 
-These changes follow [bug 755](bugs/bug-755-the-host-took-the-processors.md). **A second model has not yet checked them**, and no old bug was put back to try them.
+These changes follow [bug 755](bugs/bug-755-the-host-took-the-processors.md). A second model's verdicts are at the end.
 No workload, seed or figure of a limit changed.
 
 ## Limits that count only the time that the machine was given
@@ -42,3 +42,15 @@ The other trials were stopped after 98. They showed the failures on 503s above. 
 | `TestAReplicaWithoutAMirrorRefusesNoOrderThatAPartnerWouldLendFor` | A retryable refusal that named the lender as silent |
 | `TestASealedOrderRunsThoughItsNationAndItsSatelliteAllReboot` | The order ended as `no_record`. The cause was not traced |
 | `TestALenderThatIsHeardAgainAfterACutCanBeAsked` | One order of 30 was refused |
+
+## Checked by a second model
+At `baaab203`. Only the batch test was run. The rest was read.
+
+| change | verdict | to tighten it |
+|---|---|---|
+| Limits in given time | The old ones were wrong under a stall, and the new ones are as strict without one. With one, a late answer passes unlisted, and time stolen from other cores counts too | List the test if the wall clock's limit was missed |
+| The batch's yardstick | Weaker on any slow or busy core, with nothing stolen. It shares cores with Boreal, so a Boreal that wastes them lengthens its own limit | Use `launchtest.Within`, or limit the replicas' processor time |
+| Bug 30 put back in part | **The test passes**: in 38 s if saved orders are searched again, and in 32 s if a part also has no limit of time. Both are within the old minute, so this gap is not new. The long search was left after the first try, so the whole bug is untried | Keep a planted bug that this test is shown to catch |
+| 503s sent again, in five tests | **Weaker on any machine.** They accept 503s for all of `patience`, not just one. A grant still fails those that want `halted` | Send again only if time was stolen during that try |
+| `ErrUndecided` sent again | Weaker on any machine: four undecided tries now pass | The same |
+| One reading of the hour | The old test was wrong, and the new one is as strict | |
