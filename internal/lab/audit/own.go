@@ -31,16 +31,19 @@ func ownOrdersAtOnce(e *evidence, f *Finding) {
 
 // askedAt is when the question that an exchange answers was first sent. Every copy of a cancellation gets the
 // refusal of the first, so one that was sent while that was unanswered may tell of that moment.
+// A final answer ends a cancellation, and what is sent after it is another.
 func (s *story) askedAt(x *record.Exchange) time.Duration {
-	first := x.Sent
-	for _, earlier := range s.exchanges {
-		if x.Verb != record.Cancel || x.Order != nil || earlier.Verb != x.Verb || earlier.Due != x.Due {
-			continue
-		}
-		if earlier.Status == http.StatusNotFound && earlier.Answered < x.Sent {
-			first = x.Sent // what follows is another cancellation
-		} else {
-			first = min(first, earlier.Sent)
+	if x.Verb != record.Cancel || x.Order != nil {
+		return x.Sent
+	}
+	first, ended := x.Sent, -never
+	for _, other := range s.exchanges { // by when they were answered
+		switch {
+		case other.Verb != x.Verb || other.Due != x.Due:
+		case (other.Order != nil || other.Rejected()) && other.Answered < x.Sent:
+			first, ended = x.Sent, other.Answered
+		case other.Sent >= ended:
+			first = min(first, other.Sent)
 		}
 	}
 	return first

@@ -35,3 +35,20 @@ func TestACopyOfASecondCancellationMayMissTheOrderToo(t *testing.T) {
 		t.Error("the copy is blamed for the answer that the first one had")
 	}
 }
+
+func TestAnyFinalAnswerEndsACancellation(t *testing.T) {
+	for _, straggler := range []bool{false, true} {
+		sc := newScene(t)
+		s := sc.own(9000, sec)
+		s.exchange(record.Cancel, sec/2).fails(http.StatusNotFound).answer().Due = sec / 2
+		if straggler { // a copy of the second, which the client gives up only after another copy's answer
+			x := s.exchange(record.Cancel, sec).fails(0).answer()
+			x.Due, x.Answered = sec/2, 2*sec
+		}
+		s.cancel(sec).answer().Due = sec / 2
+		s.exchange(record.Cancel, 3*sec).fails(http.StatusNotFound).answer().Due = sec / 2
+		if !sc.blames(t, "own_orders_at_once", "not found") {
+			t.Errorf("404, 200, 404 passes (with a straggler: %v)", straggler)
+		}
+	}
+}
