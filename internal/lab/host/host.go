@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"accord.example/boreal/internal/platform/clock"
 )
 
 // A Reading is the kernel's count of processor time at one moment. Without such a count, nothing is ever withheld.
@@ -20,7 +22,17 @@ type Reading struct {
 	WorkedS, StolenS float64
 }
 
-// Read takes a reading from /proc, or from the folder that HOST_PROC names.
+// ownCores are those that this process, and so its children, may run on.
+var ownCores = sync.OnceValue(func() []uint64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil
+	}
+	status, _ := self.NewStatus() // without it, all count
+	return status.CpusAllowedList
+})
+
+// Read takes a reading of this process's cores from /proc, or from the folder that HOST_PROC names.
 func Read() Reading {
 	r := Reading{At: time.Now()}
 	proc, err := procfs.NewFS(cmp.Or(os.Getenv("HOST_PROC"), procfs.DefaultMountPoint))
@@ -28,10 +40,26 @@ func Read() Reading {
 		return r
 	}
 	if stat, err := proc.Stat(); err == nil {
-		s := stat.CPUTotal
-		r.WorkedS, r.StolenS = s.User+s.Nice+s.System+s.IRQ+s.SoftIRQ, s.Steal
+		r.WorkedS, r.StolenS = count(stat, ownCores())
 	}
 	return r
+}
+
+// count sums up some cores, or the whole machine if the kernel doesn't list each of them.
+func count(stat procfs.Stat, cores []uint64) (workedS, stolenS float64) {
+	var rows []procfs.CPUStat
+	for _, core := range cores {
+		if row, listed := stat.CPU[int64(core)]; listed {
+			rows = append(rows, row)
+		}
+	}
+	if len(rows) < max(1, len(cores)) {
+		rows = []procfs.CPUStat{stat.CPUTotal}
+	}
+	for _, s := range rows {
+		workedS, stolenS = workedS+s.User+s.Nice+s.System+s.IRQ+s.SoftIRQ, stolenS+s.Steal
+	}
+	return workedS, stolenS
 }
 
 // WithheldSince is how long a process that wanted to run all the time since before has had to wait for the host.
@@ -42,6 +70,17 @@ func (r Reading) WithheldSince(before Reading) time.Duration {
 		return 0
 	}
 	return time.Duration(min(stolenS, r.At.Sub(before.At).Seconds()*stolenS/(stolenS+workedS)) * float64(time.Second))
+}
+
+// WatchStalls reports each quarter of a second of which the host withholds a fifth or more, until ctx ends.
+func WatchStalls(ctx context.Context, stalled func(from, to time.Time)) {
+	for before := Read(); clock.Pause(ctx, 250*time.Millisecond); {
+		now := Read()
+		if 5*now.WithheldSince(before) >= now.At.Sub(before.At) {
+			stalled(before.At, now.At)
+		}
+		before = now
+	}
 }
 
 // A Watch is a stopwatch that stands still while the host withholds the processors.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"accord.example/boreal/internal/platform/bubble"
 )
 
@@ -50,5 +52,17 @@ func TestATimeoutWaitsForJustWhatWasWithheld(t *testing.T) {
 				t.Errorf("with %d s stolen it ended after %v, by %v; want %v", stolenS, got, context.Cause(ctx), want)
 			}
 		})
+	}
+}
+
+func TestTimeStolenFromOtherCoresDoesNotCount(t *testing.T) {
+	stat := procfs.Stat{CPUTotal: procfs.CPUStat{User: 3, Steal: 9}, CPU: map[int64]procfs.CPUStat{0: {User: 1}, 1: {User: 2, Steal: 9}}}
+	for _, c := range []struct {
+		cores            []uint64
+		workedS, stolenS float64
+	}{{[]uint64{0}, 1, 0}, {[]uint64{1}, 2, 9}, {[]uint64{0, 7}, 3, 9}, {nil, 3, 9}} {
+		if workedS, stolenS := count(stat, c.cores); workedS != c.workedS || stolenS != c.stolenS {
+			t.Errorf("%v s worked and %v s stolen; want %+v", workedS, stolenS, c)
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/host"
+	"accord.example/boreal/internal/lab/host/hosttest"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/world/charter"
@@ -84,15 +85,17 @@ func TestAGreedyDeskIsTurnedAwayAndAModestOneIsServed(t *testing.T) {
 		return unless(sent.Elapsed() < time.Second, err, "the modest desk waited %v", sent.Elapsed())
 	})
 
-	var waits []time.Duration
+	var waits, wallWaits []time.Duration
 	for range 40 {
-		sent := host.Start()
+		sent, began := host.Start(), time.Now()
 		_, err := modest.Submit(tr.ctx(), order())
 		tr.must(err)
-		waits = append(waits, sent.Elapsed())
+		waits, wallWaits = append(waits, sent.Elapsed()), append(wallWaits, time.Since(began))
 	}
 	if slices.Sort(waits); waits[len(waits)/2] > time.Second/2 {
 		t.Errorf("the modest desk waited %v", waits)
+	} else if slices.Sort(wallWaits); wallWaits[len(wallWaits)/2] > time.Second/2 {
+		hosttest.NoVerdict(t, "the modest desk waited %v", wallWaits)
 	}
 	t.Logf("the modest desk's median wait was %v, and its longest %v", waits[len(waits)/2], waits[len(waits)-1])
 	for range 10 {

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/host/hosttest"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
@@ -106,7 +106,8 @@ func TestAnOrderForAPlaceLooksBeyondTheSightingsThatOnePartnerCouldSpoil(t *test
 func TestOrdersForOnePlaceAreNotRefusedWhileOwnQuotaSeesIt(t *testing.T) {
 	a, c := startSeven(t, 48, 1)
 	cutOffFirst(t, a, c)
-	ctx := launchtest.Within(t, time.Minute)
+	ctx, done := hosttest.Limit(t, time.Minute)
+	defer done()
 	judge := func(t *testing.T, at client.Point, orders []client.Order) {
 		states := map[string]int{}
 		for _, o := range orders {
@@ -156,7 +157,8 @@ func TestOrdersForOnePlaceAreNotRefusedWhileOwnQuotaSeesIt(t *testing.T) {
 func TestAQueuedOrderForAPlaceIsGrantedOnceThePartnersAreBack(t *testing.T) {
 	a, c := startSeven(t, 48, 600)
 	cut := cutOffFirst(t, a, c)
-	ctx := launchtest.Within(t, 100*time.Second)
+	ctx, done := hosttest.Limit(t, 100*time.Second)
+	defer done()
 	request := imageOf("long", harbour)
 	request.DurationS, request.IfShort = 30, client.Queue // a nation's blocks are 20 s
 	request.NotBefore = time.Unix(a.Clock().Now(), 0).Add(2 * time.Hour)
@@ -172,29 +174,6 @@ func TestAQueuedOrderForAPlaceIsGrantedOnceThePartnersAreBack(t *testing.T) {
 	})
 }
 
-// minuteOfComputing returns a context that ends after a minute, once a yardstick has done what a sound core does
-// in that time. The yardstick runs none of Boreal's code, so a slow machine gets longer, and a slow Boreal doesn't.
-func minuteOfComputing(t *testing.T) context.Context {
-	const sortsPerMinute = 75_000 // see journal/replaced-tests-busy-host-trials.md
-	ctx, cancel := context.WithCancel(t.Context())
-	minute := time.After(time.Minute)
-	go func() {
-		defer cancel()
-		numbers := make([]uint64, 10_000)
-		for sorts := 0; sorts < sortsPerMinute && ctx.Err() == nil; sorts++ {
-			for i := range numbers {
-				numbers[i] = rand.Uint64()
-			}
-			slices.Sort(numbers)
-		}
-		select {
-		case <-minute:
-		case <-ctx.Done():
-		}
-	}()
-	return ctx
-}
-
 // Each order needs a search of the whole horizon, and together they need more time than one request
 // has. It runs by itself, since it keeps a processor busy.
 func TestABatchThatIsSentAgainIsAnsweredInTheEnd(t *testing.T) {
@@ -205,7 +184,14 @@ func TestABatchThatIsSentAgainIsAnsweredInTheEnd(t *testing.T) {
 		batch = append(batch, imageOf(fmt.Sprint("o", i), client.Point{10 + float64(i)/50, 65}))
 		batch[i].DurationS = 30 // a nation's blocks are 20 s
 	}
-	results, err := c.SubmitBatch(minuteOfComputing(t), batch)
+	ctx, done := hosttest.Limit(t, time.Minute)
+	defer done()
+	sent := time.Now()
+	results, err := c.SubmitBatch(ctx, batch)
+	if err != nil && ctx.Err() != nil && stalls.HeldUp(sent) { // a busy host also slows the cores while it grants them
+		hosttest.NoVerdict(t, "a minute brought no answer")
+		results, err = c.SubmitBatch(launchtest.Within(t, time.Minute), batch)
+	}
 	if err != nil {
 		saved, _ := c.Orders(t.Context(), client.OrderFilter{Paging: client.Paging{Limit: client.MaxBatch}})
 		t.Fatalf("after a minute of tries, %d of %d orders are saved, and the desk has no answer: %v", len(saved.Items), len(batch), err)

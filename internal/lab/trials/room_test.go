@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/lab/host"
+	"accord.example/boreal/internal/lab/host/hosttest"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/rules/chain"
@@ -168,10 +168,10 @@ func TestANationGoesOnGrantingWhateverAPartnerClaims(t *testing.T) {
 		if i < 20 { // one at a time, so that each chunk ends its log, and it counts as caught up
 			publish(0, hours, 1, int64(2+2*i))
 		}
-		watch := host.Start()
+		watch := hosttest.Start()
 		tr.granted(0, during(fmt.Sprint("during-", i), tr.hour(11+i), 1))
-		if took := watch.Elapsed(); took > time.Second {
-			t.Fatalf("order %d, within the charter share, took %v", i, took)
+		if watch.Over(t, time.Second) {
+			t.Fatalf("order %d, within the charter share, took %v", i, watch.Elapsed())
 		}
 		time.Sleep(100 * time.Millisecond) // the load's pace
 	}

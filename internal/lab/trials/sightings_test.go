@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/host"
+	"accord.example/boreal/internal/lab/host/hosttest"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/replica"
@@ -97,6 +98,7 @@ func (a loneNation) holds(limit time.Duration, test func(*ledger.Ledger) bool) (
 
 func (a loneNation) await(limit time.Duration, what string, test func(*ledger.Ledger) bool) {
 	a.t.Helper()
+	defer hosttest.Start().Over(a.t, limit)
 	if !a.holds(limit, test) {
 		a.t.Fatalf("the nation never %s", what)
 	}
@@ -109,15 +111,16 @@ func (a loneNation) submit(r *ledger.Request) *ledger.Order {
 	return o
 }
 
-// outOfTime reports whether an order's five seconds ended in its search, or while it waited for the leader's.
-func outOfTime(err error) bool {
-	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ledger.ErrUndecided)
+// outOfTime reports whether an order's five seconds ended in its search, or, in a stall of the host, while it waited for the leader's.
+func outOfTime(err error, sent time.Time) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ledger.ErrUndecided) && stalls.HeldUp(sent)
 }
 
 // insist sends an order again if it had no answer in time, as a desk would.
 func (a loneNation) insist(r *ledger.Request) (o *ledger.Order, err error) {
 	for range 5 {
-		if o, err = a.Submit(context.Background(), r, ""); !outOfTime(err) {
+		sent := time.Now()
+		if o, err = a.Submit(context.Background(), r, ""); !outOfTime(err, sent) {
 			break
 		}
 	}
@@ -142,8 +145,10 @@ func TestOrdersForOnePlaceThatComeTogetherAreGrantedIfQuotaIsFree(t *testing.T) 
 			return orders
 		},
 		"in a batch": func(a loneNation, requests []*ledger.Request) []*ledger.Order {
+			sent := time.Now()
 			orders, errs := a.SubmitAll(context.Background(), requests, "")
-			for try := 1; try < 5 && outOfTime(errors.Join(errs...)); try++ {
+			for try := 1; try < 5 && outOfTime(errors.Join(errs...), sent); try++ {
+				sent = time.Now()
 				orders, errs = a.SubmitAll(context.Background(), requests, "")
 			}
 			for _, err := range errs {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/lab/host"
+	"accord.example/boreal/internal/lab/host/hosttest"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
@@ -18,10 +18,10 @@ import (
 // promptly sends an order of nation 0, which must have its answer within two seconds.
 func (tr trial) promptly(request client.Request) client.Order {
 	tr.Helper()
-	watch := host.Start()
+	watch := hosttest.Start()
 	order := tr.submit(0, request)
 	took := watch.Elapsed()
-	if tr.Logf("%s is %s after %v. %s", order.ID, order.State, took.Round(time.Millisecond), order.Advice); took > 2*time.Second {
+	if tr.Logf("%s is %s after %v. %s", order.ID, order.State, took.Round(time.Millisecond), order.Advice); watch.Over(tr, 2*time.Second) {
 		tr.Errorf("order %s waited for %v", order.ID, took)
 	}
 	return order
@@ -79,9 +79,9 @@ func TestAPartnerThatIsPausedOrSlowCausesNoFinalRefusal(t *testing.T) {
 
 	// A sudden delay may look like a silence, until the first slow message comes.
 	tr.fault(tr.accord.Slow(nil, links.Conditions{RTT: 3 * time.Second}))
-	slowed, order := host.Start(), tr.submit(0, tr.ofNation1("slow", 32))
-	if took := slowed.Elapsed(); order.Window == nil && took > 2*time.Second { // a loan takes two round trips
-		t.Errorf("it waited %v for a no", took)
+	slowed, order := hosttest.Start(), tr.submit(0, tr.ofNation1("slow", 32))
+	if order.Window == nil && slowed.Over(t, 2*time.Second) { // a loan takes two round trips
+		t.Errorf("it waited %v for a no", slowed.Elapsed())
 	}
 	tr.await(func(context.Context) error {
 		if order.Retryable {

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/lab/host"
+	"accord.example/boreal/internal/lab/host/hosttest"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/wire"
@@ -60,16 +60,20 @@ func TestAPartnerThatWithholdsItsLogStopsNoTransferBetweenOthers(t *testing.T) {
 		loan.Loan, loan.Time = true, []*msg.Seconds{{OffsetS: uint32(block.Start - hour.Unix()), LengthS: 1, Epoch: 1}}
 	}
 	im.publish(deedNotice(tr.plead(loan)))
-	for watch := host.Start(); len(tr.deeds(0, hour)) < 2 && watch.Elapsed() < 15*time.Second; {
+	watch := hosttest.Start()
+	for len(tr.deeds(0, hour)) < 2 && watch.Elapsed() < 15*time.Second {
 		time.Sleep(100 * time.Millisecond)
 	}
+	watch.Over(t, 15*time.Second) // lists the test if only the wall clock is past it
 
 	if deeds := tr.deeds(0, hour); len(deeds) != 2 {
 		t.Fatalf("nation 0 has not had the loan and given it back: %+v", deeds)
 	}
 
 	tr.give(0, client.Gift{ID: "gift", Receiver: 1, Hour: hour, EnergyJ: 1000})
-	for watch := host.Start(); tr.held(1, 1, hour).EnergyJ != tr.shareJ()+1000; time.Sleep(200 * time.Millisecond) {
+	watch = hosttest.Start()
+	defer watch.Over(t, 30*time.Second)
+	for ; tr.held(1, 1, hour).EnergyJ != tr.shareJ()+1000; time.Sleep(200 * time.Millisecond) {
 		if watch.Elapsed() > 30*time.Second {
 			status, err := tr.desks[1].Status(tr.ctx())
 			tr.must(err)

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/lab/host"
+	"accord.example/boreal/internal/lab/host/hosttest"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/rules/escrow"
@@ -108,11 +108,11 @@ func TestAmongFourNationsATransferNeedsNoLinkBetweenItsEnds(t *testing.T) {
 	tr.awaitPartners()
 	tr.fault(tr.accord.CutLink(giver, receiver, false, links.Silent))
 	gift := client.Gift{ID: "relayed", Receiver: receiver, Hour: tr.hour(10), EnergyJ: 7}
-	watch, had := host.Start(), tr.held(receiver, receiver, gift.Hour)
+	watch, had := hosttest.Start(), tr.held(receiver, receiver, gift.Hour)
 	tr.give(giver, gift)
 	tr.awaitHeld(receiver, receiver, gift.Hour, plus(had, 1, gift))
-	if took := watch.Elapsed(); took > 10*time.Second {
-		t.Errorf("it took %v", took)
+	if watch.Over(t, 10*time.Second) {
+		t.Errorf("it took %v", watch.Elapsed())
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/host"
+	"accord.example/boreal/internal/lab/host/hosttest"
 	"accord.example/boreal/internal/lab/launch"
 )
 
@@ -119,11 +120,11 @@ func Within(t testing.TB, limit time.Duration) context.Context {
 }
 
 // Await polls until check returns nil, and fails the test with its last error
-// if that takes longer than limit, counted as for Within.
+// if that takes longer than limit, counted as for hosttest.Limit.
 func Await(t testing.TB, limit time.Duration, check func(context.Context) error) {
 	t.Helper()
-	ctx, cancel := host.WithTimeout(t.Context(), limit)
-	defer cancel()
+	ctx, done := hosttest.Limit(t, limit)
+	defer done()
 	var last error
 	for tick := time.Tick(20 * time.Millisecond); ; {
 		err := check(ctx)
