@@ -28,7 +28,7 @@ func cutOffKeepsGranting(e *evidence, f *Finding) {
 		}
 		f.Judged++
 		if answer := s.firstAnswer(); answer == nil || answer.Answered > s.due+s.late+promised {
-			if !e.paused.touch(s.due, s.due+s.late+promised) {
+			if !e.paused.touch(s.due, s.due+s.late+promised) || !e.mayComeYet(s) {
 				f.violate("%v had no answer within %v", e.tell(s), promised)
 			}
 		} else if start, fits := e.plainlyFits(s, answer, lanes); fits && answer.Order != nil {
@@ -62,7 +62,8 @@ func workingNationsGrant(e *evidence, f *Finding) {
 		f.Judged++
 		switch answer := s.firstAnswer(); {
 		case answer == nil:
-			if deadline := s.sent + promised; lastAnswer[s.nation] < s.sent && deadline < e.Run.Read && workedTo(deadline) && e.paused.deadline(s.sent, promised) < e.Run.Read {
+			if deadline := s.sent + promised; lastAnswer[s.nation] < s.sent && deadline < e.Run.Read && workedTo(deadline) &&
+				(e.paused.deadline(s.sent, promised) < e.Run.Read || !e.mayComeYet(s)) {
 				f.violate("%v was sent to a nation that answered no order from then on", e.tell(s))
 			}
 		case !workedTo(answer.Answered):

@@ -18,15 +18,16 @@ func ordersEnd(e *evidence, f *Finding) {
 		}
 		f.Judged++
 		var due time.Duration
+		upset := e.forDelay(o.MovedOn).nationUpset[s.nation]
 		switch {
 		case o.State.Ended(), s.request == nil && !o.Granted():
 			continue
 		case o.State == record.Sealed || o.State == record.OnBoard:
 			due = e.heardFrom(s.nation, o.Satellite, e.heardFrom(s.nation, o.Satellite, e.Run.Wall(o.End())))
 		case o.Granted():
-			due = e.nationUpset[s.nation].deadline(e.Run.Wall(o.End()), promised)
+			due = upset.deadline(e.Run.Wall(o.End()), promised)
 		default:
-			due = e.nationUpset[s.nation].deadline(max(e.Run.Wall(s.request.NotAfter), s.exchanges[0].Answered), promised)
+			due = upset.deadline(max(e.Run.Wall(s.request.NotAfter), s.exchanges[0].Answered), promised)
 		}
 		if due < e.Run.Read {
 			f.violate("%v could have been ended by %s, but had not at %s", e.tell(s), moment(due), moment(e.Run.Read))

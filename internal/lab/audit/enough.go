@@ -11,7 +11,9 @@ import (
 // in the way of don't count either way.
 func enoughHappened(e *evidence, f *Finding) {
 	for _, m := range e.Mishaps {
-		f.violate("at %s, %s", moment(m.At), m.What)
+		if !m.Late || len(e.stalled) == 0 {
+			f.violate("at %s, %s", moment(m.At), m.What)
+		}
 	}
 	for _, nation := range e.Run.UnreadNations {
 		if !e.lostLedger[nation] {
@@ -28,7 +30,7 @@ func enoughHappened(e *evidence, f *Finding) {
 		if s.grantedBy != never {
 			granted++
 		}
-		if !e.nationOut[s.nation].touch(s.sent, s.sent+promised) {
+		if !e.forDelay(e.Run.StillAnswering).nationOut[s.nation].touch(s.sent, s.sent+promised) {
 			sent++
 			if slices.ContainsFunc(s.exchanges, func(x *record.Exchange) bool { return x.Order != nil || x.Rejected() }) {
 				answered++

@@ -14,6 +14,8 @@ import (
 type evidence struct {
 	*record.Record
 	*outages
+	// unpaused is the same evidence with no stall as an outage. It judges what never came, since a stall only delays.
+	unpaused *evidence
 
 	stories  []*story // by when they were first due
 	bySerial map[serial]*story
@@ -52,6 +54,7 @@ func gather(r *record.Record, stalls ...record.Stall) *evidence {
 		contacts: make([][]record.Contact, satellites),
 		pulses:   make([][]*record.Pulse, len(r.Charter.Nations)),
 	}
+	e.unpaused = e
 	for i := range r.SatelliteLog {
 		entry := &r.SatelliteLog[i]
 		e.logs[entry.Satellite] = append(e.logs[entry.Satellite], entry)

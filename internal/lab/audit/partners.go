@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -14,11 +15,9 @@ import (
 // After a return a replica must have shown in time that it has caught up. It is
 // not enough that it was never seen to lag, since a busy replica is seldom seen.
 func partnersWithin10s(e *evidence, f *Finding) {
-	for c := range e.chases() {
-		if c.to-e.hasKey(c.owner, c.from, c.to) > promised && !e.lostLedger[c.owner] && !e.lostLedger[c.observer] {
-			f.violate("nation %d could be heard again from %s, but replica %d of nation %d had not shown that it had caught up before %s",
-				c.owner, moment(c.from), c.replica, c.observer, moment(c.to))
-		}
+	e.judgeChases(f, func(chase) bool { return true })
+	if e.unpaused != e {
+		e.unpaused.judgeChases(f, e.unpaused.neverEnded)
 	}
 	for _, sighting := range e.Sightings {
 		if s := e.bySerial[serial{sighting.Owner, sighting.Serial}]; s != nil {
@@ -32,7 +31,7 @@ func partnersWithin10s(e *evidence, f *Finding) {
 		}
 		for _, s := range e.stories {
 			if s.nation == m.Owner && s.granted() {
-				e.judgeSight(s, m.Observer, m.Replica, m.Sent, shown[s.last.Serial], f)
+				e.forDelay(m.ReadAgain).judgeSight(s, m.Observer, m.Replica, m.Sent, shown[s.last.Serial], f)
 			}
 		}
 	}
@@ -42,9 +41,14 @@ func partnersWithin10s(e *evidence, f *Finding) {
 			if observer == owner || e.lostLedger[owner] || e.lostLedger[observer] {
 				continue
 			}
+			furthest := map[int]uint64{} // by replica
+			for _, p := range pulses {
+				furthest[p.Replica] = max(furthest[p.Replica], p.Claims[owner])
+			}
 			for _, p := range pulses {
 				at := published.reached(p.Claims[owner] + 1)
-				if p.Ready && at < p.Sent && e.overdue(owner, observer, p.Replica, at, p.Sent) {
+				mayHaveCome := p.Claims[owner] < furthest[p.Replica] || at > e.Run.Ended // the drill waits for no later entry
+				if p.Ready && at < p.Sent && e.forDelay(mayHaveCome).overdue(owner, observer, p.Replica, at, p.Sent) {
 					f.violate("nation %d had published entry %d of its claims by %s, but replica %d of nation %d lacked it at %s",
 						owner, p.Claims[owner]+1, moment(at), p.Replica, observer, moment(p.Sent))
 					break
@@ -52,6 +56,23 @@ func partnersWithin10s(e *evidence, f *Finding) {
 			}
 		}
 	}
+}
+
+func (e *evidence) judgeChases(f *Finding, wanted func(chase) bool) {
+	for c := range e.chases() {
+		if c.to-e.hasKey(c.owner, c.from, c.to) > promised && !e.lostLedger[c.owner] && !e.lostLedger[c.observer] && wanted(c) {
+			f.violate("nation %d could be heard again from %s, but replica %d of nation %d had not shown that it had caught up before %s",
+				c.owner, moment(c.from), c.replica, c.observer, moment(c.to))
+		}
+	}
+}
+
+// neverEnded reports whether a replica did not show that it had caught up, even at the final reading.
+func (e *evidence) neverEnded(c chase) bool {
+	position := e.published(c.owner).lengthAt(c.from)
+	return !slices.ContainsFunc(e.pulses[c.observer], func(p *record.Pulse) bool {
+		return p.Replica == c.replica && p.Sent >= c.from && p.Claims[c.owner] >= position
+	})
 }
 
 // overdue reports whether a replica should show by now what a partner knew

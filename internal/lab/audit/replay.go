@@ -23,9 +23,10 @@ type deedID struct {
 type deed struct {
 	*record.Deed
 	listedBy     []int
-	late         bool // its giver may have made it after the holdings were read
-	creditedLate bool // its receiver may have got it after that
-	awaited      bool // it arrived only during the final reading
+	late         bool          // its giver may have made it after the holdings were read
+	creditedLate bool          // its receiver may have got it after that
+	awaited      bool          // it arrived only during the final reading
+	lackedAt     time.Duration // and after this, if that is not zero
 	applied      bool
 	pending      bool // its giver had not published it when its list was read
 	kept         bool // its giver's own list has it, just as it is here
@@ -67,7 +68,7 @@ func (e *evidence) replayDeeds() {
 		d.listedBy = append(d.listedBy, listed.ListedBy)
 		d.late = d.late || listed.Late && listed.ListedBy == d.Giver
 		d.creditedLate = d.creditedLate || listed.Late
-		d.awaited = d.awaited || listed.Awaited
+		d.awaited, d.lackedAt = d.awaited || listed.Awaited, max(d.lackedAt, listed.LackedAt)
 	}
 	e.dateDeeds()
 	byHour := map[satelliteHour][]*deed{}

@@ -9,12 +9,17 @@ import (
 
 // weighStalls judges the broken checks of deadlines anew, with the host's stalls as pauses of the whole Accord.
 // A pause may cost time, and never a right answer, so no other check is told of them.
+// Nor do they explain what never came: after a stall the drill waits longer and reads again, and what it still lacks is lost.
 // The finding keeps the count of what the stalls explain, and has then neither held nor broken.
 func (e *evidence) weighStalls(r *record.Record, findings []Finding) {
 	if len(r.Run.Stalls) == 0 {
 		return
 	}
-	paused := sync.OnceValue(func() *evidence { return gather(r, r.Run.Stalls...) })
+	paused := sync.OnceValue(func() *evidence {
+		paused := gather(r, r.Run.Stalls...)
+		paused.unpaused = e
+		return paused
+	})
 	for i, c := range checks {
 		if findings[i].Violations == 0 {
 			continue
@@ -56,6 +61,17 @@ func (o *outages) pauseAll(stalls []record.Stall) {
 			parts[i] = union(parts[i], o.paused)
 		}
 	}
+}
+
+// mayComeYet reports whether an order's answer was only late: it came, or others were still coming when the drill hung up.
+func (e *evidence) mayComeYet(s *story) bool { return s.firstAnswer() != nil || e.Run.StillAnswering }
+
+// forDelay is the evidence to judge a missed deadline by. It has the stalls only if the thing may have come later.
+func (e *evidence) forDelay(cameLater bool) *evidence {
+	if cameLater {
+		return e
+	}
+	return e.unpaused
 }
 
 // putOffInAStall reports whether an order was told to wait or to try again while the host may have silenced whom it needed.

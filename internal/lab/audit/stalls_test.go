@@ -30,7 +30,7 @@ func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 			t.Errorf("a stall at another time hides that %s", p.what)
 		}
 		if !caughtDespite(record.Stall{To: 200 * sec}) || !caughtDespite(record.Stall{From: 30 * sec, To: 70 * sec}) || !caughtDespite(record.Stall{From: 60 * sec, To: 101 * sec}) {
-			unjudged[p.says] = true
+			unjudged[p.what] = true
 		}
 		if !caughtDespite(record.Stall{To: 40 * sec}) {
 			explained = append(explained, p.what)
@@ -43,8 +43,8 @@ func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 		}
 	}
 	want := []string{
-		"no answer", "not there after 11 s", "no news through a third nation", "a slow return", "a slow return, too busy to be seen lagging",
-		"a slow return, after a link and then a nation were out", "most orders get no answer", "most grants fall, though only others borrowed of the revoked",
+		"not there after 11 s", "no news through a third nation", "a slow return", "a slow return, too busy to be seen lagging",
+		"a slow return, after a link and then a nation were out", "most grants fall, though only others borrowed of the revoked",
 		"most grants expire", "a station that was up", "witnesses that were up", "a timetable that had come", "a safe mode that ended contacts ago",
 		"another partner than the one that is cut off", "a partner that has long been back", "most grants are refused, and their lender is revoked",
 		"the same, and the satellite forgets why", "two grants in five are missed", "a satellite runs nothing more, long after a restart",
@@ -52,11 +52,9 @@ func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 	if !slices.Equal(explained, want) {
 		t.Errorf("a stall of the first 40 s explains %#v", explained)
 	}
-	lateness := []string{
-		"40 of its nation's 100", "answered no order", "blames a safe mode", "caught up before 101", "caught up before 62", "could have been ended", "could have heard",
-		"did not run", "did not show", "had no answer", "had not arrived", "lacked it", "names nation 1", "names station 1", "names the timetable", "names the witnesses",
-		"only 3 ran", "were answered",
-	}
+	// A stall can cause each of these: news that came late, a missed contact or window, or a silence that was real.
+	lateness := append(want, "a receipt never comes", "a safe mode that never ends", "data stays on board")
+	slices.Sort(lateness)
 	if got := slices.Sorted(maps.Keys(unjudged)); !slices.Equal(got, lateness) {
 		t.Errorf("long stalls leave no verdict on %#v", got)
 	}
@@ -75,5 +73,51 @@ func TestAStallExplainsADoubtOnlyIfItHeldUpTheReport(t *testing.T) {
 		if sc.blames(t, "endings_are_true", "no fault to explain") != blamed {
 			t.Errorf("with a stall at %v, want it blamed: %v", from, blamed)
 		}
+	}
+}
+
+// Each is planted under a stall of the whole run: once as lost, and once as the drill records it if it comes after all.
+func TestAStallExplainsOnlyWhatCameInTheEnd(t *testing.T) {
+	stillAnswering := func(sc *scene) { sc.Run.StillAnswering = true }
+	movesOn := func(sc *scene) { sc.Orders[len(sc.Orders)-1].MovedOn = true }
+	arrives := func(sc *scene) {
+		credit := sc.Deeds[0]
+		credit.ListedBy, credit.Late, credit.Awaited, credit.LackedAt = credit.Receiver, true, true, sc.Run.CreditsRead
+		sc.Deeds = append(sc.Deeds, credit)
+	}
+	catchesUp := func(sc *scene) {
+		sc.Pulses = append(sc.Pulses, record.Pulse{Nation: 1, Sent: 101 * sec, Answered: 101 * sec, Ready: true, Claims: []uint64{101, 0, 0}})
+	}
+	comes := map[string]func(*scene){
+		"no answer": stillAnswering, "a nation stays silent after a fault": stillAnswering, "most orders get no answer": stillAnswering,
+		"an unsealed order outlives its window": movesOn, "a queued order waits for ever": movesOn,
+		"a debit that never arrives": arrives, "a late deed never arrives": arrives,
+		"a replica falls silent at a return": catchesUp, "a replica stops following": catchesUp,
+		"a gap in the mirror":           func(sc *scene) { sc.Mirrors[0].ReadAgain = true },
+		"a nation is silent at the end": func(sc *scene) { sc.Mishaps[0].Late = true },
+	}
+	for _, p := range append(allPlanted(),
+		violation{"partners_within_10s", "a replica stops following", "lacked it", func(sc *scene) { sc.mirroring(5*sec, never) }},
+		violation{"enough_happened", "a nation is silent at the end", "silent", func(sc *scene) { sc.Mishaps = []record.Mishap{{What: "silent"}} }},
+	) {
+		come := comes[p.what]
+		if delete(comes, p.what); come == nil {
+			continue
+		}
+		sc := newScene(t)
+		p.plant(sc)
+		if sc.Run.AddStall(0, 200*sec); !sc.blames(t, p.check, p.says) {
+			t.Errorf("a stall hides that %s", p.what)
+		}
+		come(sc)
+		if !slices.ContainsFunc(sc.audit(t).Findings, func(f Finding) bool { return f.Check == p.check && f.Violations == 0 && f.Stalled > 0 }) {
+			t.Errorf("%s, but only for a time; want no verdict", p.what)
+		}
+		if sc.Run.Stalls = nil; !sc.blames(t, p.check, p.says) {
+			t.Errorf("%s for a time, and that passes with no stall", p.what)
+		}
+	}
+	if len(comes) > 0 {
+		t.Errorf("these are not planted: %v", slices.Collect(maps.Keys(comes)))
 	}
 }

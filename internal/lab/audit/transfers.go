@@ -18,18 +18,21 @@ func transfersAreWhole(e *evidence, f *Finding) {
 	f.Judged = len(e.deeds) + len(e.Holdings)
 	for _, d := range e.sortedDeeds() {
 		lackedAt := -never // the last moment at which its receiver surely lacked it
-		if !slices.Contains(d.listedBy, d.Receiver) {
+		arrived := slices.Contains(d.listedBy, d.Receiver)
+		if !arrived {
 			lackedAt = max(e.Run.Read, e.Run.CreditsRead)
 		} else if d.awaited {
-			lackedAt = e.Run.Read
+			lackedAt = max(e.Run.Read, d.lackedAt)
 		}
+		// The drill waits no longer for a deed that its witnesses may never sign.
+		unawaited := d.pending && e.VotedAgainst(d.Giver)
 		switch {
 		case e.lostLedger[d.Giver] || e.lostLedger[d.Receiver]:
 		case !slices.Contains(d.listedBy, d.Giver) && !e.unread(d.Giver):
 			f.violate("%s was credited, but its giver lists no debit", e.deedName(d.Deed))
 		case d.pending && len(d.listedBy) > 1 && !d.creditedLate:
 			f.violate("%s was credited, but its giver lists it as pending", e.deedName(d.Deed))
-		case e.unread(d.Receiver) || e.due(d) >= lackedAt:
+		case e.unread(d.Receiver) || e.forDelay(arrived || unawaited).due(d) >= lackedAt:
 		default:
 			f.violate("%s was debited by %s, but had not arrived at %s", e.deedName(d.Deed), moment(d.madeBy), moment(lackedAt))
 		}

@@ -202,28 +202,44 @@ func (r *deedReading) fetchFunding(ctx context.Context) {
 
 // fetchCredits looks again at the receivers that lack a deed, until none does or
 // a look has begun after the deadline. It returns when the last one began.
+// After a stall it goes on for its patience, but not for a deed that its witnesses may never sign.
 func (r *deedReading) fetchCredits(ctx context.Context, deadline time.Duration) (began time.Duration) {
 	awaited := func(deed record.Deed) bool {
 		_, given := r.given[keyOf(deed)]
 		_, credited := r.credited[keyOf(deed)]
 		return given && !credited
 	}
-	for pause := time.Second / 4; began <= deadline; pause *= 2 {
+	// look pauses until a time, and asks the receivers of the awaited deeds that are wanted. It reports whether there were any.
+	look := func(at, lackedAt time.Duration, wanted func(record.Deed) bool) bool {
 		lacks := map[int]bool{}
 		for _, deed := range r.given {
-			if awaited(deed) {
+			if awaited(deed) && wanted(deed) {
 				lacks[deed.Receiver] = true
 			}
 		}
 		receivers := slices.DeleteFunc(slices.Clone(r.up), func(k *desk) bool { return !lacks[k.nation] })
-		if len(receivers) == 0 || !r.sleepUntil(ctx, min(r.now()+pause, deadline)) {
-			break
+		if len(receivers) == 0 || !r.sleepUntil(ctx, at) {
+			return false
 		}
-		began = r.now()
 		for key, deed := range r.list(ctx, receivers, receivedBy, awaited) {
-			deed.Late = true
+			deed.Late, deed.LackedAt = true, lackedAt
 			r.credited[key] = deed
 		}
+		return true
+	}
+	for pause := time.Second / 4; began <= deadline; pause *= 2 {
+		at := max(r.now(), min(r.now()+pause, deadline+1))
+		if !look(at, 0, func(record.Deed) bool { return true }) {
+			return began
+		}
+		began = at
+	}
+	mustCome := func(deed record.Deed) (must bool) {
+		r.note(func(all *record.Record) { must = !deed.Pending || !all.VotedAgainst(deed.Giver) })
+		return must && !r.desks[deed.Giver].halted.Load() && !r.desks[deed.Receiver].halted.Load()
+	}
+	if r.stalled() {
+		await(ctx, r.patience, time.Second, func() bool { return !look(r.now(), began, mustCome) })
 	}
 	return began
 }

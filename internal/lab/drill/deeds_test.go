@@ -60,20 +60,25 @@ func signedCharter(t *testing.T, nations int) *charter.Charter {
 }
 
 func readStandIns(t *testing.T, c *charter.Charter, nations ...http.HandlerFunc) *record.Record {
+	d := drillOfStandIns(t, c, nations...)
+	d.readQuota(t.Context(), d.desks)
+	return d.record
+}
+
+func drillOfStandIns(t *testing.T, c *charter.Charter, nations ...http.HandlerFunc) *drill {
 	var profile client.Profile
 	for nation, serve := range nations {
 		server := httptest.NewServer(serve)
-		defer server.Close()
+		t.Cleanup(server.Close)
 		profile.Nations = append(profile.Nations, client.Access{Nation: nation, Endpoints: []string{server.URL}})
 	}
 	d, err := newDrill(&workload.Workload{Header: workload.Header{Speed: 60}}, c, profile, Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer d.close()
+	t.Cleanup(d.close)
 	d.begin(time.Now(), c.Start.Unix())
-	d.readQuota(t.Context(), d.desks)
-	return d.record
+	return d
 }
 
 func transfers(t *testing.T, r *record.Record) audit.Finding {

@@ -22,6 +22,7 @@ type desk struct {
 
 	pulses     []atomic.Pointer[record.Pulse] // the latest, by replica
 	working    atomic.Int64                   // when a replica last said that it takes orders
+	halted     atomic.Bool                    // by the latest pulse of a replica that was ready
 	answerer   atomic.Int32                   // the replica that last answered a request
 	newestSeen atomic.Uint64                  // the serial of the latest grant
 }

@@ -37,6 +37,9 @@ type drill struct {
 	progress io.Writer
 	// processorS is how much the Accord has used so far. It is nil if the Accord runs elsewhere.
 	processorS func() float64
+	// patience is how much longer the drill's end waits after a stall, in time that the machine is given.
+	// What comes in it was late. What doesn't is lost, and the audit lets no stall explain that.
+	patience time.Duration
 
 	revoking []revocation // by nation
 	tally    tally
@@ -56,7 +59,10 @@ func (d *drill) note(add func(*record.Record)) {
 }
 
 func (d *drill) mishap(format string, args ...any) {
-	m := record.Mishap{At: d.now(), What: fmt.Sprintf(format, args...)}
+	d.noteMishap(record.Mishap{At: d.now(), What: fmt.Sprintf(format, args...)})
+}
+
+func (d *drill) noteMishap(m record.Mishap) {
 	d.note(func(r *record.Record) { r.Mishaps = append(r.Mishaps, m) })
 	d.say("%s", m.What)
 }
@@ -136,9 +142,12 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 		ended = d.now()
 	}
 	stopScoring()
-	d.settle(ctx)
+	settling := d.now()
+	published := d.settle(ctx)
+	d.awaitMoreAnswers(ctx)
 	hangUp()
 	calls.Wait()
+	d.awaitLaggards(ctx, settling, published)
 
 	d.reading.Store(true)
 	read := d.now()
@@ -183,7 +192,8 @@ func (d *drill) played(event workload.Event) bool {
 // settle waits for the last answers and for the partners to catch up, but only
 // a little longer than they are promised to take. It doesn't wait for receipts:
 // they need later contacts, and the satellites' logs tell what ran.
-func (d *drill) settle(ctx context.Context) {
+// It returns how far each nation's claims reached.
+func (d *drill) settle(ctx context.Context) []uint64 {
 	const every = 20 * time.Millisecond
 	began, watch := d.now(), host.Start()
 	await(ctx, recovery, every, func() bool { return d.tally.waiting.Load() == 0 })
@@ -203,4 +213,5 @@ func (d *drill) settle(ctx context.Context) {
 		}
 		return true
 	})
+	return published
 }

@@ -122,7 +122,7 @@ func checkOldGrants(t *testing.T, told []record.Exchange, r *record.Record, resu
 		}
 		if end.Start > resumedAt+orbitS && end.End() < r.Run.Mission(r.Run.Ended) && end.State != record.Cancelled && end.Nation != 3 {
 			if due[key] = true; !ran[key] {
-				tooLate(t, r.Run, r.Run.Upgraded, r.Run.Wall(end.Start), "this was open at the upgrade, and did not run: %+v", end)
+				tooLate(t, stallsKeptFromRunning(r, end.Grant), "this was open at the upgrade, and did not run: %+v", end)
 			}
 		}
 	}

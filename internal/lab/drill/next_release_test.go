@@ -146,7 +146,7 @@ func upgradeInTurn(t *testing.T, next string) {
 	var slowest time.Duration
 	for _, fate := range report.fates {
 		if slowest = max(slowest, fate.Wait); fate.Wait > 5*time.Second {
-			tooLate(t, r.Run, fate.Due, fate.Due+fate.Wait, "an order waited %v; want at most 5 s", fate.Wait)
+			tooLate(t, stallsLeft(r.Run, fate.Due, fate.Due+fate.Wait, 5*time.Second), "an order waited %v; want at most 5 s", fate.Wait)
 		}
 	}
 	if t.Logf("the longest wait was %v", slowest); len(r.Faults) != len(upgrades) {
@@ -161,10 +161,13 @@ func upgradeInTurn(t *testing.T, next string) {
 				deeds = append(deeds, p.LastDeed)
 			}
 		}
+		// The two upgrades count too, since stalls can draw them out until no time is left between them.
+		from, to := min(between[0].From, between[1].From), max(between[0].To, between[1].To)
+		mostlyStalled := stallsLeft(r.Run, from, to, (to-from)/2)
 		if len(deeds) == 0 {
-			tooLate(t, r.Run, between[0].To, between[1].From, "nation %d was never seen ready while it was alone on its release", nation)
+			tooLate(t, mostlyStalled, "nation %d was never seen ready while it was alone on its release", nation)
 		} else if t.Logf("nation %d gave deeds %d to %d across releases", nation, slices.Min(deeds), slices.Max(deeds)); slices.Min(deeds) == slices.Max(deeds) {
-			tooLate(t, r.Run, between[0].To, between[1].From, "nation %d lent nothing while it was alone on its release", nation)
+			tooLate(t, mostlyStalled, "nation %d lent nothing while it was alone on its release", nation)
 		}
 	}
 	checkNoDiskIsSetAside(t, accord)

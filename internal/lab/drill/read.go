@@ -12,6 +12,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/platform/clock"
 )
 
 // readLimit bounds the final reading of an Accord that has stopped answering.
@@ -34,6 +35,7 @@ func (d *drill) read(ctx context.Context) {
 	}
 	d.each(up, "orders", func(k *desk) error {
 		orders, err := collect(client.EvenIfIncomplete(k.client.AllOrders(ctx, client.OrderFilter{History: true})), func(o client.Order) record.Order { return recordedOrder(&o) })
+		d.awaitOutlived(ctx, k, orders)
 		d.note(func(r *record.Record) { r.Orders = append(r.Orders, orders...) })
 		return err
 	})
@@ -113,14 +115,31 @@ func (d *drill) readMirrors(ctx context.Context, k *desk) error {
 		if !wanted || owner == k.nation {
 			continue
 		}
-		m := record.Mirror{Observer: k.nation, Replica: rand.IntN(len(k.replicas)), Owner: owner, Sent: d.now()}
-		var err error
-		if m.Claims, err = collect(k.replicas[m.Replica].AllClaims(ctx, client.ClaimFilter{Nation: &owner}), recordedClaim); err != nil {
+		if err := d.readMirror(ctx, record.Mirror{Observer: k.nation, Replica: rand.IntN(len(k.replicas)), Owner: owner}); err != nil {
 			return err
 		}
-		d.note(func(r *record.Record) { r.Mirrors = append(r.Mirrors, m) })
 	}
 	return nil
+}
+
+// readMirror lists one replica's view of one partner. If a stall may have left a gap in that, it
+// does so until the gap has closed or patience is over, and records the first list and the last.
+func (d *drill) readMirror(ctx context.Context, m record.Mirror) (err error) {
+	replica, watch := d.desks[m.Observer].replicas[m.Replica], host.Start()
+	for first := true; ; first = false {
+		patient := watch.Elapsed() < d.patience
+		m.Sent = d.now()
+		if m.Claims, err = collect(replica.AllClaims(ctx, client.ClaimFilter{Nation: &m.Owner}), recordedClaim); err != nil {
+			return err
+		}
+		m.ReadAgain = patient && d.mayFill(m) && clock.Pause(ctx, time.Second)
+		if first || !m.ReadAgain {
+			d.note(func(r *record.Record) { r.Mirrors = append(r.Mirrors, m) })
+		}
+		if !m.ReadAgain {
+			return nil
+		}
+	}
 }
 
 func (d *drill) readContacts(ctx context.Context, k *desk) error {

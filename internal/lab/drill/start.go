@@ -208,7 +208,8 @@ func Running(ctx context.Context, w *workload.Workload, c *charter.Charter, prof
 func newDrill(w *workload.Workload, c *charter.Charter, profile client.Profile, options Options) (*drill, error) {
 	d := &drill{
 		workload: w, charter: c, progress: cmp.Or(options.Progress, io.Discard), revoking: make([]revocation, len(c.Nations)),
-		run: record.Run{Name: options.Name, Speed: w.Header.Speed, RoundTrip: roundTrip(w.Header)},
+		run:      record.Run{Name: options.Name, Speed: w.Header.Speed, RoundTrip: roundTrip(w.Header)},
+		patience: 4 * recovery,
 		// With room for retries and reads, so that growing it stalls no order.
 		record: &record.Record{Charter: c, Exchanges: make([]record.Exchange, 0, len(w.Events)*3/2)},
 	}

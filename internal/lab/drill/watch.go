@@ -75,6 +75,9 @@ func (d *drill) takePulse(ctx context.Context, k *desk, replica int) {
 	}
 	p.Claims[k.nation] = status.Feeds.Claims
 	k.pulses[replica].Store(&p)
+	if status.Ready {
+		k.halted.Store(status.Halted != "")
+	}
 	if status.Ready && status.Halted == "" {
 		k.working.Store(int64(p.Answered))
 	}

@@ -14,6 +14,8 @@ type Deed struct {
 	// Awaited, in its receiver's list, means that it had not yet arrived when the
 	// final reading began.
 	Awaited bool `json:"awaited,omitempty"`
+	// LackedAt, in its receiver's list, is the last look that lacked it, if it came only in the longer wait that follows a stall.
+	LackedAt time.Duration `json:"lacked_at_ns,omitempty"`
 	// Pending, in its giver's list, means that it is debited, and has yet to be countersigned and published.
 	Pending bool `json:"pending,omitempty"`
 	// FundedBy is the credits that it names.

@@ -95,6 +95,9 @@ type Order struct {
 	EndTurn   Turn `json:"end_turn,omitzero"`
 
 	Dates Dates `json:"dates,omitzero"` // likewise
+
+	// MovedOn, in the final list, means that it had outlived its time after a stall, and was ended or sealed at a later look.
+	MovedOn bool `json:"moved_on,omitempty"`
 }
 
 // Data is where an ended order's data was said to be.
@@ -216,4 +219,6 @@ type Mirror struct {
 	Owner    int           `json:"owner"`
 	Sent     time.Duration `json:"sent_ns"`
 	Claims   []Claim       `json:"claims"`
+	// ReadAgain means that it lacked something after a stall, and that the record has a later reading too.
+	ReadAgain bool `json:"read_again,omitempty"`
 }

@@ -8,6 +8,7 @@
 package record
 
 import (
+	"slices"
 	"time"
 
 	"accord.example/boreal/internal/rules/onboard"
@@ -99,6 +100,8 @@ type Run struct {
 	UnreadNations  []int   `json:"unread_nations,omitempty"` // these gave no final reading
 	Cost           *Cost   `json:"cost,omitempty"`           // only of an Accord that was spread over machines
 	Stalls         []Stall `json:"stalls,omitempty"`
+	// StillAnswering means that the wait for the last answers ran out after a stall, and that more came after it.
+	StillAnswering bool `json:"still_answering,omitempty"`
 }
 
 // A Stall is a time in which the host of the drill's virtual machine withheld its processors.
@@ -210,6 +213,8 @@ const (
 type Mishap struct {
 	At   time.Duration `json:"at_ns"`
 	What string        `json:"what"`
+	// Late means that something did come, but only in the longer wait that follows a stall.
+	Late bool `json:"late,omitempty"`
 }
 
 // A Pulse is what one replica said of itself at one moment.
@@ -235,4 +240,9 @@ type Contact struct {
 	Satellite int   `json:"satellite"`
 	Start     int64 `json:"start"`
 	End       int64 `json:"end"`
+}
+
+// VotedAgainst reports whether any nation has voted to revoke this one.
+func (r *Record) VotedAgainst(nation int) bool {
+	return slices.ContainsFunc(r.Votes, func(v Vote) bool { return v.Revokes && v.Nation == nation })
 }
