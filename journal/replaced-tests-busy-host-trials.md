@@ -1,6 +1,6 @@
 # Trials that measured the machine
 
-These changes follow [bug 755](bugs/bug-755-the-host-took-the-processors.md). A second model's verdicts are at the end.
+These changes follow [bug 755](bugs/bug-755-the-host-took-the-processors.md). A second model's verdicts are at the end, with what was tightened since.
 No workload, seed or figure of a limit changed.
 
 ## Limits that count only the time that the machine was given
@@ -44,13 +44,13 @@ The other trials were stopped after 98. They showed the failures on 503s above. 
 | `TestALenderThatIsHeardAgainAfterACutCanBeAsked` | One order of 30 was refused |
 
 ## Checked by a second model
-At `baaab203`. Only the batch test was run. The rest was read.
+At `baaab203`. Only the batch test was run. The rest was read. The last column was added afterwards. **Its changes await a second model.**
 
-| change | verdict | to tighten it |
-|---|---|---|
-| Limits in given time | The old ones were wrong under a stall, and the new ones are as strict without one. With one, a late answer passes unlisted, and time stolen from other cores counts too | List the test if the wall clock's limit was missed |
-| The batch's yardstick | Weaker on any slow or busy core, with nothing stolen. It shares cores with Boreal, so a Boreal that wastes them lengthens its own limit | Use `launchtest.Within`, or limit the replicas' processor time |
-| Bug 30 put back in part | **The test passes**: in 38 s if saved orders are searched again, and in 32 s if a part also has no limit of time. Both are within the old minute, so this gap is not new. The long search was left after the first try, so the whole bug is untried | Keep a planted bug that this test is shown to catch |
-| 503s sent again, in five tests | **Weaker on any machine.** They accept 503s for all of `patience`, not just one. A grant still fails those that want `halted` | Send again only if time was stolen during that try |
-| `ErrUndecided` sent again | Weaker on any machine: four undecided tries now pass | The same |
-| One reading of the hour | The old test was wrong, and the new one is as strict | |
+| change | verdict | to tighten it | what was mended |
+|---|---|---|---|
+| Limits in given time | The old ones were wrong under a stall, and the new ones are as strict without one. With one, a late answer passes unlisted, and time stolen from other cores counts too | List the test if the wall clock's limit was missed | `launchtest.Await` and the limits of the trials named above list it (`TestALimitThatOnlyTheWallClockMissesIsListed`). A single call's `patience`, and the waits in `web`, `launch` and for `boreal up`, promise nothing and still don't. Only the process's own cores count (`TestTimeStolenFromOtherCoresDoesNotCount`) |
+| The batch's yardstick | Weaker on any slow or busy core, with nothing stolen. It shares cores with Boreal, so a Boreal that wastes them lengthens its own limit | Use `launchtest.Within`, or limit the replicas' processor time | The yardstick is gone. The limit is a minute of given time. If the host stalled the machine in it, an answer within one more gives no verdict |
+| Bug 30 put back in part | **The test passes**: in 38 s if saved orders are searched again, and in 32 s if a part also has no limit of time. Both are within the old minute, so this gap is not new. The long search was left after the first try, so the whole bug is untried | Keep a planted bug that this test is shown to catch | `git apply internal/lab/trials/testdata/bug-30.patch` puts all three parts back: the long search first, for saved orders too, and 5 s for a whole try. The test then fails, with 456 orders saved. Without the long search it passes, in 34 s; `TestOrdersThatAreSavedAreAnsweredWithoutASearch` is for that part. CI doesn't apply the patch |
+| 503s sent again, in five tests | **Weaker on any machine.** They accept 503s for all of `patience`, not just one. A grant still fails those that want `halted` | Send again only if time was stolen during that try | Only if stalls came to a second during the try or in the 10 s before it (`TestOnlyAStallHoldsARequestUp`). With one 503 planted in the node, the three tests that want `halted` fail |
+| `ErrUndecided` sent again | Weaker on any machine: four undecided tries now pass | The same | The same. With one planted for each order, `TestAnOrderForAPlaceIsGrantedInAnyOfItsSightings` fails |
+| One reading of the hour | The old test was wrong, and the new one is as strict | | Nothing to mend |

@@ -9,7 +9,7 @@ CI's host twice withheld most of its processors ([bug 755](bugs/bug-755-the-host
 | fails | Anything else, such as a lost, doubled or overlapping order, or a false final refusal, whatever the host did |
 
 Before, a drill passed if stalls over less than half of it explained its lateness, and failed otherwise.
-**So CI can now end well with deadlines unjudged.** Before a release, it must have passed once with no test listed.
+**So CI can now end well with deadlines unjudged.** Before a release, `.ci/run --release` must pass, which allows no test on that list.
 
 `TestAStallOfTheHostExplainsOnlyLateness` tries every planted violation beside stalls of several lengths. None lets its check hold, and the test lists those that get no verdict.
 
@@ -20,14 +20,39 @@ Before, a drill passed if stalls over less than half of it explained its latenes
 | CI runs `bench reunion --percent 5` | It is a benchmark, which CI only starts. It judges no deadline |
 
 ## Checked by a second model
-At `baaab203`. The old drills were wrong to blame Boreal for a host's pause. The new ones are **not as strict**.
+At `baaab203`. The old drills were wrong to blame Boreal for a host's pause. The new ones are **not as strict**. The last column was added afterwards. **Its changes await a second model.**
 
-| change | verdict | to tighten it |
+| change | verdict | to tighten it | what was mended |
+|---|---|---|---|
+| `hosttest.NoVerdict` | **Hides a panic.** One that follows it ends as SKIP, with status 0. `Error` before it, after it or in a cleanup still fails, as does `Fatal` | Drop `t.Cleanup(t.SkipNow)` | Dropped. `TestNoVerdictHidesNoPanic` plants a panic |
+| `own_orders_at_once` | **Weaker on any machine.** Three cancellations in turn, with one `Due`, get 404, 200, 404. The old `askedAt` lets `lags` catch the last, and the new one doesn't | End a cancellation at any final answer, or record its id | Any final answer ends one, and a copy that was sent before that answer dates nothing after it. `TestAnyFinalAnswerEndsACancellation` |
+| No verdict | **Can cover a loss or a wrong answer.** With a stall of the whole run, 26 planted violations break no check, among them a debit that never arrives, a gap in the mirror and a refusal that blames a station that was up. Before, such a stall excused nothing. A stall of 1 s just before the reading hid none | After a stall, wait in given time, read again, and fail what is still missing | The drill waits and reads again, and what it still lacks fails. **In part:** 20 planted violations remain without a verdict, the refusal among them. See [below](#what-a-stall-still-leaves-unjudged) |
+| `.ci/run` | Weaker. It prints "passed" however many tests are listed, and nothing enforces the rule for a release | End with other words, and have the release check the list | It ends with "nothing failed, but N tests have no verdict". `.ci/run --release` then fails, and is a step of making a release |
+| `tooLate` (read only) | Weaker. A fifth stolen for a tenth of a wait is 2% of it, and excuses any lateness, and an old grant that never ran | Subtract the stolen time, and fail if the rest is over the limit | A wait fails if what stalls leave of it is over 5 s. A nation that is never ready or lends nothing fails unless stalls cover half of the time from its upgrade to the next. A grant that never ran fails unless a stall also met its start or its last contact. `TestStallsExplainNoMoreLatenessThanTheyLasted` |
+| The drill's waits (read only) | The same with no stolen time. But any stall gives a silent nation four times `recovery`, and it can then pass | Give no verdict there | It takes a second of stalls within the silence, and the drill then has no verdict. `TestOnlyAfterAStallDoesTheDrillLookAgain` |
+| `reunion --percent 5` (read only) | A smaller workload, though the old one was not wrong. CI no longer shows that this benchmark's full catch-up ends | Run all of it unless the host has stolen much | All of it runs, unless the host has withheld a whole core on average, over the run or over the benchmarks. The 5% are then listed as no verdict |
+
+## Late or lost
+After a second of stalls, the drill's end has 60 s more of given time for each of these. It stops as soon as the thing is there, and never waits so on a sound machine.
+What comes in that time was late, and gives no verdict. What doesn't is a violation. `TestAStallExplainsOnlyWhatCameInTheEnd` plants each both ways, under a stall of the whole run.
+
+| missing | the drill waits for | not for |
 |---|---|---|
-| `hosttest.NoVerdict` | **Hides a panic.** One that follows it ends as SKIP, with status 0. `Error` before it, after it or in a cleanup still fails, as does `Fatal` | Drop `t.Cleanup(t.SkipNow)` |
-| `own_orders_at_once` | **Weaker on any machine.** Three cancellations in turn, with one `Due`, get 404, 200, 404. The old `askedAt` lets `lags` catch the last, and the new one doesn't | End a cancellation at any final answer, or record its id |
-| No verdict | **Can cover a loss or a wrong answer.** With a stall of the whole run, 26 planted violations break no check, among them a debit that never arrives, a gap in the mirror and a refusal that blames a station that was up. Before, such a stall excused nothing. A stall of 1 s just before the reading hid none | After a stall, wait in given time, read again, and fail what is still missing |
-| `.ci/run` | Weaker. It prints "passed" however many tests are listed, and nothing enforces the rule for a release | End with other words, and have the release check the list |
-| `tooLate` (read only) | Weaker. A fifth stolen for a tenth of a wait is 2% of it, and excuses any lateness, and an old grant that never ran | Subtract the stolen time, and fail if the rest is over the limit |
-| The drill's waits (read only) | The same with no stolen time. But any stall gives a silent nation four times `recovery`, and it can then pass | Give no verdict there |
-| `reunion --percent 5` (read only) | A smaller workload, though the old one was not wrong. CI no longer shows that this benchmark's full catch-up ends | Run all of it unless the host has stolen much |
+| Answers | One more, which shows a backlog. To wait for all of it would cost a starved CI minutes | |
+| A replica's catching up | Its pulse, with all that was published by the end | A halted nation |
+| A claim or its ending, in a mirror | A new list that has it | A halted nation |
+| A deed | Its credit | A pending deed whose giver was voted against, since its witnesses may never sign |
+| The ending of a queued or unsealed order | A new look that shows it ended or sealed | A halted nation |
+
+## What a stall still leaves unjudged
+`TestAStallOfTheHostExplainsOnlyLateness` names each. Only a run on a quiet host judges them, so a release needs one.
+
+| kind | planted | why reading again can't tell |
+|---|---|---|
+| News at a partner was late | 5 | It is only lateness |
+| Grants did not run | 6 | A stall can make a contact or a window pass, and they don't come back |
+| A retryable refusal names one who was up, or a safe mode that should have ended | 7 | A process that the host holds is silent, so the refusal may be true. The record doesn't show which process was held |
+| A receipt, or news of data, has not come | 2 | It needs later contacts, which are minutes away and may be missed too |
+
+While answers are still coming at the end, a single order that would never be answered also passes for part of the backlog.
+The kernel's count doesn't say how long one process was held, so `tooLate` subtracts the whole length of a stall, and not only its stolen share.

@@ -45,3 +45,7 @@ A drill now has [three outcomes](../replaced-tests-busy-host.md). The run also c
 On seven cores with 30% taken away, and folders in memory, full-size `chaos` and `return` kept every deadline. So that host gave much less.
 
 On four starved cores `return` also broke `own_orders_at_once`, once. That was the auditor's mistake. A copy of a cancellation gets the first copy's `not_found`, and the auditor knew that only of an order's first cancellation.
+
+## The review
+A second model found that several of these changes were less strict than the tests they replaced, some on any machine. [The drills](../replaced-tests-busy-host.md) and [the trials](../replaced-tests-busy-host-trials.md) have its findings, and what was mended.
+The batch's minute is now one of given time, and `reunion` is cut short only on a starved host.
