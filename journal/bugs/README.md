@@ -51,6 +51,7 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
 | [940](bug-940-a-press-long-after.md) | The console says "Announced" and closes nothing |
 | [941](bug-941-a-choice-that-slides.md) | The console gives a new key to another station than was chosen |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
