@@ -51,6 +51,7 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [934](bug-934-a-receipt-before-the-copy-cancels.md) | A receipt that comes before the copy ends a spoiled order `cancelled` |
 | [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
 | [940](bug-940-a-press-long-after.md) | The console says "Announced" and closes nothing |
 | [941](bug-941-a-choice-that-slides.md) | The console gives a new key to another station than was chosen |
