@@ -53,14 +53,11 @@ These have neither a whole fix nor a test that is expected to fail.
 |---|---|
 | [934](bug-934-a-receipt-before-the-copy-cancels.md) | A receipt that comes before the copy ends a spoiled order `cancelled` |
 | [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
-| [940](bug-940-a-press-long-after.md) | The console says "Announced" and closes nothing |
-| [941](bug-941-a-choice-that-slides.md) | The console gives a new key to another station than was chosen |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| [942](bug-942-a-retry-from-old-disks.md) | While its copy is read, a halted nation answers a retry from old disks |
 | [943](bug-943-sums-of-an-incomplete-list.md) | The sums of loans hide that deeds may be missing |
 | [944](bug-944-a-foreign-tle.md) | Another operator's TLE fails a whole catalogue |
 | [945](bug-945-a-final-no-from-old-disks.md) | Old disks give a final no to the repeat of a saved order |
@@ -265,6 +262,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [974](bug-970-small-untruths-at-the-doors.md) | A request whose own time ran out blamed the stations |
 | [940](bug-940-the-console-did-something-else.md) | A second press of Announce said so, though another desk had lifted the first |
 | [941](bug-940-the-console-did-something-else.md) | The console gave a key to another station than the chosen one |
+| [942](bug-942-a-retry-from-old-disks.md) | While its copy was read, a halted nation answered a retry from old disks |
 | [840](bug-840-floor-keeps-loan-after-gift.md) | A nation at its floor keeps an idle loan from a partner to which it had made a gift |
 | [841](bug-841-gift-that-was-lent-repays-a-loan.md) | An unused gift that was lent on and came back is sent to its giver to repay a used loan |
 | [842](bug-842-reserve-keeps-loan-after-loan.md) | A nation that has lent part of an hour keeps a third nation's idle loan as its reserve |
