@@ -16,6 +16,8 @@ type Tracks struct {
 type Loans struct {
 	Loans   []Loan `json:"loans"`
 	Partial bool   `json:"partial,omitzero" doc:"There were too many deeds, and the furthest are left out"`
+
+	Incomplete string `json:"incomplete,omitempty" doc:"Why the sums may lack deeds that the nation had saved. Absent if they are whole"`
 }
 
 // A Loan is all that one nation has given another. Quota that went back is a

@@ -81,7 +81,7 @@ func (s *server) getLoans(ctx context.Context, _ *struct{}) (view client.Loans, 
 		loans[[2]int{d.Giver, d.Receiver}] = loan
 	}
 	view.Loans = slices.SortedFunc(maps.Values(loans), func(a, b client.Loan) int { return cmp.Or(a.Giver-b.Giver, a.Receiver-b.Receiver) })
-	view.Partial = page.Next != ""
+	view.Partial, view.Incomplete = page.Next != "", page.Incomplete
 	return view, err
 }
 

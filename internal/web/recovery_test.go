@@ -148,7 +148,7 @@ func TestARevokedSecretDoesNothingAtANationThatIsFoundedAgain(t *testing.T) {
 func TestTheListsOfAHaltedNationSayThatTheyMayBeIncomplete(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
 		expectMarks := func(want bool) {
-			for _, list := range []string{"/v1/orders", "/v1/deeds", "/stapi/orders"} {
+			for _, list := range []string{"/v1/orders", "/v1/deeds", "/v1/loans", "/stapi/orders"} {
 				if page := k.expect(http.StatusOK, "GET", list, ""); strings.Contains(page, `incomplete"`) != want {
 					k.Errorf("%s should be marked: %v; it is %s", list, want, page)
 				}

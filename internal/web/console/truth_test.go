@@ -109,3 +109,13 @@ func TestNoPageStatesWhatItsReplicaHasNotSaid(t *testing.T) {
 		b.expect(t, "document.querySelector('.lamps .direct')", "null")
 	})
 }
+
+func TestAPageSaysWhenItsListMayBeIncomplete(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, `(real => window.fetch = async (path, options) => !path.startsWith('/v1/' + window.marked + '?') ? real(path, options) :
+		real(path, options).then(r => r.ok ? r.json().then(page => Response.json({ ...page, incomplete: 'doubt about ' + marked })) : r))(fetch)`)
+	for _, page := range [][2]string{{"accord", "loans"}, {"passes", "passes"}, {"satellite", "orders"}, {"roster", "rosters"}, {"satellite", "passes"}} {
+		b.eval(t, "(window.marked = '"+page[1]+"', location.hash = '"+page[0]+"')")
+		b.see(t, "main", "may be incomplete: doubt about "+page[1])
+	}
+}

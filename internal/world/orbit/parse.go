@@ -41,7 +41,7 @@ func Parse(text []byte) ([]Entry, error) {
 
 // Read reads two-line element sets, with or without name lines, or CCSDS orbit
 // mean-elements messages (OMM) as JSON, XML, CSV or keyword = value text. It tells which from the text.
-// An OMM that has a name but can't be read spoils only its own entry, since a catalogue has many that nobody here flies.
+// An OMM that has a name, or an undamaged TLE, that can't be read spoils only its own entry, since a catalogue has many that nobody here flies.
 func Read(text []byte) ([]Entry, error) {
 	text, err := Decode(text)
 	if err != nil {

@@ -94,6 +94,20 @@ func TestAnEmptyOMMSpoilsOnlyItsOwnEntry(t *testing.T) {
 	}
 }
 
+func TestAWholeTLEOfAnotherTheorySpoilsOnlyItsOwnEntry(t *testing.T) {
+	ours, extended := tleFirst+"\n"+tleSecond+"\n", strings.Replace(tleFirst, "0  9990", "4  9994", 1)+"\n"+tleSecond+"\n"
+	entries, err := Read([]byte("DEBRIS\n" + extended + ours))
+	if err != nil || len(entries) != 2 || entries[0].Err == nil || entries[1].Err != nil || entries[1].Elements != tern {
+		t.Errorf("got %+v, %v", entries, err)
+	}
+	if _, err := Parse([]byte(extended)); err == nil || !strings.Contains(err.Error(), "SGP4-XP") {
+		t.Errorf("as a fleet's file it got %v", err)
+	}
+	if _, err := Read([]byte(strings.ReplaceAll(ours, "90001", "90002") + ours)); err == nil {
+		t.Error("a TLE whose number is damaged passed for another object's")
+	}
+}
+
 func TestBadFilesSayWhatIsWrong(t *testing.T) {
 	for _, bad := range []struct{ text, want string }{
 		{"", "no TLE or OMM"},

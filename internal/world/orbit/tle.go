@@ -23,9 +23,12 @@ func parseTLEs(text []byte) ([]elementSet, error) {
 		case first != "":
 			elements, err := parseTLE(first, line)
 			if err != nil {
-				return nil, fmt.Errorf("the TLE that ends on line %d: %w", number, err)
+				err = fmt.Errorf("the TLE that ends on line %d: %w", number, err)
+				if checkPair(first, line) != nil { // then nothing shows whose it is
+					return nil, err
+				}
 			}
-			sets = append(sets, elementSet{name: name, number: catalogueNumber(first[2:7]), elements: elements})
+			sets = append(sets, elementSet{name: name, number: catalogueNumber(first[2:7]), elements: elements, err: err})
 			name, first = "", ""
 		case strings.HasPrefix(line, "1 ") && len(line) > 24: // a name has at most 24 characters
 			first = line
@@ -53,12 +56,20 @@ func catalogueNumber(text string) string {
 	return strings.TrimLeft(text, " 0")
 }
 
-func parseTLE(first, second string) (Elements, error) {
+// checkPair fails unless two lines are whole, and belong together.
+func checkPair(first, second string) error {
 	if err := errors.Join(checkLine('1', first), checkLine('2', second)); err != nil {
-		return Elements{}, err
+		return err
 	}
 	if first[2:7] != second[2:7] {
-		return Elements{}, fmt.Errorf("its lines are for different satellites, %q and %q", first[2:7], second[2:7])
+		return fmt.Errorf("its lines are for different satellites, %q and %q", first[2:7], second[2:7])
+	}
+	return nil
+}
+
+func parseTLE(first, second string) (Elements, error) {
+	if err := checkPair(first, second); err != nil {
+		return Elements{}, err
 	}
 	if err := checkEphemerisType(first[62:63]); err != nil {
 		return Elements{}, err

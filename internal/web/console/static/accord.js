@@ -3,7 +3,7 @@
 import { first, get, list, poll, post } from './api.js';
 import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { countReachable, isStale, linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
-import { badge, count, energy, failure, length, nationName, nationTag, plural, satelliteName, sentence, storage, time, tint, together } from './words.js';
+import { badge, count, doubt, energy, failure, length, nationName, nationTag, plural, satelliteName, sentence, storage, time, tint, together } from './words.js';
 
 export const title = 'Accord';
 
@@ -19,9 +19,9 @@ export function open(root, _, signal) {
     show(trail, trailTable(acts));
   });
   poll(signal, 3000, async () => {
-    const { loans, partial } = await get('loans');
+    const { loans, partial, incomplete } = await get('loans');
     const sum = name => count(loans.reduce((total, loan) => total + loan[name], 0));
-    show(lending, loanTable(loans));
+    show(lending, doubt(incomplete), loanTable(loans));
     show(lent, `${partial ? 'the first ' : ''}${sum('deeds')} deeds for this hour and later, ${sum('in_transit')} in transit`);
   });
 

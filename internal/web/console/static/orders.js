@@ -4,7 +4,7 @@ import { failures, get, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { isStale, live, remember, tick } from './live.js';
 import { endings, followOrder, stateOf } from './order.js';
-import { badge, count, energy, noAnswer, place, satelliteLink, satelliteName, spaced, storage, time } from './words.js';
+import { badge, count, doubt, energy, noAnswer, place, satelliteLink, satelliteName, spaced, storage, time } from './words.js';
 
 export const title = 'Orders';
 
@@ -47,7 +47,7 @@ export function open(root, parameters, signal) {
 
   function drawPaging() {
     const freshness = isStale() || failures.size ? badge('doubt', 'not live') : badge('executed', 'live');
-    show(paging, page?.incomplete && h('span.dim', `The list may be incomplete: ${page.incomplete}.`),
+    show(paging, doubt(page?.incomplete),
       cursor ? h('button', { 'data-key': 'newest', onclick: () => turnTo(null) }, 'Back to live') : freshness,
       h('button', { disabled: !page?.next, 'data-repeats': true, onclick: () => turnTo(page.next) }, 'Older'));
   }

@@ -4,7 +4,7 @@ import { list, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { isFlown, isSilent, live, nations, now, remember, seconds, stamp, tick } from './live.js';
 import { satelliteChoice } from './orders.js';
-import { badge, length, meter, nationName, nationTag, noAnswer, plural, satelliteLink, stationName, time, tint } from './words.js';
+import { badge, doubt, length, meter, nationName, nationTag, noAnswer, plural, satelliteLink, stationName, time, tint } from './words.js';
 
 export const title = 'Passes';
 
@@ -18,15 +18,16 @@ export function open(root, parameters, signal) {
   const coming = h('div.scroll'), underWay = h('div.scroll'), tally = h('span.readout');
   root.append(panel('coming', 'Next cutoffs', coming, filters), panel('under-way', 'Sealed and in contact', underWay, tally));
 
-  let passes = [], knownUntilS = 0;
+  let passes = [], knownUntilS = 0, incomplete;
   const { nation, satellite } = filters.elements;
   const hurry = poll(signal, 2000, async () => {
     // Enough to fill the page, and no more: a large fleet has thousands an hour.
     const crowd = satellite.value ? 1 : live.satellites.length / (nation.value ? nations().length : 1);
     const aheadS = Math.min(maxRows * 600 / crowd + 4 * live.status.speed, 6 * 3600);
     const toS = now() + 300 + aheadS, asked = satellite.value;
-    const fresh = await list('passes', { satellite: asked, from: stamp(now()), to: stamp(toS), limit: 5000 });
-    if (asked === satellite.value) [passes, knownUntilS] = [fresh, toS];
+    let why;
+    const fresh = await list('passes', { satellite: asked, from: stamp(now()), to: stamp(toS), limit: 5000 }, { onPage: page => why ??= page.incomplete });
+    if (asked === satellite.value) [passes, knownUntilS, incomplete] = [fresh, toS, why];
     draw();
   });
   filters.addEventListener('change', () => {
@@ -39,7 +40,7 @@ export function open(root, parameters, signal) {
     const nowS = now(), isKnown = nowS < knownUntilS;
     const shown = passes.filter(pass => (!nation.value || pass.nation === +nation.value) && seconds(pass.end) > nowS);
     const sealed = shown.filter(pass => seconds(pass.cutoff) <= nowS).reverse();
-    show(coming, table(['#Cutoff in', '', 'Starts', '#Lasts', 'Satellite', 'Station', ''],
+    show(coming, doubt(incomplete), table(['#Cutoff in', '', 'Starts', '#Lasts', 'Satellite', 'Station', ''],
       shown.filter(pass => seconds(pass.cutoff) > nowS).slice(0, maxRows).map(pass => {
         const leftS = seconds(pass.cutoff) - nowS;
         return row(pass, h('td.number.countdown', { class: leftS < closeS && 'close' }, length(leftS)), h('td', meter(leftS, 3 * closeS, { class: leftS < closeS && 'close' })),

@@ -1,9 +1,9 @@
 // Rosters: each nation's replicas and stations, and how the nation changes its own.
 
-import { ensure, get, list, poll } from './api.js';
+import { ensure, get, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { live, mayAdminister, nations } from './live.js';
-import { failure, nationName, together } from './words.js';
+import { doubt, failure, nationName, together } from './words.js';
 
 export const title = 'Roster';
 
@@ -13,9 +13,9 @@ export function open(root, _, signal) {
   let nation = live.status.nation;
 
   const hurry = poll(signal, 3000, async () => {
-    const roster = (await list('rosters'))[nation], mayChange = mayAdminister() && nation === live.status.nation;
+    const { items, incomplete } = await get('rosters'), roster = items[nation], mayChange = mayAdminister() && nation === live.status.nation;
     show(version, `version ${roster.version}`);
-    show(members, memberTable(roster, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))));
+    show(members, doubt(incomplete), memberTable(roster, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))));
     show(changes, table(['#Version', 'Change'], (roster.changes ?? []).map((what, i) => h('tr', h('td.number', i + 1), h('td.rest', { title: what }, what))).reverse(), 'All is as the charter lists it.'));
     show(tools, mayChange && forms(roster, change));
   });

@@ -5,7 +5,7 @@ import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { address, live, nations, now, remember, seconds, stamp, tick } from './live.js';
 import { mayHaveRun } from './order.js';
 import { satelliteChoice } from './orders.js';
-import { badge, count, energy, length, meter, nationName, nationTag, noAnswer, spaced, stationName, storage, time, tint } from './words.js';
+import { badge, count, doubt, energy, length, meter, nationName, nationTag, noAnswer, spaced, stationName, storage, time, tint } from './words.js';
 
 export const title = 'Satellite';
 
@@ -49,21 +49,22 @@ export function open(root, parameters, signal) {
       return nothing;
     };
     // An empty row must not pass for a partner that has no orders.
-    const lacking = new Map();
-    const onPage = ({ unheard = [], partial = [] }) => {
+    const lacking = new Map(), doubts = new Set();
+    const onPage = ({ unheard = [], partial = [], incomplete }) => {
+      doubts.add(incomplete);
       for (const { nation } of partial) lacking.set(nation, 'partial');
       for (const nation of unheard) lacking.set(nation, 'unheard');
     };
     const theirs = state => list('claims', { ...within, state }, { onPage }).catch(meanwhile([]));
     const [quota, passes, orders, claims, expired] = await Promise.all([
-      get(`satellites/${number}/quota`, { from: stamp(fromS), hours }).catch(meanwhile({ hours: [] })), list('passes', within),
-      ownOrders(within).catch(meanwhile([])), theirs(`${waiting},executed`), theirs('expired'),
+      get(`satellites/${number}/quota`, { from: stamp(fromS), hours }).catch(meanwhile({ hours: [] })), list('passes', within, { onPage }),
+      ownOrders(within, onPage).catch(meanwhile([])), theirs(`${waiting},executed`), theirs('expired'),
     ]);
     if (asked !== changes) return;
     view = { fromS, toS, hours: quota.hours, passes, lacking, claims: [...claims, ...expired.filter(mayHaveRun), ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, sensor, slew_s, energy_j, storage_mb, altitude_km, last_heard, missed_passes, silent } = live.satellites[number];
     show(about, silent && [badge('lost', `silent for ${missed_passes} passes`), ' '], last_heard ? `Last heard ${time(last_heard)}; ` : 'Not heard yet; ',
-      `${sensor ?? kind}, ${slew_s ? `${slew_s} s to slew, ` : ''}${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations`);
+      `${sensor ?? kind}, ${slew_s ? `${slew_s} s to slew, ` : ''}${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations.`, [...doubts].sort().map(doubt));
     const missing = halted ? 'A halted nation can’t say who holds what.' : refilling && 'Holdings and partners’ orders show again once this replica has caught up.';
     show(budgets, missing ? h('p.empty', missing) : budgetTable(quota.hours.slice(0, budgetHours)));
     draw();
@@ -94,9 +95,9 @@ export function open(root, parameters, signal) {
 // can also come and go between two looks, or be corrected after its end.
 function orderReader() {
   let last = { waits: [] };
-  return async within => {
+  return async (within, onPage) => {
     const range = JSON.stringify(within);
-    const waits = await list('orders', { ...within, state: waiting, newest: true });
+    const waits = await list('orders', { ...within, state: waiting, newest: true }, { onPage });
     const ids = new Set(waits.map(order => order.id));
     const atMs = performance.now();
     const isSame = range === last.range && atMs < last.atMs + endedFreshMs && last.waits.every(order => ids.has(order.id));
