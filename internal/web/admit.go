@@ -206,7 +206,10 @@ func (s *server) authenticate(r *http.Request) (caller, *problem) {
 		if err := s.node.Barrier(ctx); err != nil {
 			return caller{}, explain(err)
 		}
-		token = s.node.Token(secret)
+		doubted := s.mayBeOld()
+		if token = s.node.Token(secret); token == nil && doubted {
+			return caller{}, unavailable.say("that token is not known here; but %s", unreadStations)
+		}
 	}
 	switch {
 	case token == nil:

@@ -29,6 +29,23 @@ func (s *server) onCurrentFleet(ctx context.Context, handle func() error) error 
 	return err
 }
 
+// onSureFleet is onCurrentFleet for a route that no wait for the stations surrounds. The barrier doesn't show that all the disks are current.
+func (s *server) onSureFleet(ctx context.Context, handle func() error) error {
+	doubted := s.mayBeOld() // first, since what ends the doubt may bring a satellite
+	err := s.onCurrentFleet(ctx, handle)
+	if doubted && isInvalid(err) {
+		return unavailable.say("%s; but %s", explain(err).Detail, unreadStations)
+	}
+	return err
+}
+
+// mayBeOld reports whether the nation's stations may have confirmed changes that the ledger lacks. It takes no lock.
+func (s *server) mayBeOld() bool {
+	return s.node.CheckCorroborated() != nil && !s.node.Halted() || s.node.AwaitsCopy()
+}
+
+const unreadStations = "this ledger has yet to read a majority of the nation's stations, and may be an old one: send the same request again"
+
 func isInvalid(err error) bool { return err != nil && explain(err).Code == client.CodeInvalid }
 
 // trustTokensFor is how long a replica that has lost its majority goes by the tokens that it knows.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -33,5 +34,37 @@ func TestASearchAndAWatchWaitUntilTheCopyIsRead(t *testing.T) {
 		if w := ask(brief, k.handler, "GET", "/v1/watch", ""); w.Code != http.StatusServiceUnavailable {
 			k.Errorf("a watch got %d", w.Code)
 		}
+	})
+}
+
+func TestALedgerThatMayBeOldDeniesNoSatelliteAndNoToken(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		const order = `{"id":"a","satellite":1,"duration_s":1}` // which a newer ledger may have added
+		expect := func(forOrder, forBatch, forToken int) {
+			k.Helper()
+			k.expect(forOrder, "POST", "/v1/orders", order)
+			k.expect(forBatch, "POST", "/v1/batches", `{"orders":[`+order+`]}`)
+			k.expect(forOrder, "GET", "/v1/watch?satellite=1", "")
+			w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(k.Context(), "GET", "/v1/orders/a", nil)
+			r.Header.Set("Authorization", "Bearer newer")
+			if k.handler.ServeHTTP(w, r); w.Code != forToken {
+				k.Errorf("an unknown token got %d, not %d", w.Code, forToken)
+			}
+		}
+		stopFirst, stopSecond, stop := k.startStation(0), k.startStation(1), k.found()
+		expect(http.StatusUnprocessableEntity, http.StatusOK, http.StatusUnauthorized)
+		stop()
+		stopFirst()
+		stopSecond()
+
+		const notYet = http.StatusServiceUnavailable
+		k.found()
+		expect(notYet, notYet, notYet)
+		k.startStation(0) // which halts the nation, and is no quorum
+		time.Sleep(15 * time.Second)
+		expect(notYet, notYet, notYet)
+		k.startStation(1)
+		time.Sleep(15 * time.Second)
+		expect(http.StatusUnprocessableEntity, http.StatusOK, http.StatusUnauthorized)
 	})
 }

@@ -78,7 +78,7 @@ func (s *server) parseWatchFilter(ctx context.Context, query url.Values) (f watc
 			f.satellite = pick{index, true}
 		}
 	}
-	return f, s.onCurrentFleet(ctx, func() error {
+	return f, s.onSureFleet(ctx, func() error {
 		if wrong := f.satellite.check("satellite", len(s.node.Edition().Satellites)); wrong != nil {
 			return wrong
 		}

@@ -58,7 +58,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| [945](bug-945-a-final-no-from-old-disks.md) | Old disks give a final no to the repeat of a saved order |
 
 ## Fixed
 
@@ -263,6 +262,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [942](bug-942-a-retry-from-old-disks.md) | While its copy was read, a halted nation answered a retry from old disks |
 | [943](bug-943-sums-of-an-incomplete-list.md) | The sums of loans hid that deeds may be missing |
 | [944](bug-944-a-foreign-tle.md) | Another operator's TLE failed a whole catalogue |
+| [945](bug-945-a-final-no-from-old-disks.md) | Old disks gave a final no to the repeat of a saved order |
 | [840](bug-840-floor-keeps-loan-after-gift.md) | A nation at its floor keeps an idle loan from a partner to which it had made a gift |
 | [841](bug-841-gift-that-was-lent-repays-a-loan.md) | An unused gift that was lent on and came back is sent to its giver to repay a used loan |
 | [842](bug-842-reserve-keeps-loan-after-loan.md) | A nation that has lent part of an hour keeps a third nation's idle loan as its reserve |
