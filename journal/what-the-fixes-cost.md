@@ -40,3 +40,7 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 
 ## Short stops
 - After a second without a commit, refusals that rest on partners' news are retryable for up to half a second (931).
+
+## Doors
+- Until a nation has read most of its stations, an unknown token and an invalid order get 503, and so does a retry while it reads its copy back (942, 945).
+- A Go program that stops at any error now stops after the last item of a list that may be incomplete (970).
