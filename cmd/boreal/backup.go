@@ -90,9 +90,9 @@ func (p progress) Write(data []byte) (int, error) {
 }
 
 // restoreFrom takes a backup, or the data folder of a stopped replica.
-func restoreFrom(ctx context.Context, path, dir, charterFile, kept string) (secret string, err error) {
+func restoreFrom(ctx context.Context, path, dir, charterFile, kept string, withoutLog bool) (secret string, err error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return node.Salvage(ctx, dir, path, charterFile, kept)
+		return node.Salvage(ctx, dir, path, charterFile, kept, withoutLog)
 	}
 	backup, err := os.Open(path)
 	if err != nil {
@@ -104,6 +104,7 @@ func restoreFrom(ctx context.Context, path, dir, charterFile, kept string) (secr
 
 func restoreCommand() *cobra.Command {
 	var dir, charterFile, keptFile string
+	var withoutLog bool
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP --data DIR",
 		Short: "Make a replica's disk from a backup",
@@ -126,7 +127,7 @@ secret in --admin-token-file: put the one that is printed in its place.
 					return err
 				}
 			}
-			secret, err := restoreFrom(cmd.Context(), args[0], dir, charterFile, strings.TrimSpace(string(kept)))
+			secret, err := restoreFrom(cmd.Context(), args[0], dir, charterFile, strings.TrimSpace(string(kept)), withoutLog)
 			if err != nil {
 				return err
 			}
@@ -137,6 +138,9 @@ secret in --admin-token-file: put the one that is printed in its place.
 	}
 	cmd.Flags().StringVar(&dir, "data", "", "the replica's `folder`")
 	cmd.Flags().StringVar(&charterFile, "charter", "", "the signed charter `file`, if BACKUP is a folder with no copy of it, as those of ledger 42 and earlier are")
+	// This gets a ledger out of a folder that would otherwise be refused. It is off because the log's end may hold confirmed writes that no
+	// keeper has. Turn it on when a restore says that the log is damaged. See journal/bugs/bug-1000-keys-and-damaged-folders.md.
+	cmd.Flags().BoolVar(&withoutLog, "without-log", false, "if BACKUP is a folder whose log is damaged, take only its saved state")
 	// Keeping the secret saves handing a new one to every replica; the time that saves was not measured.
 	// It is off because a backup can't show that the secret was revoked later. Turn it on only if
 	// you know that it never was. See journal/bugs/bug-58-tokens-leak-or-never-end.md.

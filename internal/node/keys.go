@@ -2,8 +2,10 @@ package node
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -18,15 +20,17 @@ import (
 // when it lacks one, so a new key needs no restart: at once if that key is newly needed, and then once a second.
 type keyring struct {
 	dir string
+	log *slog.Logger
 
 	mu       sync.Mutex
 	keys     map[string]ed25519.PrivateKey // by public key
 	sought   map[string]bool               // the folder has been read for these
 	lastRead time.Time
+	unread   error // why some of the folder could not be read then
 }
 
-func newKeyring(nationKey ed25519.PrivateKey, dir string) *keyring {
-	k := &keyring{dir: dir, keys: map[string]ed25519.PrivateKey{}, sought: map[string]bool{}}
+func newKeyring(nationKey ed25519.PrivateKey, dir string, log *slog.Logger) *keyring {
+	k := &keyring{dir: dir, log: log, keys: map[string]ed25519.PrivateKey{}, sought: map[string]bool{}}
 	k.add(nationKey)
 	return k
 }
@@ -43,7 +47,11 @@ func (k *keyring) find(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
 	if key := k.keys[string(public)]; key != nil {
 		return key, nil
 	}
-	return nil, fmt.Errorf("the key of the nation's mandate (%x) is missing: put it in the --mandate-keys folder, readable only by its owner", public)
+	missing := fmt.Errorf("the key of the nation's mandate (%x) is missing: put it in the --mandate-keys folder, readable only by its owner", public)
+	if k.unread != nil {
+		return nil, fmt.Errorf("%w. Not all of that folder could be read: %s", missing, k.unread.Error())
+	}
+	return nil, missing
 }
 
 // read adds the keys that are in the folder. The caller holds mu.
@@ -51,12 +59,23 @@ func (k *keyring) read() {
 	if k.lastRead = time.Now(); k.dir == "" {
 		return
 	}
-	names, _ := fs.Glob(os.DirFS(k.dir), "*.key") // the folder's own name is no pattern
-	for _, name := range names {
-		if key, err := charter.LoadKey(filepath.Join(k.dir, name)); err == nil {
+	entries, unread := os.ReadDir(k.dir)
+	if errors.Is(unread, fs.ErrNotExist) { // it is often made only with the first new key
+		unread = nil
+	}
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".key" {
+			continue
+		}
+		key, err := charter.LoadKey(filepath.Join(k.dir, entry.Name()))
+		if unread = errors.Join(unread, err); err == nil {
 			k.add(key)
 		}
 	}
+	if unread != nil && (k.unread == nil || unread.Error() != k.unread.Error()) {
+		k.log.Error("not all of the --mandate-keys folder can be read", "error", unread)
+	}
+	k.unread = unread
 }
 
 // findAfresh looks for a key that may have been put in the folder a moment ago. It returns nil if it is not there.

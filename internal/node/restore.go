@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -36,10 +37,15 @@ func Restore(dir string, backup io.Reader, kept string) (secret string, err erro
 }
 
 // Salvage is Restore from the folder of a stopped replica. If charterFile is empty, it uses the copy in that folder.
-func Salvage(ctx context.Context, dir, from, charterFile, kept string) (secret string, err error) {
+// With withoutLog it takes only the saved state.
+func Salvage(ctx context.Context, dir, from, charterFile, kept string, withoutLog bool) (secret string, err error) {
+	source := replica.Source{Dir: from, Suspect: disk.StoreCrashed(filepath.Join(from, crashFile)), WithoutLog: withoutLog}
 	var log replay
 	gather := log.gather(cmp.Or(charterFile, filepath.Join(from, charterCopyFile)))
-	err = replica.Salvage(ctx, dir, from, gather, log.apply, markRestored(kept, &secret))
+	err = replica.Salvage(ctx, dir, source, gather, log.apply, markRestored(kept, &secret))
+	if errors.Is(err, replica.ErrLog) {
+		err = fmt.Errorf("%w; give --without-log to restore only its saved state, and leave its last writes to the nation's copy", err)
+	}
 	return secret, err
 }
 

@@ -26,14 +26,14 @@ func TestARestoreFromAFolderHasTheOrdersInItsLog(t *testing.T) {
 			var charterFile string
 			if f.Ledger < firstWithCharterCopy {
 				charterFile = filepath.Join(dir, fixture.AccordDir, "charter.yaml")
-				if _, err := node.Salvage(t.Context(), t.TempDir(), disks[0], "", ""); !f.Drained && (err == nil || !strings.Contains(err.Error(), "--charter")) {
+				if _, err := node.Salvage(t.Context(), t.TempDir(), disks[0], "", "", false); !f.Drained && (err == nil || !strings.Contains(err.Error(), "--charter")) {
 					t.Errorf("with no charter it got %v", err)
 				}
 			}
 			copies := make([]int, len(saved.Record.Exchanges))
 			for _, disk := range disks {
 				restored := t.TempDir()
-				_, err := node.Salvage(t.Context(), restored, disk, charterFile, "")
+				_, err := node.Salvage(t.Context(), restored, disk, charterFile, "", false)
 				must(t, err)
 				must(t, replica.CheckDisk(restored, func(state store.Reader) error {
 					if !ledger.ReadTotals(state).Restored {

@@ -192,7 +192,8 @@ func writeFile(files vfs.FS, name, text string) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-func (d *disk) openStores() error {
+// checkMarks refuses a disk that is of an unknown format, or is known to be damaged.
+func (d *disk) checkMarks() error {
 	if _, err := d.readFormat(); err != nil {
 		return err
 	}
@@ -202,24 +203,31 @@ func (d *disk) openStores() error {
 	if d.config.Suspect && d.config.Replaceable {
 		return errors.New("a store crashed the replica when it last ran")
 	}
+	return nil
+}
+
+func (d *disk) openStores() error {
+	if err := d.checkMarks(); err != nil {
+		return err
+	}
 	db, err := d.open(logFolder, d.logOptions())
 	if err != nil {
-		return err
+		return d.blameLog(err)
 	}
 	log, err := readLog(db, d.fuse)
 	if err != nil {
 		d.stores.close(db)
-		return err
+		return d.blameLog(err)
 	}
 	d.log = log
 	if d.state, err = d.openState(log.head.State); err != nil {
 		return err
 	}
 	if term, err := (storage{raftLog: log}).Term(d.state.opened.index); err != nil || term != d.state.opened.term {
-		return fmt.Errorf("the state has applied entry %d, which the log doesn't hold", d.state.opened.index)
+		return d.blameLog(fmt.Errorf("the state has applied entry %d, which the log doesn't hold", d.state.opened.index))
 	}
 	if d.config.Suspect {
-		if err := errors.Join(storedisk.Scrub(db), storedisk.Scrub(d.state.db)); err != nil {
+		if err := errors.Join(d.blameLog(storedisk.Scrub(db)), storedisk.Scrub(d.state.db)); err != nil {
 			return err
 		}
 	}

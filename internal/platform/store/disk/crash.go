@@ -35,6 +35,13 @@ func WatchCrashes(path string) (storeCrashed bool, err error) {
 	return storeCrashed, debug.SetCrashOutput(file, debug.CrashOptions{})
 }
 
+// StoreCrashed reports what WatchCrashes would, and changes nothing.
+func StoreCrashed(path string) bool {
+	words, _ := os.ReadFile(path)
+	_, err := os.Stat(path + uncheckedSuffix)
+	return err == nil || blamesStore(string(words))
+}
+
 // ForgetCrash is for when every store that the crash put in doubt has been scrubbed or replaced.
 func ForgetCrash(path string) error { return os.Remove(path + uncheckedSuffix) }
 

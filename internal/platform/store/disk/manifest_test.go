@@ -170,6 +170,9 @@ func TestOnlyAStoresCrashIsBlamedOnIt(t *testing.T) {
 			if start == 2 && how != "bug" { // start 0 was killed before it had scrubbed the store, and start 1 was not
 				must(ForgetCrash(path))
 			}
+			if StoreCrashed(path) != want {
+				t.Errorf("%s: before start %d, a restore would not go by the mark", how, start)
+			}
 			if blamed, err := WatchCrashes(path); err != nil || blamed != want {
 				t.Errorf("at start %d after a crash in a %s, got %v, %v:\n%s", start, how, blamed, err, words)
 			}
