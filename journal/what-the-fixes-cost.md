@@ -44,3 +44,8 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 ## Doors
 - Until a nation has read most of its stations, an unknown token and an invalid order get 503, and so does a retry while it reads its copy back (942, 945).
 - A Go program that stops at any error now stops after the last item of a list that may be incomplete (970).
+
+## The keepers
+- A station needs 8 GiB for the copy, not 1. With most of their disks full the nation confirms nothing, and a thief of a replica's key can fill them. A recovery reads as much more, at 8 MiB a second (988).
+- All ended orders are sent again at the upgrade, and every 30 days under a longer retention. That takes four hours for a month of the reference load (988).
+- A satellite that restarts while a halted nation withholds a setting of its time doubts all of that nation's orders up to the time before the setting (987).

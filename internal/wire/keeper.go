@@ -22,8 +22,11 @@ import (
 )
 
 const (
-	// CopyRoomBytes is how much of one nation's copy a station holds. A partner's pieces are fewer and pack better, so it holds a quarter of that.
+	// CopyRoomBytes is how much of its nation's copy a station holds at least. A partner holds a quarter of that, and no more.
 	CopyRoomBytes = 1 << 30
+	// A station keeps every piece for the horizon and this long. It can't read the policy, so that is the default retention and a week.
+	// A nation with a longer retention sends its ended orders again in time.
+	stationKeeps = (30 + 7) * 24 * time.Hour
 	// copyBytesS is how much one nation may have a keeper write and read in a second.
 	copyBytesS = 8 << 20
 	// keptBytes is when an answer to Kept is full.
@@ -63,8 +66,9 @@ func NewKeeperClient(keeper Identity, conn grpc.ClientConnInterface) KeeperClien
 
 // A Keeper holds nations' copies for a station or a replica. It can neither read nor forge them.
 type Keeper struct {
-	endpoint *Endpoint
-	dir      string
+	endpoint  *Endpoint
+	dir       string
+	roomBytes int
 
 	mu      sync.Mutex
 	shelves map[int]*shelf // by nation
@@ -79,7 +83,7 @@ type shelf struct {
 
 // NewKeeper keeps copies under a process's data folder.
 func NewKeeper(endpoint *Endpoint, dataDir string) *Keeper {
-	return &Keeper{endpoint: endpoint, dir: filepath.Join(dataDir, "copies"), shelves: map[int]*shelf{}}
+	return &Keeper{endpoint: endpoint, dir: filepath.Join(dataDir, "copies"), roomBytes: CopyRoomBytes, shelves: map[int]*shelf{}}
 }
 
 // with lends the caller's spool, once the caller may move some more bytes. A failure of the spool has the code DataLoss.
@@ -102,11 +106,11 @@ func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.spool == nil { // stations may share a data folder
-		roomBytes := CopyRoomBytes
-		if self.Role != Station {
-			roomBytes /= 4
+		roomBytes, keep := k.roomBytes, stationKeeps+time.Duration(c.HorizonS)*time.Second
+		if self.Role != Station { // another nation must not fill its disk, and to refuse would lose the newest pieces, since nobody waits for it
+			roomBytes, keep = roomBytes/4, 0
 		}
-		s.spool, err = spool.Open(filepath.Join(k.dir, fmt.Sprintf("nation-%d-at-%d", caller.Nation, self.Index)), roomBytes)
+		s.spool, err = spool.Open(filepath.Join(k.dir, fmt.Sprintf("nation-%d-at-%d", caller.Nation, self.Index)), roomBytes, keep)
 	}
 	if err == nil {
 		err = use(s.spool)

@@ -5,25 +5,26 @@ import (
 	"slices"
 	"testing"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/peer"
 
 	"accord.example/boreal/internal/platform/knownbug"
-	"accord.example/boreal/internal/platform/spool"
 )
 
-// The keeper has a room of 64 KiB, and not of 1 GiB, so that it is soon full.
 func TestAFullKeeperDropsNoPieceThatItHasJustConfirmed(t *testing.T) {
+	overfill(t, Identity{Role: Station}, 64<<10)
+}
+
+func TestAFullPartnerDropsNoPieceThatItHasJustConfirmed(t *testing.T) {
 	if knownbug.Open(t, 988, `after 100 more, the first piece is gone`) {
 		return
 	}
-	const roomBytes = 64 << 10
-	k := NewKeeper(newTestAccord(t).endpoint(Identity{Role: Station}, ""), t.TempDir())
-	small, err := spool.Open(t.TempDir(), roomBytes)
-	if err != nil {
-		t.Fatal(err)
-	}
-	k.shelves[0] = &shelf{limit: rate.NewLimiter(rate.Inf, 0), spool: small}
+	overfill(t, Identity{Role: Replica, Nation: 1, Index: 1}, 4*64<<10)
+}
+
+// overfill gives a keeper a small room, and not 1 GiB, so that it is soon full.
+func overfill(t *testing.T, keeper Identity, roomBytes int) {
+	k := NewKeeper(newTestAccord(t).endpoint(keeper, ""), t.TempDir())
+	k.roomBytes = roomBytes
 	defer k.Close()
 	ctx := peer.NewContext(t.Context(), &peer.Peer{AuthInfo: callerInfo{caller: server}})
 	first := []byte("a confirmed order")

@@ -40,7 +40,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [984](bug-984-two-crashes-before-a-pair.md) | A sound majority answers nothing after two crashes close together |
 | [985](bug-985-a-whole-copy-needs-partners.md) | A nation whose stations have its whole copy still needs its partners' vote |
 | [986](bug-986-own-quota-waits-for-a-loan.md) | An order that fits the nation's own quota waits for a loan |
-| [987](bug-987-a-time-set-in-a-halt.md) | A time that is set during a halt halts the newer disks |
 | [988](bug-988-a-full-keeper-drops-young-pieces.md) | A full keeper drops pieces that it has just confirmed |
 | [989](bug-989-four-round-trips.md) | On a slow link, a new connection takes longer than the 10 s |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
@@ -267,6 +266,10 @@ These have neither a whole fix nor a test that is expected to fail.
 | [841](bug-841-gift-that-was-lent-repays-a-loan.md) | An unused gift that was lent on and came back is sent to its giver to repay a used loan |
 | [842](bug-842-reserve-keeps-loan-after-loan.md) | A nation that has lent part of an hour keeps a third nation's idle loan as its reserve |
 | [843](bug-843-gift-is-paid-from-a-loan.md) | A gift of both seconds and energy is paid from an idle loan, which then never goes back |
+| [987](bug-987-a-time-set-in-a-halt.md) | A time that is set during a halt halts the newer disks |
+| [1000](bug-1000-keys-and-damaged-folders.md) | A key that could not be read was skipped in silence |
+| [1001](bug-1000-keys-and-damaged-folders.md) | A restore did not scrub a folder that bore the mark of a crash |
+| [1002](bug-1000-keys-and-damaged-folders.md) | A damaged log blocked a restore from a folder whose state was sound |
 
 ## Not a bug
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	readWithin = 5 * time.Minute
 	// mostUnknownKeys is how many keys that the replica lacks one keeper may name, since each has the folder of keys read.
 	mostUnknownKeys = 16
+	// mostTaken bounds the memory of a long reading. To take a piece twice costs only time.
+	mostTaken = 1 << 20
 )
 
 // A reading is one leader's reading of every keeper. Any of them may lack or withhold some pieces, so it takes all.
@@ -125,6 +128,9 @@ func (r *reading) follow(ctx context.Context, k *keeper, client wire.KeeperClien
 		return err
 	}
 	mark := &bookmark{leftBytes: 2 * wire.CopyRoomBytes, unopened: map[string]bool{}}
+	if k.Role == wire.Station { // it holds as much as the load came to, and the newest comes last
+		mark.leftBytes = math.MaxInt
+	}
 	r.busy.Add(1)
 	if err = r.readOn(ctx, k, client, mark); err == nil {
 		r.noteEnd(k, newest, mark, 0)
@@ -242,6 +248,9 @@ func (r *reading) take(ctx context.Context, pieces [][]byte) error {
 	const entryBytes = 64 << 10
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.taken) > mostTaken {
+		clear(r.taken)
+	}
 	for len(pieces) > 0 && ctx.Err() == nil {
 		var steps []*ledger.Recover
 		for size := 0; len(pieces) > 0 && size < entryBytes; pieces = pieces[1:] {

@@ -1,4 +1,4 @@
-// Package spool keeps the newest records of a stream in a folder of bounded size.
+// Package spool keeps the newest records of a stream in a folder: as many as fit a room, and all that are younger than some age.
 //
 // A record survives a loss of power once Append returns. One that is damaged costs only itself, and Read shows where it was.
 // A read that fails is an error, and never the end.
@@ -14,16 +14,29 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"accord.example/boreal/internal/platform/durable"
 )
 
 const (
-	// The room is split into this many files, and the oldest goes when the last is full.
+	// The room is split into this many files, and the oldest goes when the last is full, unless it is too young.
 	files = 16
+	// longestStep is the most that the time between two files adds to an age, so that a clock which jumps ahead ages nothing much.
+	longestStep = 48 * time.Hour
+	// spareFiles is how many files' worth of the disk a spool that has outgrown its room leaves to the rest of its process.
+	spareFiles = 6
 	// MaxRecordBytes bounds a record.
 	MaxRecordBytes = 1 << 20
 )
+
+// ErrFull means that a record could be stored only in the place of others that are too young to go.
+var ErrFull = errors.New("the disk is too full for more, and nothing is old enough to be dropped: give it more space")
+
+// Tests replace this with a smaller disk.
+var diskUsage = vfs.Default.GetDiskUsage
 
 // A Cursor is a place in a spool: a file's number, and below it 32 bits of offset. 0 is before all records.
 type Cursor = uint64
@@ -32,6 +45,7 @@ type Cursor = uint64
 type Spool struct {
 	dir       string
 	fileBytes int
+	keep      time.Duration
 
 	mu           sync.Mutex // guards the rest
 	numbers      []uint64   // of the files, oldest first
@@ -41,9 +55,10 @@ type Spool struct {
 	torn         bool       // see Torn
 }
 
-// Open reads the spool in dir, which need not exist. It holds up to roomBytes, which must be under 64 GiB.
-func Open(dir string, roomBytes int) (*Spool, error) {
-	s := &Spool{dir: dir, fileBytes: roomBytes / files}
+// Open reads the spool in dir, which need not exist. It holds roomBytes, which must be under 64 GiB,
+// and grows beyond that sooner than drop a record that is younger than keep.
+func Open(dir string, roomBytes int, keep time.Duration) (*Spool, error) {
+	s := &Spool{dir: dir, fileBytes: roomBytes / files, keep: keep}
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -159,10 +174,8 @@ func (s *Spool) rotate() error {
 	if len(s.numbers) > 0 {
 		next += s.numbers[len(s.numbers)-1]
 	}
-	for ; len(s.numbers) >= files; s.numbers = s.numbers[1:] {
-		if err := os.RemoveAll(s.path(s.numbers[0])); err != nil {
-			return err
-		}
+	if err := s.makeRoom(); err != nil {
+		return err
 	}
 	if err := durable.Replace(s.path(next), nil, 0o600); err != nil {
 		return err
@@ -172,6 +185,45 @@ func (s *Spool) rotate() error {
 		s.open, s.size, s.numbers = file, 0, append(s.numbers, next)
 	}
 	return err
+}
+
+// makeRoom drops the files that are neither young nor within the room.
+func (s *Spool) makeRoom() error {
+	young, err := s.youngFiles()
+	if err != nil {
+		return err
+	}
+	for ; len(s.numbers) > max(young, files-1); s.numbers = s.numbers[1:] {
+		if err := os.RemoveAll(s.path(s.numbers[0])); err != nil {
+			return err
+		}
+	}
+	if len(s.numbers) < files {
+		return nil
+	}
+	usage, err := diskUsage(s.dir)
+	if err == nil && usage.AvailBytes < uint64((1+spareFiles)*s.fileBytes) {
+		return fmt.Errorf("%s: %w", s.dir, ErrFull)
+	}
+	return err
+}
+
+// youngFiles counts the newest files that may hold a record younger than keep. It goes by when each was last written.
+func (s *Spool) youngFiles() (young int, _ error) {
+	age, later := time.Duration(0), time.Now()
+	for ; young < len(s.numbers) && s.keep > 0; young++ {
+		info, err := os.Stat(s.path(s.numbers[len(s.numbers)-1-young]))
+		if errors.Is(err, fs.ErrNotExist) { // an operator has moved it away
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		age, later = age+min(max(later.Sub(info.ModTime()), 0), longestStep), info.ModTime()
+		if age >= s.keep {
+			break
+		}
+	}
+	return young, nil
 }
 
 func (s *Spool) closeFile() (err error) {

@@ -8,12 +8,15 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const recordBytes, roomBytes = 12, files * 5 * (headerBytes + 12)
 
 func open(t *testing.T, dir string) *Spool {
-	s, err := Open(dir, roomBytes)
+	s, err := Open(dir, roomBytes, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,6 +65,56 @@ func TestTheOldestRecordsMakeRoom(t *testing.T) {
 		s.Close()
 	}
 	expect(t, open(t, dir), numbered(200-files*5, 200))
+}
+
+const day = 24 * time.Hour
+
+// aged returns a spool that keeps records for 40 days. It has 50 full files, each of which was last written some time ago.
+func aged(t *testing.T, ago func(laterFiles int) time.Duration) *Spool {
+	s, err := Open(t.TempDir(), roomBytes, 40*day)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	add(t, s, numbered(0, 250))
+	expect(t, s, numbered(0, 250))
+	s.Close()
+	for i, number := range s.numbers {
+		if err := os.Chtimes(s.path(number), time.Time{}, time.Now().Add(-ago(49-i))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return s
+}
+
+func TestOnlyOldRecordsMakeRoom(t *testing.T) {
+	for name, test := range map[string]struct {
+		ago     func(laterFiles int) time.Duration
+		dropped int
+	}{
+		"a file a day":          {func(later int) time.Duration { return time.Duration(later)*day + time.Hour }, 10},
+		"the clock has leapt":   {func(later int) time.Duration { return time.Duration(later)*time.Hour + 3000*day }, 0},
+		"the clock is set back": {func(later int) time.Duration { return time.Duration(later)*time.Hour - 3000*day }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := aged(t, test.ago)
+			add(t, s, numbered(250, 251))
+			expect(t, s, numbered(5*test.dropped, 251))
+		})
+	}
+}
+
+func TestAFullDiskRefusesRecordsAndDropsNone(t *testing.T) {
+	s := aged(t, func(int) time.Duration { return day })
+	diskUsage = func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: 2 * roomBytes / files}, nil }
+	err := s.Append([]byte("refused"))
+	diskUsage = vfs.Default.GetDiskUsage
+	if !errors.Is(err, ErrFull) {
+		t.Errorf("Append returned %v", err)
+	}
+	expect(t, s, numbered(0, 250))
+	add(t, s, numbered(250, 251))
+	expect(t, s, numbered(0, 251))
 }
 
 func damage(t *testing.T, s *Spool, number uint64, offset int) {
@@ -157,7 +210,7 @@ func TestAReadThatFailsIsNotTheEnd(t *testing.T) {
 			}
 			return file.ReadAt(into, offset)
 		}
-		_, opening := Open(s.dir, roomBytes)
+		_, opening := Open(s.dir, roomBytes, 0)
 		_, _, reading := s.Read(0, roomBytes)
 		readFile = io.ReaderAt.ReadAt
 		if !errors.Is(opening, syscall.EIO) || !errors.Is(reading, syscall.EIO) {

@@ -54,6 +54,30 @@ func TestAQueuedOrderInTheCopyEndsIfItsSatelliteIsNotInTheFleet(t *testing.T) {
 	w.compareTwins()
 }
 
+// The nation keeps its orders for a year, and a station keeps only the pieces of the last 37 days.
+func TestEndedOrdersOutliveThePiecesThatFirstHeldThemUnderALongRetention(t *testing.T) {
+	w := newWorld(t)
+	w.choosePolicy(&ledger.Policy{RetentionS: yearS})
+	o := w.order(0, w.inHour(1, 1))
+	w.pass(0)
+	w.wait(o.Start + 60)
+	if w.pass(0); w.findOrder(0, o.Request.Id).State != msg.State_EXECUTED {
+		t.Fatal("the order has not run")
+	}
+	elsewhere := w.copyOf(0)
+	for day := range 42 {
+		w.wait(w.now + dayS)
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Copy: &ledger.CopyProgress{Position: elsewhere.catchUp(0, w.nations[0].store).head.Position}}}})
+		if elsewhere.catchUp(0, w.nations[0].store); day < 5 {
+			elsewhere.pieces = nil
+		}
+	}
+	w.restore(0, store.NewMemory())
+	if w.readBack(0, elsewhere); w.findOrder(0, o.Request.Id) == nil {
+		t.Error("the order is gone")
+	}
+}
+
 func TestOpenOrdersOutliveThePiecesThatFirstHeldThem(t *testing.T) {
 	w := newWorld(t)
 	var ids []string

@@ -141,3 +141,80 @@ func TestAnOldCopyTakesTheEraOfALaterBoot(t *testing.T) {
 		t.Errorf("an order that the satellite would drop got %v", err)
 	}
 }
+
+// Old disks take a setting of the time before they have heard a station, and halt only then.
+func TestATimeThatWasSetJustBeforeAHaltDoesNotHaltTheNewerDisks(t *testing.T) {
+	w := newWorld(t)
+	old := w.nations[0].store.Clone()
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: w.now/hourS + 2, EnergyJ: 1}).Err)
+	w.must(w.hear(1, 0, false))
+	newer := w.nations[0].store.Clone()
+	w.restore(0, old)
+	w.must(w.setTime(0))
+	w.showHead(0, 1)
+	w.answerWhileHalted()
+	w.restore(0, newer)
+	if w.passes(0); w.nations[0].Halted() != "" {
+		t.Errorf("the newer disks halt: %s", w.nations[0].Halted())
+	}
+}
+
+// answerWhileHalted has nation 0 answer a satellite that calls in another's contact.
+func (w *world) answerWhileHalted() *msg.Segment {
+	if w.nations[0].Halted() == "" {
+		w.t.Fatalf("the nation has not halted")
+	}
+	report := w.uplink(0, new(msg.Signed))
+	w.downlink(0, report)
+	answer := w.nations[0].Answer(report, w.contact())
+	w.uplink(0, w.sign(0, answer))
+	return answer.Segment
+}
+
+// As TestASegmentOfAnEarlierEraRunsNothingTwice, but the satellite is not told of the new era.
+func TestASegmentFromBeforeAHaltedNationSetItsTimeRunsNothingTwice(t *testing.T) {
+	const aheadS, earlyS = 4 * hourS, 20
+	w := newWorld(t)
+	logged := w.logged(0)
+	o := w.order(0, &ledger.Request{Id: "a", DurationS: 1, NotBefore: w.now + aheadS + hourS})
+	w.leap(0, aheadS)
+	w.skewS = aheadS + earlyS
+	w.pass(0)
+	if w.wait(o.Start - w.skewS); logged[onboard.Executed] != 1 {
+		t.Fatalf("the satellite logged %v", logged)
+	}
+	w.skewS = 0
+	w.reboot(onboard.Disk{})
+	w.downlink(0, w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact()))))
+	kept := w.sign(0, w.nations[0].Draft(0, w.contact()))
+	old := w.nations[0].store.Clone()
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: (w.now+aheadS)/hourS + 4, EnergyJ: 1}).Err)
+	w.must(w.hear(1, 0, false))
+	w.restore(0, old)
+	w.showHead(0, 1)
+
+	w.must(w.setTime(0))
+	w.wait(w.now + 60)
+	w.passes(1, 2)
+	w.answerWhileHalted()
+	w.uplink(0, kept)
+	if w.wait(w.now + 2*aheadS); logged[onboard.Executed] != 1 {
+		t.Errorf("it ran %d times", logged[onboard.Executed])
+	}
+}
+
+func TestAHaltedNationStillNamesAnEraThatItsStationsHave(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.setTime(0))
+	end, _ := ledger.ChangeLog(0).End(w.nations[0].store)
+	w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Copy: &ledger.CopyProgress{Position: end}}}})
+	old := w.nations[0].store.Clone()
+	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: w.now/hourS + 2, EnergyJ: 1}).Err)
+	w.must(w.hear(1, 0, false))
+	w.restore(0, old)
+	w.showHead(0, 1)
+	w.must(w.setTime(0))
+	if era := w.answerWhileHalted().Era; era != 1 {
+		t.Errorf("its segment names era %d", era)
+	}
+}

@@ -311,7 +311,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	for _, serial := range l.queue.Keys() {
 		l.inherit(l.order(serial))
 	}
-	t.Halted, t.Restored, t.SaysClosed = "", false, true
+	t.Halted, t.Restored, t.SaysClosed, t.BeforeSetting = "", false, true, nil
 	t.Orders = max(t.Orders, life.formerSerials())
 	for i := range l.lanes {
 		ln := &l.lanes[i]

@@ -614,12 +614,13 @@ type LifeState struct {
 	LacksQuorum    bool    `protobuf:"varint,1324,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // as in Recover
 	ReadWhole      bool    `protobuf:"varint,1321,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"`       // as Recover.whole
 	// The nation's voice before its last new keys, until a tick shows that the ledger is current. An old ledger's lost heads bear no newer one.
-	FormerVoice   *FormerVoice `protobuf:"bytes,1325,opt,name=former_voice,json=formerVoice,proto3" json:"former_voice,omitempty"`
-	Ended         *Recopy      `protobuf:"bytes,1322,opt,name=ended,proto3" json:"ended,omitempty"`         // orders that may be from before the nation kept a copy
-	Open          *Recopy      `protobuf:"bytes,1323,opt,name=open,proto3" json:"open,omitempty"`           // orders that the keepers would in time drop for room
-	Displaced     uint64       `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"` // how many spare numbers all its lives have given to orders whose serials were taken
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerVoice    *FormerVoice `protobuf:"bytes,1325,opt,name=former_voice,json=formerVoice,proto3" json:"former_voice,omitempty"`
+	Ended          *Recopy      `protobuf:"bytes,1322,opt,name=ended,proto3" json:"ended,omitempty"`                                            // orders that may be from before the nation kept a copy
+	EndedPlannedAt int64        `protobuf:"varint,1560,opt,name=ended_planned_at,json=endedPlannedAt,proto3" json:"ended_planned_at,omitempty"` // when a long retention last had them sent again
+	Open           *Recopy      `protobuf:"bytes,1323,opt,name=open,proto3" json:"open,omitempty"`                                              // orders that the keepers would in time drop for room
+	Displaced      uint64       `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`                                    // how many spare numbers all its lives have given to orders whose serials were taken
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LifeState) Reset() {
@@ -734,6 +735,13 @@ func (x *LifeState) GetEnded() *Recopy {
 		return x.Ended
 	}
 	return nil
+}
+
+func (x *LifeState) GetEndedPlannedAt() int64 {
+	if x != nil {
+		return x.EndedPlannedAt
+	}
+	return 0
 }
 
 func (x *LifeState) GetOpen() *Recopy {
@@ -978,7 +986,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\xe5\x03\n" +
+	"\x04step\"\x90\x04\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -997,7 +1005,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\fformer_voice\x18\xad\n" +
 	" \x01(\v2\x1a.boreal.ledger.FormerVoiceR\vformerVoice\x12,\n" +
 	"\x05ended\x18\xaa\n" +
-	" \x01(\v2\x15.boreal.ledger.RecopyR\x05ended\x12*\n" +
+	" \x01(\v2\x15.boreal.ledger.RecopyR\x05ended\x12)\n" +
+	"\x10ended_planned_at\x18\x98\f \x01(\x03R\x0eendedPlannedAt\x12*\n" +
 	"\x04open\x18\xab\n" +
 	" \x01(\v2\x15.boreal.ledger.RecopyR\x04open\x12\x1d\n" +
 	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"!\n" +

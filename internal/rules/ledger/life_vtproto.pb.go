@@ -729,6 +729,13 @@ func (m *LifeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndedPlannedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedPlannedAt))
+		i--
+		dAtA[i] = 0x61
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.FormerVoice != nil {
 		size, err := m.FormerVoice.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1352,6 +1359,9 @@ func (m *LifeState) SizeVT() (n int) {
 	if m.FormerVoice != nil {
 		l = m.FormerVoice.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EndedPlannedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndedPlannedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3399,6 +3409,25 @@ func (m *LifeState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedPlannedAt", wireType)
+			}
+			m.EndedPlannedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedPlannedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

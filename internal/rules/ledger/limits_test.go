@@ -149,9 +149,6 @@ func TestPartnersTransferQuotaThoughTheirWitnessLostItsDisks(t *testing.T) {
 
 // A halted nation confirms no setting of the time, so the newer disks lack nothing that was confirmed.
 func TestATimeThatWasSetInAHaltDoesNotHaltTheNewerDisks(t *testing.T) {
-	if knownbug.Open(t, 987, `time set: true; the newer disks halt`) {
-		return
-	}
 	for _, set := range []bool{false, true} {
 		w := newWorld(t)
 		old := w.nations[0].store.Clone()

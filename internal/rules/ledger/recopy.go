@@ -2,7 +2,7 @@ package ledger
 
 // Orders that must go into the copy again do so a few at each tick. All at once would hold up every answer until the stations had them.
 
-// planRecopy is the migration that has all ended orders copied. No record says which of them beginCopy left out.
+// planRecopy is the migration that has all ended orders copied. No record says which of them beginCopy left out, or stations dropped for room.
 func planRecopy(l *Ledger) {
 	life := loadLife(l.store)
 	life.Ended = &Recopy{Through: l.totals.Orders}
@@ -13,6 +13,17 @@ func planRecopy(l *Ledger) {
 func (l *Ledger) planRecopyOfOpen() {
 	l.life.Open = &Recopy{Through: l.totals.Orders}
 	l.life.save(l.store)
+}
+
+// planRecopyOfEnded comes every day too. Stations keep a piece only for a week beyond the horizon and the default retention,
+// so under a longer one the ended orders are sent again, as often as the default has passed.
+func (l *Ledger) planRecopyOfEnded() {
+	life, everyS := l.life, DefaultPolicy().RetentionS
+	isDue := l.Now() >= life.EndedPlannedAt+everyS || l.Now() < life.EndedPlannedAt
+	if isDue && life.Ended == nil && l.totals.Policy.RetentionS > everyS {
+		life.Ended, life.EndedPlannedAt = &Recopy{Through: l.totals.Orders}, l.Now()
+		life.save(l.store)
+	}
 }
 
 // recopySome does nothing while the stations are behind.

@@ -181,6 +181,7 @@ func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
 	}
 	if l.halted() {
 		s.ReceiptsThrough = 0 // the satellite should keep them for the newer disks
+		l.withholdEra(s)
 	}
 	return Draft{Segment: s, Targets: new(msg.Targets), Key: key}
 }

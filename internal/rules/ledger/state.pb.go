@@ -58,6 +58,7 @@ type Totals struct {
 	LeewayS                   int64                  `protobuf:"varint,32,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`                      // the most that any segment has allowed
 	Era                       uint64                 `protobuf:"varint,50,opt,name=era,proto3" json:"era,omitempty"`                                             // how often an administrator has set the time
 	LostEras                  uint64                 `protobuf:"varint,1161,opt,name=lost_eras,json=lostEras,proto3" json:"lost_eras,omitempty"`                 // how many more eras its former lives had, by the copy; see Ledger.Version
+	BeforeSetting             *BeforeSetting         `protobuf:"bytes,1560,opt,name=before_setting,json=beforeSetting,proto3" json:"before_setting,omitempty"`   // of the last settings of the time in this life
 	LeaptS                    int64                  `protobuf:"varint,51,opt,name=leapt_s,json=leaptS,proto3" json:"leapt_s,omitempty"`                         // how much of now is leaps that may yet be undone
 	LeaptAt                   int64                  `protobuf:"varint,52,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`                      // the last of them
 	KeptFromHour              int64                  `protobuf:"varint,53,opt,name=kept_from_hour,json=keptFromHour,proto3" json:"kept_from_hour,omitempty"`     // deeds for earlier hours are forgotten
@@ -327,6 +328,13 @@ func (x *Totals) GetLostEras() uint64 {
 	return 0
 }
 
+func (x *Totals) GetBeforeSetting() *BeforeSetting {
+	if x != nil {
+		return x.BeforeSetting
+	}
+	return nil
+}
+
 func (x *Totals) GetLeaptS() int64 {
 	if x != nil {
 		return x.LeaptS
@@ -453,6 +461,67 @@ func (x *Totals) GetUnacknowledgedRevocations() [][]byte {
 	return nil
 }
 
+// A BeforeSetting is how things stood before one setting of the time, or several of which the stations had none.
+type BeforeSetting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	BootsTo       int64                  `protobuf:"varint,2,opt,name=boots_to,json=bootsTo,proto3" json:"boots_to,omitempty"` // no boot can have run a command that starts later, by the time of that era
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`              // of the last of those settings, in the log of changes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeforeSetting) Reset() {
+	*x = BeforeSetting{}
+	mi := &file_internal_rules_ledger_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeforeSetting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeforeSetting) ProtoMessage() {}
+
+func (x *BeforeSetting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeforeSetting.ProtoReflect.Descriptor instead.
+func (*BeforeSetting) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BeforeSetting) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *BeforeSetting) GetBootsTo() int64 {
+	if x != nil {
+		return x.BootsTo
+	}
+	return 0
+}
+
+func (x *BeforeSetting) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // LaneState is what the ledger knows of one satellite, apart from its orders.
 type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -492,7 +561,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_internal_rules_ledger_state_proto_msgTypes[1]
+	mi := &file_internal_rules_ledger_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +573,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_state_proto_msgTypes[1]
+	mi := &file_internal_rules_ledger_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +586,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_rules_ledger_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LaneState) GetLastNumber() uint64 {
@@ -706,7 +775,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\x8b\f\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xd1\f\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -747,7 +816,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\fmissing_keys\x18z \x03(\fR\vmissingKeys\x12\x19\n" +
 	"\bleeway_s\x18  \x01(\x03R\aleewayS\x12\x10\n" +
 	"\x03era\x182 \x01(\x04R\x03era\x12\x1c\n" +
-	"\tlost_eras\x18\x89\t \x01(\x04R\blostEras\x12\x17\n" +
+	"\tlost_eras\x18\x89\t \x01(\x04R\blostEras\x12D\n" +
+	"\x0ebefore_setting\x18\x98\f \x01(\v2\x1c.boreal.ledger.BeforeSettingR\rbeforeSetting\x12\x17\n" +
 	"\aleapt_s\x183 \x01(\x03R\x06leaptS\x12\x19\n" +
 	"\bleapt_at\x184 \x01(\x03R\aleaptAt\x12$\n" +
 	"\x0ekept_from_hour\x185 \x01(\x03R\fkeptFromHour\x12!\n" +
@@ -768,7 +838,11 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"ownReplans\x12\"\n" +
 	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStations\x12\x13\n" +
 	"\x04term\x18\xf0\v \x01(\x04R\x04term\x12>\n" +
-	"\x1aunacknowledged_revocations\x18\xfa\v \x03(\fR\x19unacknowledgedRevocationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"\xbb\a\n" +
+	"\x1aunacknowledged_revocations\x18\xfa\v \x03(\fR\x19unacknowledgedRevocationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"X\n" +
+	"\rBeforeSetting\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x19\n" +
+	"\bboots_to\x18\x02 \x01(\x03R\abootsTo\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xbb\a\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -821,22 +895,24 @@ func file_internal_rules_ledger_state_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_state_proto_rawDescData
 }
 
-var file_internal_rules_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_rules_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_rules_ledger_state_proto_goTypes = []any{
 	(*Totals)(nil),              // 0: boreal.ledger.Totals
-	(*LaneState)(nil),           // 1: boreal.ledger.LaneState
-	(*Policy)(nil),              // 2: boreal.ledger.Policy
-	(*msg.BlackoutsAboard)(nil), // 3: boreal.BlackoutsAboard
+	(*BeforeSetting)(nil),       // 1: boreal.ledger.BeforeSetting
+	(*LaneState)(nil),           // 2: boreal.ledger.LaneState
+	(*Policy)(nil),              // 3: boreal.ledger.Policy
+	(*msg.BlackoutsAboard)(nil), // 4: boreal.BlackoutsAboard
 }
 var file_internal_rules_ledger_state_proto_depIdxs = []int32{
-	2, // 0: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
-	3, // 1: boreal.ledger.LaneState.blackouts_aboard:type_name -> boreal.BlackoutsAboard
-	3, // 2: boreal.ledger.LaneState.newest_aboard:type_name -> boreal.BlackoutsAboard
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: boreal.ledger.Totals.policy:type_name -> boreal.ledger.Policy
+	1, // 1: boreal.ledger.Totals.before_setting:type_name -> boreal.ledger.BeforeSetting
+	4, // 2: boreal.ledger.LaneState.blackouts_aboard:type_name -> boreal.BlackoutsAboard
+	4, // 3: boreal.ledger.LaneState.newest_aboard:type_name -> boreal.BlackoutsAboard
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_state_proto_init() }
@@ -851,7 +927,7 @@ func file_internal_rules_ledger_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_state_proto_rawDesc), len(file_internal_rules_ledger_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -265,6 +265,7 @@ func (l *Ledger) turnHour(was int64) {
 		l.republishFlight()
 		l.recopySettings()
 		l.planRecopyOfOpen()
+		l.planRecopyOfEnded()
 		l.testifyAgain()
 		l.republishLastDeed()
 		sayWire(l.store, l.self)

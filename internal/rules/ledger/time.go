@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,6 +67,7 @@ func (l *Ledger) setTime(s *SetTime, by string) error {
 	case s.To/escrow.HourS <= l.totals.KeptFromHour:
 		return fmt.Errorf("%w: the ledger has forgotten its deeds and orders up to %s", ErrCannotSetTime, stamp(l.totals.KeptFromHour*escrow.HourS))
 	}
+	l.noteSetting()
 	l.totals.Era, l.totals.CountedFrom = l.totals.Era+1, 0
 	if s.To < was {
 		l.setBack(s.To, by)
@@ -75,6 +77,35 @@ func (l *Ledger) setTime(s *SetTime, by string) error {
 	l.timed, l.outcome.Now = false, l.Now() // the rest of the batch was dated in the old era
 	l.note(by, "time", "set from %s to %s: %s", stamp(was), stamp(s.To), s.Why)
 	return nil
+}
+
+// noteSetting remembers how things stood before a setting of the time, which may never be confirmed.
+func (l *Ledger) noteSetting() {
+	before := cmp.Or(l.beforeUnkeptSetting(), &BeforeSetting{Era: l.Era()})
+	end, _ := ChangeLog(l.self).End(l.store)
+	for i := range l.lanes {
+		before.BootsTo = max(before.BootsTo, l.latest()+l.earlyByS(&l.lanes[i]), l.lanes[i].GapTo)
+	}
+	before.Position, l.totals.BeforeSetting = end+1, before
+	l.copier.changes()
+}
+
+// beforeUnkeptSetting is nil if most stations are known to have every setting of the time.
+func (l *Ledger) beforeUnkeptSetting() *BeforeSetting {
+	if before := l.totals.BeforeSetting; before.GetPosition() > max(l.copier.progress.Position, l.copier.progress.Furthest) {
+		return before
+	}
+	return nil
+}
+
+// withholdEra keeps an era that was never confirmed out of a halted ledger's segment, since the newer disks would halt at it.
+// The satellite then still takes the old era's commands, so it must not be told less about its earlier boots than that era would have said.
+// It can set its clock back all the same: that goes by the owners' ceilings, which have no era.
+func (l *Ledger) withholdEra(s *msg.Segment) {
+	if before := l.beforeUnkeptSetting(); before != nil {
+		s.Era, s.UndoubtedBootsTo = before.Era, 0
+		s.EarlierBootsTo = max(cmp.Or(s.EarlierBootsTo, s.Written+msg.LeastLeewayS), before.BootsTo)
+	}
 }
 
 // setBack corrects the store for an earlier time, and then loads the ledger from it, as a start does.
