@@ -31,6 +31,7 @@ type accord struct {
 	calls      []func(*msg.Answer)
 
 	sightings []*ledger.Sighting // of any place
+	divided   []*ledger.Sighting // the same, for a search that divides all passes
 }
 
 type leader struct {
@@ -203,7 +204,11 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 		case control.Propose:
 			propose(a.ID, a.Commands...)
 		case control.Sight:
-			then(0, control.Sighted{ID: a.ID, Sightings: n.sightings[:min(len(n.sightings), a.Limit)]})
+			all := n.sightings
+			if a.DividesAll {
+				all = n.divided
+			}
+			then(0, control.Sighted{ID: a.ID, Sightings: all[:min(len(all), a.Limit)]})
 		case control.Ask:
 			then(a.Timeout, control.Failed{ID: a.ID})
 			n.ask(a, func(answer *msg.Answer) {

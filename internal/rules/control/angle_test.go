@@ -22,6 +22,26 @@ func steepestAtALender(t *testing.T) (*accord, *ledger.Request) {
 	return a, r
 }
 
+// The steepest parts lie in seconds that nation 1 has granted. The one pass with room comes after those, and is steepest at its end.
+func TestAnOrderForTheBestAngleGetsTheSteepestPartOfAPassBehindManyFullOnes(t *testing.T) {
+	for _, full := range []int{511, 512, 600, 2000} {
+		a := newAccordOf(t, 2)
+		r, taken, free := a.place(0, 0), a.freeTime(1)[3], a.freeTime(0)[3]
+		r.Image = &ledger.Image{BestAngle: true}
+		a.expectGrant(1, a.requestAt(taken.Start, 6, 0), "the rival")
+		a.sightings = slices.Repeat([]*ledger.Sighting{{Start: taken.Start, End: taken.Start + 6}}, full)
+		steepest, whole := &ledger.Sighting{Start: free.End - r.DurationS, End: free.End}, &ledger.Sighting{Start: free.Start, End: free.End}
+		if a.divided = slices.Concat(a.sightings, []*ledger.Sighting{steepest, whole}); full < 512 {
+			a.sightings = a.divided
+		} else {
+			a.sightings = append(a.sightings, whole)
+		}
+		if d := a.order(0, r); d.Order.GetStart() != steepest.Start || free.Start == steepest.Start {
+			t.Errorf("behind %d full parts, it is %v at %d, and the steepest window is at %d", full, d.Order.State, d.Order.GetStart(), steepest.Start)
+		}
+	}
+}
+
 // Nation 1 has been silent for a second.
 func TestAnOrderForTheBestAngleWaitsUntilASilentLenderIsUpOrDown(t *testing.T) {
 	for _, returns := range []bool{true, false} {

@@ -112,6 +112,8 @@ type (
 		Within  escrow.Run
 		Limit   int
 		Horizon int64 // how far to look for the next light; 0 if darkness is of no interest
+		// DividesAll asks for every pass in parts, and not only for the firstParts, if the request is for the best angle.
+		DividesAll bool
 	}
 )
 

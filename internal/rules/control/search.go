@@ -17,6 +17,9 @@ const (
 	// sightingsAtATick bounds those that one tick judges.
 	sightingsAtATick = 512
 	searchesAtOnce   = 32
+	// A search for the best angle gets so many parts of passes, and then the rest whole, so that an order that fits nowhere costs little.
+	// Only if one of those has room does it have them divided too.
+	firstParts = 512
 )
 
 // A prospect is what a sighting offers an order. A higher one is nearer to a grant.
@@ -72,6 +75,8 @@ type search struct {
 	limit  int
 	found  []*ledger.Sighting
 	judged int // of those
+	// dividesAll is as in Sight.
+	dividesAll bool
 
 	best       prospect
 	nearest    ledger.Placement // to a grant, while the best is hopeless
@@ -182,13 +187,20 @@ func (ss *searches) favourIdleToken() {
 
 // advance judges some more sightings, or has more found. It reports whether the search is over.
 func (s *search) advance(p *pass) bool {
-	some, hoped := s.found[min(s.judged, len(s.found)):min(s.judged+pickedSightings, len(s.found))], p.hoped(s.waiter)
+	coarse, end := s.request.Image.GetBestAngle() && !s.dividesAll, min(s.judged+pickedSightings, len(s.found))
+	if coarse && s.judged < firstParts {
+		end = min(end, firstParts)
+	}
+	some, hoped := s.found[min(s.judged, end):end], p.hoped(s.waiter)
 	for _, sighting := range some {
 		s.consider(p, hoped, sighting)
 	}
 	s.judged += len(some)
 	switch {
-	case s.best == s.ideal() && len(s.picked) == pickedSightings:
+	case s.best == s.ideal() && coarse && s.judged > firstParts: // a whole pass has room, and the ledger would take its edge
+		*s = search{waiter: s.waiter, began: s.began, within: s.within, found: s.found[:firstParts], limit: firstParts, dividesAll: true}
+		return false
+	case s.best == s.ideal() && (len(s.picked) == pickedSightings || coarse && s.judged == firstParts):
 		return true
 	case s.judged < len(s.found):
 		return false
@@ -196,7 +208,7 @@ func (s *search) advance(p *pass) bool {
 		return true
 	}
 	s.sight = p.newID()
-	p.do(Sight{s.sight, s.request, s.within, s.nextLimit(), p.Ledger.Now() + p.Ledger.Charter().HorizonS})
+	p.do(Sight{s.sight, s.request, s.within, s.nextLimit(), p.Ledger.Now() + p.Ledger.Charter().HorizonS, s.dividesAll})
 	return false
 }
 

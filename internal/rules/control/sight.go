@@ -15,8 +15,10 @@ func (s Sight) Find(c *charter.Charter, sky *orbit.Sky) Sighted {
 	r, sighted := s.Request, Sighted{ID: s.ID}
 	search := r.Search(c, sky)
 	all := search.Sightings(s.Within.Start, s.Within.End)
-	if r.Image.GetBestAngle() {
+	if r.Image.GetBestAngle() && s.DividesAll {
 		all = search.Steepest(s.Within.Start, s.Within.End, r.DurationS)
+	} else if r.Image.GetBestAngle() {
+		all = search.SteepestThenWhole(s.Within.Start, s.Within.End, r.DurationS, firstParts)
 	}
 	for _, o := range orbit.First(s.Limit, all) {
 		sighted.Sightings = append(sighted.Sightings, SightingOf(o))

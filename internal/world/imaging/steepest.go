@@ -3,17 +3,14 @@ package imaging
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"accord.example/boreal/internal/world/orbit"
 )
 
-const (
-	// Steepest widens a pass by closeDeg at a time, or by a quarter of how far it has widened already if that is more.
-	closeDeg = 0.5
-	// After mostParts, the remaining passes are listed whole. That bounds the search for an order that fits nowhere.
-	mostParts = 512
-)
+// Steepest widens a pass by closeDeg at a time, or by a quarter of how far it has widened already if that is more.
+const closeDeg = 0.5
 
 // A rankedPart is the part of a pass whose windows are within an angle.
 type rankedPart struct {
@@ -25,6 +22,12 @@ type rankedPart struct {
 // window's angle is that of its middle. Each pass comes several times, first around its best second and then ever wider.
 // So the first that has room has about the best window that can be had, and the ledger needs to know no angles.
 func (s Search) Steepest(from, to, durationS int64) iter.Seq[orbit.Opportunity] {
+	return s.SteepestThenWhole(from, to, durationS, math.MaxInt)
+}
+
+// SteepestThenWhole is Steepest for so many parts, and then yields each remaining pass once, whole.
+// That is a quick way to find that none has room, but says nothing of the best window in those that do.
+func (s Search) SteepestThenWhole(from, to, durationS int64, mostParts int) iter.Seq[orbit.Opportunity] {
 	before, after := durationS/2, durationS-durationS/2
 	middles := func(o orbit.Opportunity) orbit.Opportunity {
 		return orbit.Opportunity{Satellite: o.Satellite, Start: o.Start + before, End: o.End - after}

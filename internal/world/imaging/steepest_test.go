@@ -3,16 +3,12 @@ package imaging
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/orbit"
 )
 
 // Each pass in turn is the only one with room. The order gets the earliest window of the first part of it.
 func TestTheBestAngleIsFoundHoweverManyPassesAreFull(t *testing.T) {
-	if knownbug.Open(t, 980, `degrees, and the best is`) {
-		return
-	}
 	const durationS = 4
 	c := draft(t, charter.Size{Satellites: 72, Physical: true})
 	s, from := Search{Aim{12.5, 41.9, 10, 45}, c, c.NewSky(), anyImager}, c.Start.Unix()
