@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
@@ -13,9 +12,6 @@ import (
 )
 
 func TestASilentSatelliteGivesNoRoomTowardsTheFloor(t *testing.T) {
-	if knownbug.Open(t, 793, `the only imager that answers`) {
-		return
-	}
 	c, _, err := charter.Reference(charter.Size{Nations: 2, Stations: 2, Satellites: 3})
 	if err != nil {
 		t.Fatal(err)
@@ -26,8 +22,8 @@ func TestASilentSatelliteGivesNoRoomTowardsTheFloor(t *testing.T) {
 	}
 	timetable := &msg.Timetable{Hour: f.now / hourS}
 	var missed []*ledger.PassOutcome
-	for i, satellite := range []int32{1, 1, 1, 0} {
-		start := f.now + 300 + 600*int64(i)
+	for i, satellite := range []int32{1, 1, 1, 0, 0, 0, 1} {
+		start := f.now + 300 + 400*int64(i)
 		timetable.Contacts = append(timetable.Contacts, &msg.Contact{Satellite: satellite, Start: start, End: start + 300})
 		missed = append(missed, &ledger.PassOutcome{Satellite: satellite, Start: start})
 	}
@@ -41,5 +37,20 @@ func TestASilentSatelliteGivesNoRoomTowardsTheFloor(t *testing.T) {
 	}
 	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, ledger.ErrFloor) {
 		t.Errorf("it would lend all of the only imager that answers: %v", err)
+	}
+	if err := f.lend(1, &ledger.Give{Trial: true}); err != nil {
+		t.Errorf("it would not lend all of the silent one: %v", err)
+	}
+
+	// Its own antennas may be at fault. With both imagers silent, the floor is as it was with neither.
+	f.now = timetable.Contacts[4].End
+	if f.do(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: missed[3:5]}}}); !f.Silent(0) {
+		t.Fatal("the other is not silent after two contacts")
+	}
+	if err := f.lend(0, &ledger.Give{EnergyJ: c.Share(0, 0).EnergyJ}); err != nil {
+		t.Errorf("with all silent, it keeps more than its floor: %v", err)
+	}
+	if err := f.lend(1, &ledger.Give{Trial: true}); !errors.Is(err, ledger.ErrFloor) {
+		t.Errorf("with all silent, it keeps no floor: %v", err)
 	}
 }
