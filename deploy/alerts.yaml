@@ -133,7 +133,7 @@ groups:
           runbook: docs/runbook.md#a-missed-pass
 
       - alert: BorealQuotaShort
-        expr: min by (job) (boreal_quota_short_satellites unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 0 and on (job) max by (job) (rate(boreal_orders_ended_total{state="refused", reason=~"no_time|no_energy|no_storage"}[10m])) > 0
+        expr: min by (job) (boreal_quota_short_satellites unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 0 and on (job) max by (job) (rate(boreal_orders_ended_total{state="refused", reason=~"no_time|no_energy|no_storage|lender_blocked"}[10m])) > 0
         for: 10m
         labels: {severity: info}
         annotations:

@@ -49,3 +49,7 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 - A station needs 8 GiB for the copy, not 1. With most of their disks full the nation confirms nothing, and a thief of a replica's key can fill them. A recovery reads as much more, at 8 MiB a second (988).
 - All ended orders are sent again at the upgrade, and every 30 days under a longer retention. That takes four hours for a month of the reference load (988).
 - A satellite that restarts while a halted nation withholds a setting of its time doubts all of that nation's orders up to the time before the setting (987).
+
+## Floors and angles
+- While a lender lists satellites as silent, it lends less of the others. Offers and a drill's `needless` don't know that (793).
+- A `best_angle` order whose first 512 parts of passes are full, but which has room somewhere, may have 7 to 12 times as many sightings judged (980).

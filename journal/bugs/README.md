@@ -19,7 +19,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
 | [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
-| [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
 | [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
@@ -31,10 +30,8 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
 | [885](bug-885-a-former-stand-in-closes.md) | A former stand-in that lies can close a satellite |
-| [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
 | [933](bug-933-newer-disks-take-an-ending-back.md) | The newer disks take back an ending that a halted nation has shown |
-| [980](bug-980-the-edge-of-a-pass.md) | `best_angle` gets the edge of a pass once many are full |
-| [981](bug-981-no-time-after-256-deeds.md) | A lender that has made 256 deeds for an hour causes a final `no_time` |
+| [981](bug-981-no-time-after-256-deeds.md) | A lender that has made 256 deeds for an hour lends no more of it |
 | [982](bug-982-late-sealing-in-a-flood.md) | In a flood, grants are sealed only for their last contacts |
 | [983](bug-983-away-for-over-a-week.md) | After a week away, partners' old orders never come, and deeds stay in transit |
 | [984](bug-984-two-crashes-before-a-pair.md) | A sound majority answers nothing after two crashes close together |
@@ -81,6 +78,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [507](bug-507-closures-that-were-read-late.md) | A new life dropped the closures and orbits that it read late |
 | [508](bug-508-the-mark-of-a-crash-is-erased-too-soon.md) | The mark of a store's crash was erased before the scrub |
 | [509](bug-509-up-drains-with-an-old-secret.md) | After a restore, `up` stopped without draining |
+| [512](bug-512-no-time-for-an-uncleared-hour.md) | After a lender's new life, partners get a final `no_time` for seconds that nobody has granted |
 | [513](bug-513-an-incomplete-list.md) | An incomplete list did not say so |
 | [510](bug-510-a-lift-that-stays-on-the-ground.md) | Partners grant windows that a lifted blackout still closes on board |
 | [514](bug-514-a-flush-on-board-cost-windows.md) | A slow disk on board cost windows and receipts |
@@ -186,6 +184,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [783](bug-788-an-unchecked-ledger-ended-orders.md) | A nation on old disks answered reads before it had heard a station |
 | [788](bug-788-an-unchecked-ledger-ended-orders.md) | It said that an executed order never ran |
 | [789](bug-788-an-unchecked-ledger-ended-orders.md) | It confirmed a cancellation, and the order ran |
+| [793](bug-793-a-floor-on-a-silent-satellite.md) | A lender keeps its floor on a satellite that it lists as silent |
 | [800](bug-800-holes-in-the-quorum.md) | A new key hid a rollback from every station |
 | [801](bug-800-holes-in-the-quorum.md) | Both stations that held an order could be removed |
 | [802](bug-800-holes-in-the-quorum.md) | A halted nation confirmed revocations and policies that no station had |
@@ -266,6 +265,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [841](bug-841-gift-that-was-lent-repays-a-loan.md) | An unused gift that was lent on and came back is sent to its giver to repay a used loan |
 | [842](bug-842-reserve-keeps-loan-after-loan.md) | A nation that has lent part of an hour keeps a third nation's idle loan as its reserve |
 | [843](bug-843-gift-is-paid-from-a-loan.md) | A gift of both seconds and energy is paid from an idle loan, which then never goes back |
+| [980](bug-980-the-edge-of-a-pass.md) | `best_angle` gets the edge of a pass once many are full |
 | [987](bug-987-a-time-set-in-a-halt.md) | A time that is set during a halt halts the newer disks |
 | [1000](bug-1000-keys-and-damaged-folders.md) | A key that could not be read was skipped in silence |
 | [1001](bug-1000-keys-and-damaged-folders.md) | A restore did not scrub a folder that bore the mark of a crash |

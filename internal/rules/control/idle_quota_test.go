@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -29,9 +28,6 @@ func TestARevocationFreezesOnlyTheRevokedNationsSeconds(t *testing.T) {
 
 // The witnesses have signed a deed of 1 J that nation 1's ledger lacks, as after a lost disk. So its next mandate never has that hour cleared.
 func TestALendersUnclearedHourIsNotCalledALackOfTime(t *testing.T) {
-	if knownbug.Open(t, 512, `nobody has granted is refused NO_TIME`) {
-		return
-	}
 	a := newAccordOf(t, 3)
 	r := a.requestAt(a.freeTime(1)[0].Start, 4, 0)
 	lost := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: escrow.FirstMandate, Number: 1}, Receiver: 2, Hour: a.Slot.Hour, EnergyJ: 1}
@@ -48,8 +44,35 @@ func TestALendersUnclearedHourIsNotCalledALackOfTime(t *testing.T) {
 	for i := range a.Nations {
 		a.Do(i, &ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}})
 	}
-	if o := a.order(0, r).Order; o.Reason == msg.Reason_NO_TIME {
+	if o := a.order(0, r).Order; o.Reason != msg.Reason_LENDER_BLOCKED || o.Retryable() {
 		t.Errorf("an order for seconds that nobody has granted is refused %v", o.Reason)
+	}
+}
+
+func TestALenderThatIsOutOfDeedsIsBlamedOnlyForWhatItHasIdle(t *testing.T) {
+	a := newAccordOf(t, 2)
+	idle, taken := a.freeTime(1)[0].Start, a.freeTime(1)[1].Start
+	a.expectGrant(1, a.requestAt(taken, 4, 0), "the lender's own order")
+	for range escrow.MaxDeeds {
+		a.Give(1, []*ledger.Give{{Hour: a.Slot.Hour, EnergyJ: 1}})
+	}
+	queued := a.requestAt(idle, 4, 0)
+	queued.Queue = true
+	for _, c := range []struct {
+		what string
+		r    *ledger.Request
+		want msg.Reason
+	}{
+		{"its idle seconds", a.requestAt(idle, 4, 0), msg.Reason_LENDER_BLOCKED},
+		{"seconds that it has granted", a.requestAt(taken, 4, 0), msg.Reason_NO_TIME},
+		{"more energy than anyone has", a.requestAt(a.freeTime(0)[0].Start, 4, a.Charter.Satellites[0].Budget.EnergyJ+1), msg.Reason_NO_ENERGY},
+		{"its idle seconds, with a queue", queued, msg.Reason_LENDER_BLOCKED},
+	} {
+		a.order(0, c.r)
+		a.run(2 * time.Second) // in which the queue tries again
+		if o := a.order(0, c.r).Order; o.Reason != c.want || o.Retryable() {
+			t.Errorf("an order for %s is %v %v, want %v", c.what, o.State, o.Reason, c.want)
+		}
 	}
 }
 

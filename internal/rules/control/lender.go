@@ -209,6 +209,9 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 		return &msg.Spare{Later: true} // the borrower takes both mandates for live, so one of the two has yet to hear of a ruling
 	case !want.lendable:
 		return &msg.Spare{Spent: true, Refused: true}
+	case (want.err == nil || errors.Is(want.err, ledger.ErrNotFree)) && s.Ledger.Uncleared(want.slot.Satellite, want.slot.Hour) && !s.Ledger.AwaitsClearing(want.slot):
+		spare = s.rules.NothingSpare(want.slot)
+		spare.Spent, spare.Refused = true, true
 	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):
 		spare = s.rules.Spare(want.slot, b.reserved(s.Ledger, want.slot, borrower, false), headroom)
 		if spare.Spent = want.spent || atFloor; !atFloor {

@@ -103,9 +103,19 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 		if missing := p.perhapsReinstated(chances); missing != nil {
 			p.refuse(w, missing, msg.Reason_NO_REASON)
 		} else {
-			p.refuse(w, nil, hoped.Witnessed().Lack(chances))
+			p.refuse(w, nil, p.lack(w, hoped, chances))
 		}
 	}
+}
+
+// lack names why nobody will cover an order. If a blocked lender's idle quota would have, no lack of quota is to blame.
+func (p *pass) lack(w *waiter, hoped *lending.Market, chances []ledger.Demand) msg.Reason {
+	if unblocked := hoped.Unblocked(); unblocked != hoped {
+		if _, ok := p.find(unblocked, w, chances, anybody); ok {
+			return msg.Reason_LENDER_BLOCKED
+		}
+	}
+	return hoped.Witnessed().Lack(chances)
 }
 
 // perhapsReinstated names the lenders that no market has, since they are revoked, but that may have been reinstated unheard of.

@@ -29,7 +29,7 @@ type Quote struct {
 	spare    escrow.Bundle
 	floor    *floor // nil unless it keeps some of those seconds
 	later    bool
-	refused  bool
+	refused  bool // it would lend none of the slot, whatever it held
 	lastDeed uint64
 	credits  int
 	// Unwitnessed says that the lender's deeds there get no quorum, and Holder whose earmark is the cause, or escrow.Nobody.
@@ -103,6 +103,25 @@ func (v View) Standing(from Source, q *Quote) Standing {
 		return Firm
 	}
 	return Early
+}
+
+// blocked reports whether a lender refuses a whole slot although its terms allow a loan, and the nation knows of a cause.
+// Either the lender is out of deeds there, or it has had an earlier mandate, which may have left the hour uncleared.
+func (v View) blocked(from Source, q *Quote) bool {
+	if !q.refused || !v.mirrors(from.Lender) {
+		return false
+	}
+	mandate, _ := v.Ledger.Mandates().Current(from.Lender, from.Satellite)
+	if mandate > escrow.FirstMandate {
+		return true
+	}
+	deeds, bytes := 0, 0
+	for _, d := range v.Ledger.Book().Deeds(from.Satellite, from.Hour) {
+		if d.ID.Giver == from.Lender {
+			deeds, bytes = deeds+1, bytes+d.Signed.WireBytes()
+		}
+	}
+	return deeds >= escrow.MaxDeeds || bytes > escrow.MaxDeedBytes/2 // the size of the deed that didn't fit is not known
 }
 
 // deedsTo counts the deeds of a slot that have credited a nation, or soon will.

@@ -29,16 +29,17 @@ type Reason int32
 const (
 	Reason_NO_REASON Reason = 0
 	// From the ledger.
-	Reason_NO_TIME     Reason = 1
-	Reason_NO_ENERGY   Reason = 2
-	Reason_NO_STORAGE  Reason = 3
-	Reason_NO_PASS     Reason = 4   // no reachable station has a contact in time
-	Reason_BEHIND_LANE Reason = 5   // it would run before an order that is already acknowledged
-	Reason_NOT_VISIBLE Reason = 6   // no imager sees the target in that range
-	Reason_NO_LIGHT    Reason = 600 // only optical imagers do, and the sun is too low then
-	Reason_NO_KEY      Reason = 19  // the nation lacks the private key of its mandate
-	Reason_LANE_FULL   Reason = 21  // the nation has as many orders open on the satellite as that keeps
-	Reason_UNCLEARED   Reason = 22  // the nation was reinstated, and its witnesses have not cleared those hours
+	Reason_NO_TIME        Reason = 1
+	Reason_NO_ENERGY      Reason = 2
+	Reason_NO_STORAGE     Reason = 3
+	Reason_NO_PASS        Reason = 4    // no reachable station has a contact in time
+	Reason_BEHIND_LANE    Reason = 5    // it would run before an order that is already acknowledged
+	Reason_NOT_VISIBLE    Reason = 6    // no imager sees the target in that range
+	Reason_NO_LIGHT       Reason = 600  // only optical imagers do, and the sun is too low then
+	Reason_NO_KEY         Reason = 19   // the nation lacks the private key of its mandate
+	Reason_LANE_FULL      Reason = 21   // the nation has as many orders open on the satellite as that keeps
+	Reason_UNCLEARED      Reason = 22   // the nation was reinstated, and its witnesses have not cleared those hours
+	Reason_LENDER_BLOCKED Reason = 1580 // a partner has the quota idle, but lends none of that hour
 	// From the ledger, for want of an answer. The order may be granted if it is tried again.
 	Reason_STATION_UNREACHABLE   Reason = 24
 	Reason_PARTNER_UNREACHABLE   Reason = 25
@@ -92,6 +93,7 @@ var (
 		19:   "NO_KEY",
 		21:   "LANE_FULL",
 		22:   "UNCLEARED",
+		1580: "LENDER_BLOCKED",
 		24:   "STATION_UNREACHABLE",
 		25:   "PARTNER_UNREACHABLE",
 		26:   "WITNESSES_UNREACHABLE",
@@ -136,6 +138,7 @@ var (
 		"NO_KEY":                19,
 		"LANE_FULL":             21,
 		"UNCLEARED":             22,
+		"LENDER_BLOCKED":        1580,
 		"STATION_UNREACHABLE":   24,
 		"PARTNER_UNREACHABLE":   25,
 		"WITNESSES_UNREACHABLE": 26,
@@ -1803,7 +1806,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
 	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
-	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xda\x05\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xef\x05\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1817,7 +1820,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
 	"\x06NO_KEY\x10\x13\x12\r\n" +
 	"\tLANE_FULL\x10\x15\x12\r\n" +
-	"\tUNCLEARED\x10\x16\x12\x17\n" +
+	"\tUNCLEARED\x10\x16\x12\x13\n" +
+	"\x0eLENDER_BLOCKED\x10\xac\f\x12\x17\n" +
 	"\x13STATION_UNREACHABLE\x10\x18\x12\x17\n" +
 	"\x13PARTNER_UNREACHABLE\x10\x19\x12\x19\n" +
 	"\x15WITNESSES_UNREACHABLE\x10\x1a\x12\x15\n" +
