@@ -47,6 +47,8 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [1010](bug-1010-a-new-key-revives-a-blackout.md) | A pilot's new key revives a lifted blackout at a cut-off nation, and spoils its orders |
+| [1011](bug-1011-overruled-elements-stay.md) | A partner that was away over a reinstatement keeps elements that the pilot has overruled |
 | [934](bug-934-a-receipt-before-the-copy-cancels.md) | A receipt that comes before the copy ends a spoiled order `cancelled` |
 | [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
