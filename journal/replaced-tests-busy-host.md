@@ -56,3 +56,13 @@ What comes in that time was late, and gives no verdict. What doesn't is a violat
 
 While answers are still coming at the end, a single order that would never be answered also passes for part of the backlog.
 The kernel's count doesn't say how long one process was held, so `tooLate` subtracts the whole length of a stall, and not only its stolen share.
+
+## Runs after the mends
+Other work kept the cores busy throughout. No full-size drill and no full `reunion` was run.
+
+| what | outcome |
+|---|---|
+| The 20 changed trials, three times as they are and twice under `starve 50` | None failed. Starved, two had no verdict |
+| `TestSmoke`, an older Accord that goes on, and nations that upgrade in turn, under `starve 50` | They pass, or have no verdict. The last failed once, when its upgrades were drawn out until they left no time between them. That now counts |
+| `TestSmoke` starved under a load of up to 590, which left its Accord under 0.2 cores | Three runs of three failed its own demand that something is borrowed, which is unchanged. The audit took nothing late for lost. The longer waits and the reading took up to two minutes |
+| The trial of the greedy desk, under that load | It failed on a 503, which it has never allowed |
