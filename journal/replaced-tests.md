@@ -385,3 +385,6 @@ Not yet checked by a second model.
 
 `TestAStandInsBlackoutOfLedger42EndsWithTheReinstatement` now makes the stand-in's own list one of ledger 42's too. It had left that with ledger 43's mark, which is bug 831's case and must count.
 `StripClosures` keeps the version of a nation's own list, as ledger 42 did. The test expects what it did.
+
+## With the fix of bug 988
+`TestAFullKeeperDropsNoPieceThatItHasJustConfirmed` sets its room of 64 KiB on the keeper, where it gave that a spool. Not yet checked by a second model.

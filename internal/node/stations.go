@@ -186,12 +186,16 @@ func (s *stations) newTick() *ledger.Tick {
 			tick.LastStarts[station] = last
 		}
 	}
-	if tick.Behind = s.node.feed.Behind(); s.detector.Waking(now) { // the first heartbeats that are read are old
-		tick.Behind = s.node.feed.AllPartners()
-	}
 	// A new leader has yet to call them all, and keeps its predecessor's view till then.
 	tick.Surveyed = len(tick.Doubted) == 0 || now > freshFor
 	return tick
+}
+
+// waking reports whether this process has just come out of a pause.
+func (s *stations) waking() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.detector.Waking(s.now())
 }
 
 // sealed keeps a station's plan for the next tick to save. It is only for the record, so one that

@@ -32,6 +32,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [885](bug-885-a-former-stand-in-closes.md) | A former stand-in that lies can close a satellite |
 | [933](bug-933-newer-disks-take-an-ending-back.md) | The newer disks take back an ending that a halted nation has shown |
 | [981](bug-981-no-time-after-256-deeds.md) | A lender that has made 256 deeds for an hour lends no more of it |
+| [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
 | [982](bug-982-late-sealing-in-a-flood.md) | In a flood, grants are sealed only for their last contacts |
 | [983](bug-983-away-for-over-a-week.md) | After a week away, partners' old orders never come, and deeds stay in transit |
 | [984](bug-984-two-crashes-before-a-pair.md) | A sound majority answers nothing after two crashes close together |
@@ -50,8 +51,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [956](bug-956-up-and-an-unsaved-roster.md) | `boreal up` fails after a replica's new key or a station's new address, unless the roster was saved |
 | [1010](bug-1010-a-new-key-revives-a-blackout.md) | A pilot's new key revives a lifted blackout at a cut-off nation, and spoils its orders |
 | [1011](bug-1011-overruled-elements-stay.md) | A partner that was away over a reinstatement keeps elements that the pilot has overruled |
-| [934](bug-934-a-receipt-before-the-copy-cancels.md) | A receipt that comes before the copy ends a spoiled order `cancelled` |
-| [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
@@ -227,6 +226,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [930](bug-930-a-recovery-cancels-a-spoiled-order.md) | After a loss of disks, an order that a blackout had spoiled ends `cancelled` |
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [932](bug-932-a-restart-refuses-beside-an-unread-gift.md) | Just after a restart, a final refusal overlooks a gift |
+| [934](bug-934-a-receipt-before-the-copy-cancels.md) | A receipt that comes before the copy ends a spoiled order `cancelled` |
 | [950](bug-950-rosters-without-a-quorum.md) | A change of the roster that no station has is confirmed, and can be lost |
 | [951](bug-950-rosters-without-a-quorum.md) | Old disks that have heard no station list a replaced key and a removed station |
 | [952](bug-950-rosters-without-a-quorum.md) | In a cut, disks from before the first change of key don't halt, so no order can be read |

@@ -32,3 +32,27 @@ func TestNewerDisksTakeBackNoEndingThatAHaltedNationHasShown(t *testing.T) {
 		t.Errorf("it was executed, and the newer disks show it %s", o.State.Word())
 	}
 }
+
+func TestABackupRevivesNoLiftThatALaterLifeBeganWithout(t *testing.T) {
+	if knownbug.Open(t, 955, `the blackout is gone`) {
+		return
+	}
+	w := acquainted(t)
+	old := w.nations[0].store.Clone()
+	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	copied := w.copyOf(0)
+	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS})) // which no station takes
+	backup := w.nations[0].store.Clone()
+	w.restore(0, old)
+	w.readBack(0, copied)
+	if w.newLife(0); len(w.nations[0].Closures(msg.Closures_BLACKOUTS)) != 1 {
+		t.Fatal("the second life lacks the blackout")
+	}
+	second := w.copyOf(0)
+	w.must(ledger.MarkRestored(backup))
+	w.restore(0, backup)
+	w.takePieces(0, copied)
+	if w.takePieces(0, second); len(w.nations[0].Closures(msg.Closures_BLACKOUTS)) != 1 {
+		t.Error("after the restore, the blackout is gone")
+	}
+}

@@ -180,19 +180,22 @@ func TestAnOrderIsAskedAfterNoLongerOnceItIsForgottenOrTheTimeIsSetBack(t *testi
 }
 
 func TestAnOrderThatABlackoutSpoiledIsNotCalledCancelledAfterALossOfDisks(t *testing.T) {
-	w := acquainted(t)
-	old := w.nations[0].store.Clone()
-	w.order(0, &ledger.Request{DurationS: 5})
-	w.pass(0)
-	copied := w.copyOf(0)
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
-	w.tick(0)
-	report := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
-	copied.catchUp(0, w.nations[0].store)
-	w.restore(0, old)
-	w.readBack(0, copied)
-	w.downlink(0, report)
-	if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason != msg.Reason_BLACKOUT {
-		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
+	for _, receiptFirst := range []bool{false, true} {
+		w := acquainted(t)
+		w.order(0, &ledger.Request{DurationS: 5})
+		w.pass(0)
+		old, copied := w.nations[0].store.Clone(), w.copyOf(0)
+		w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+		w.tick(0)
+		report := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
+		copied.catchUp(0, w.nations[0].store)
+		if w.restore(0, old); receiptFirst {
+			w.downlink(0, report)
+		}
+		w.readBack(0, copied)
+		w.downlink(0, report)
+		if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason != msg.Reason_BLACKOUT {
+			t.Errorf("with the receipt first (%v), it is %s %s", receiptFirst, o.State.Word(), o.Reason.Word())
+		}
 	}
 }

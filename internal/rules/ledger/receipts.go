@@ -169,7 +169,7 @@ func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, r
 	corrects := started(receipt) && (o.Reason.MayHaveRun() && receipt.Reason != o.Reason || unsent && msg.Ran(o.State, o.Reason.Doubt()) == "no") ||
 		o.GivenUp && receipt.State.Ended()
 	newData := o.learnOfData(data)
-	if l.unloadedSince(ln, receipt) || !advances && !corrects {
+	if l.unloadedSince(ln, receipt) || l.lacksWithdrawal(o, receipt) || !advances && !corrects {
 		if newData && o.State.Ended() {
 			l.saveData(o)
 		}
@@ -210,6 +210,12 @@ func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, r
 	l.endEnquiry(o)
 	o.Cancelling, o.GivenUp = o.Cancelling && !receipt.State.Ended(), false
 	l.move(o, o.settleSpoiled(state), &Event{Pass: pass})
+}
+
+// lacksWithdrawal reports whether an order was withdrawn in entries that are lost, and the copy may yet say why.
+func (l *Ledger) lacksWithdrawal(o *Order, receipt *msg.Receipt) bool {
+	known := o.Cancelling || o.Spoiled != msg.Reason_NO_REASON || o.GivenUp || o.SetBackTo != 0 || l.life.inherited(o)
+	return receipt.State == msg.State_CANCELLED && !known && (!l.halted() || l.AwaitsCopy())
 }
 
 // receiveAnothers takes a receipt for a command that had o's serial, but was not o. That
