@@ -48,9 +48,6 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
-| [956](bug-956-up-and-an-unsaved-roster.md) | `boreal up` fails after a replica's new key or a station's new address, unless the roster was saved |
-| [1010](bug-1010-a-new-key-revives-a-blackout.md) | A pilot's new key revives a lifted blackout at a cut-off nation, and spoils its orders |
-| [1011](bug-1011-overruled-elements-stay.md) | A partner that was away over a reinstatement keeps elements that the pilot has overruled |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
@@ -237,6 +234,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [886](bug-886-forced-elements-come-back.md) | A returning pilot's forced elements replaced its stand-in's fresher ones |
 | [953](bug-953-after-a-change-of-stations.md) | After a station's removal, `boreal up` no longer starts |
 | [954](bug-953-after-a-change-of-stations.md) | One station of three confirms a change of stations, which is lost with it |
+| [956](bug-956-up-and-an-unsaved-roster.md) | `boreal up` fails after a replica's new key or a station's new address, unless the roster was saved |
 | [960](bug-960-a-final-refusal-for-safe-mode.md) | A final refusal blamed safe mode, and named nobody |
 | [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |
 | [855](bug-855-a-late-second-press.md) | A late second press of Announce counted from the first |
@@ -273,6 +271,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1000](bug-1000-keys-and-damaged-folders.md) | A key that could not be read was skipped in silence |
 | [1001](bug-1000-keys-and-damaged-folders.md) | A restore did not scrub a folder that bore the mark of a crash |
 | [1002](bug-1000-keys-and-damaged-folders.md) | A damaged log blocked a restore from a folder whose state was sound |
+| [1010](bug-1010-a-new-key-revives-a-blackout.md) | A pilot's new key revives a lifted blackout at a cut-off nation, and spoils its orders |
+| [1011](bug-1011-overruled-elements-stay.md) | A partner that was away over a reinstatement keeps elements that the pilot has overruled |
 
 ## Not a bug
 

@@ -9,5 +9,5 @@ The launcher knows of removals only from the charter's file (`launch/rosters.go`
 `RosterKept` (`node/rosters_heard.go`) takes one process's word, though a recovery reads only a majority of the stations.
 
 ## Fixes
-- **953.** The launcher leaves down a station whose own disk says that it is removed, or has another key. `TestAStationWhoseDiskKnowsThatItIsShutOutIsNotStarted` fails without that.
+- **953.** As it resumes, the launcher saves in the charter's file what the disks have heard of the rosters. `TestAnAccordResumesWithARosterThatWasNotSaved` holds that. The first fix only left such a station down, which missed replicas and addresses (956).
 - **954.** It takes most of the nation's stations, or most replicas of a partner. `TestARosterThatNobodyElseHasIsNotConfirmed` now demands that.

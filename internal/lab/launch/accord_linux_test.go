@@ -58,7 +58,7 @@ func TestStopAndResume(t *testing.T) {
 	}
 }
 
-func TestAStationWhoseDiskKnowsThatItIsShutOutIsNotStarted(t *testing.T) {
+func TestAnAccordResumesWithARosterThatWasNotSaved(t *testing.T) {
 	t.Parallel()
 	config := Config{Dir: t.TempDir(), Size: charter.Size{Nations: 1, Stations: 3, Satellites: 1}}
 	first := startTrial(t, config)
@@ -73,9 +73,9 @@ func TestAStationWhoseDiskKnowsThatItIsShutOutIsNotStarted(t *testing.T) {
 		keys.Replicas[0] = append(keys.Replicas[0], load(*first.hosts[Replica(0, r).Identity()].keyPath()))
 	}
 	n := rostertest.New(t, first.Charter, keys, 0)
-	lostKey, _ := charter.NewKey()
+	newKey, private := charter.NewKey()
 	n.Make(rostertest.Removal(0))
-	n.Make(&msg.RosterChange{Does: &msg.RosterChange_Station{Station: &msg.Listing{Number: 1, Key: lostKey}}})
+	n.Make(&msg.RosterChange{Does: &msg.RosterChange_Station{Station: &msg.Listing{Number: 1, Key: newKey}}})
 	for i := range 3 {
 		e, err := wire.OpenEndpoint(first.Charter, Station(i).Identity(), load(first.folder.stationKey(i)), "", first.status(Station(i)).DataDir)
 		first.must(nil, err)
@@ -85,8 +85,13 @@ func TestAStationWhoseDiskKnowsThatItIsShutOutIsNotStarted(t *testing.T) {
 			return err == nil && saved.Digest() == n.Set.Digest()
 		})
 	}
+	if _, err := Start(t.Context(), Config{Dir: config.Dir}); err == nil || !strings.Contains(err.Error(), "its key is not in") {
+		t.Fatalf("without the new key, the start gave %v", err)
+	}
+	added := filepath.Join(filepath.Dir(first.NationKeyPath(0)), addedKeysDir)
+	first.must(nil, errors.Join(os.MkdirAll(added, 0o700), charter.SaveKey(filepath.Join(added, "new.key"), private)))
 	second := startTrial(t, Config{Dir: config.Dir})
-	for i, want := range []bool{false, false, true} {
+	for i, want := range []bool{false, true, true} {
 		if runs := second.status(Station(i)).PID != 0; runs != want {
 			t.Errorf("that station %d runs is %v", i, runs)
 		}

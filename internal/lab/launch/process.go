@@ -83,7 +83,7 @@ func (p *process) change(edit func() error) error {
 }
 
 func (p *process) settle() error {
-	if p.kills > 0 || p.removed || p.child == nil && p.shutOut() {
+	if p.kills > 0 || p.removed {
 		p.end(0)
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // addedKeysDir is where, among the keys, a user puts those that rosters list.
@@ -27,8 +29,8 @@ const addedKeysDir = "added"
 // A rosterFollower does what a nation's operators would, once they have saved rosters in the charter's file:
 // it restarts each process that has a new key or address, starts the new stations and satellites, and stops the removed stations.
 type rosterFollower struct {
-	accord *Accord
-	inFile atomic.Pointer[roster.Set]
+	accord  *Accord
+	edition atomic.Pointer[charter.Charter]
 
 	mu    sync.Mutex // guards the rest
 	saved time.Time  // the file that has been followed
@@ -36,18 +38,16 @@ type rosterFollower struct {
 }
 
 // Edition returns the charter as the rosters in its file have changed it.
-func (a *Accord) Edition() *charter.Charter {
-	if rosters := a.rosters.inFile.Load(); rosters != nil {
-		return rosters.Charter()
-	}
-	return a.Charter
-}
+func (a *Accord) Edition() *charter.Charter { return cmp.Or(a.rosters.edition.Load(), a.Charter) }
 
 func (a *Accord) followRosters() error {
 	if a.config.Spread != nil {
 		return nil
 	}
 	a.rosters.accord, a.rosters.added = a, map[wire.Identity]*process{}
+	if err := a.saveHeardRosters(); err != nil {
+		return err
+	}
 	go a.rosters.watch()
 	return a.rosters.follow()
 }
@@ -84,7 +84,7 @@ func (f *rosterFollower) follow() error {
 		return err
 	}
 	now := rosters.Charter()
-	f.inFile.Store(rosters)
+	f.edition.Store(now)
 	a.network.Reach(now)
 	for n, nation := range now.Nations {
 		for r, replica := range nation.Replicas {
@@ -132,23 +132,25 @@ func (f *rosterFollower) relist(p *process, key ed25519.PublicKey, addresses ...
 
 func (p *process) keyPath() *string { return &p.args[slices.Index(p.args, "--key")+1] }
 
-// shutOut reports whether a station's own disk has a roster, not yet saved in the charter's file, with which it would refuse to start.
-// The rest must start without it, since it takes a running nation to save the roster.
-func (p *process) shutOut() bool {
-	if p.id().Role != wire.Station {
-		return false
+// saveHeardRosters does the `boreal roster save` that was left out before the Accord was stopped, since that needs a running nation.
+func (a *Accord) saveHeardRosters() error {
+	inFile, err := roster.InFile(a.Charter)
+	saved := new(msg.Rosters)
+	if err = errors.Join(err, saved.UnmarshalVT(a.Charter.Rosters)); err != nil {
+		return err
 	}
-	heard, err := wire.WithSavedRosters(cmp.Or(p.accord.rosters.inFile.Load(), roster.Founding(p.accord.Charter)), p.dataDir)
-	key, unread := charter.LoadKey(*p.keyPath())
-	if err != nil || unread != nil { // the station itself says what is wrong, if anything is
-		return false
+	heard := inFile
+	for _, p := range a.processes {
+		if more, err := wire.WithSavedRosters(heard, p.dataDir); err == nil { // a disk may be gone, or have a rival
+			heard = more
+		}
 	}
-	station := heard.Charter().Station(p.id().Index)
-	replaced := !station.OutOfService && !station.Key.Equal(key.Public())
-	if replaced {
-		slog.Warn("a station stays down, since the roster has replaced its key: put the new one in keys/added, and run `boreal roster save`", "station", p.id().Index)
+	was, now := inFile.Charter(), heard.Charter()
+	if reflect.DeepEqual(was.Stations, now.Stations) && slices.EqualFunc(was.Nations, now.Nations, func(a, b charter.Nation) bool { return reflect.DeepEqual(a.Replicas, b.Replicas) }) {
+		return nil
 	}
-	return station.OutOfService || replaced
+	a.Charter.Rosters = msg.Encode(&msg.Rosters{Chains: heard.All(), Grants: saved.Grants})
+	return a.Charter.Save(a.CharterPath())
 }
 
 func (f *rosterFollower) findKey(public ed25519.PublicKey, present string) (string, error) {
@@ -164,7 +166,7 @@ func (f *rosterFollower) findKey(public ed25519.PublicKey, present string) (stri
 			return path, nil
 		}
 	}
-	return "", fmt.Errorf("its key is not in %s: put it there, and save the rosters again", filepath.Join(keys, addedKeysDir))
+	return "", fmt.Errorf("its key is not in %s: put it there, and save the rosters or start again", filepath.Join(keys, addedKeysDir))
 }
 
 // processes returns those of the stations and satellites that have been added. With forGood, it adds no more.

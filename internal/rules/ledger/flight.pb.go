@@ -235,6 +235,7 @@ type OrbitInUse struct {
 	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`                                  // if they were loaded here: the mandate of that life
 	Corrects      bool                   `protobuf:"varint,1180,opt,name=corrects,proto3" json:"corrects,omitempty"`                          // they, or earlier ones that were loaded here, overruled elements that a partner may take for newer
 	CorrectedIn   uint64                 `protobuf:"varint,1530,opt,name=corrected_in,json=correctedIn,proto3" json:"corrected_in,omitempty"` // Ledger.pilotsTerm, when they did
+	Publisher     *int32                 `protobuf:"varint,1531,opt,name=publisher,proto3,oneof" json:"publisher,omitempty"`                  // the partner that they came from, if that is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +329,13 @@ func (x *OrbitInUse) GetCorrects() bool {
 func (x *OrbitInUse) GetCorrectedIn() uint64 {
 	if x != nil {
 		return x.CorrectedIn
+	}
+	return 0
+}
+
+func (x *OrbitInUse) GetPublisher() int32 {
+	if x != nil && x.Publisher != nil {
+		return *x.Publisher
 	}
 	return 0
 }
@@ -464,7 +472,7 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\n" +
 	"LoadOrbits\x12%\n" +
 	"\x06orbits\x18\x01 \x03(\v2\r.boreal.OrbitR\x06orbits\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x98\x02\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xca\x02\n" +
 	"\n" +
 	"OrbitInUse\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12,\n" +
@@ -475,7 +483,10 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x06R\aversion\x12\x13\n" +
 	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x1b\n" +
 	"\bcorrects\x18\x9c\t \x01(\bR\bcorrects\x12\"\n" +
-	"\fcorrected_in\x18\xfa\v \x01(\x04R\vcorrectedIn\"\x84\x01\n" +
+	"\fcorrected_in\x18\xfa\v \x01(\x04R\vcorrectedIn\x12\"\n" +
+	"\tpublisher\x18\xfb\v \x01(\x05H\x00R\tpublisher\x88\x01\x01B\f\n" +
+	"\n" +
+	"_publisher\"\x84\x01\n" +
 	"\aRecheck\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12'\n" +
@@ -530,6 +541,7 @@ func file_internal_rules_ledger_flight_proto_init() {
 	if File_internal_rules_ledger_flight_proto != nil {
 		return
 	}
+	file_internal_rules_ledger_flight_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

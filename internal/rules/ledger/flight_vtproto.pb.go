@@ -225,6 +225,13 @@ func (m *OrbitInUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Publisher != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Publisher))
+		i--
+		dAtA[i] = 0x5f
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.CorrectedIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CorrectedIn))
 		i--
@@ -517,6 +524,9 @@ func (m *OrbitInUse) SizeVT() (n int) {
 	}
 	if m.CorrectedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CorrectedIn))
+	}
+	if m.Publisher != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Publisher))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1185,6 +1195,26 @@ func (m *OrbitInUse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1531:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Publisher", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Publisher = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

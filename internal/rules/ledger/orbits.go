@@ -169,10 +169,10 @@ func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
 			return err
 		}
 		had, fresh := l.Orbit(int(o.Satellite)), pilot.Pack(pilot.Unpack(o.Elements))
-		corrects := o.Corrects && !l.unawareOfRevocation(nation, int(o.Satellite))
+		corrects := o.Corrects && !l.unawareOfRevocation(nation, int(o.Satellite)) || l.overrulesItself(nation, had)
 		newer := fresh.EpochUs > had.NewestEpochUs || corrects && !had.Own && !had.has(fresh) || had.Own && had.has(fresh)
 		if newer && l.Pilot(int(o.Satellite)) == nation && fresh.EpochUs/1e6 <= l.Now()+pilot.MaxAheadS {
-			l.useOrbit(&OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Version()})
+			l.useOrbit(&OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Version(), Publisher: new(int32(nation))})
 		}
 	}
 	return nil

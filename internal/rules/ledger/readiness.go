@@ -73,7 +73,8 @@ func (l *Ledger) newerAboard(k closureKey) *msg.BlackoutsAboard {
 	list, newest := l.closures.lists[k], listOf(k.nation, l.lanes[k.subject].NewestAboard)
 	mandate, _ := l.mandates.Current(k.nation, k.subject)
 	dated := list == nil || list.Version > 0 // ledger 42 neither published nor kept the version
-	if k.nation == l.self || !dated || newest.GetMandate() != mandate || newest.GetVersion() <= list.GetVersion() {
+	disowned := newest.GetMandate() < mandate && newest.GetMandate() <= l.mandates.RevokedThrough(k.nation, k.subject)
+	if k.nation == l.self || !dated || disowned || newest.GetVersion() <= list.GetVersion() {
 		return nil
 	}
 	return newest

@@ -46,6 +46,12 @@ func (l *Ledger) noticeOf(o *OrbitInUse) *msg.Orbit {
 	return &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: o.Corrects && o.CorrectedIn >= l.pilotsTerm(int(o.Satellite))}
 }
 
+// overrulesItself reports whether a pilot's next elements replace some, whatever their epochs. One that has been revoked
+// no longer marks its corrections from before, but its later word still outranks its earlier.
+func (l *Ledger) overrulesItself(nation int, had *OrbitInUse) bool {
+	return had.Publisher != nil && int(*had.Publisher) == nation && l.mandates.RevokedThrough(nation, int(had.Satellite)) > 0
+}
+
 // awaitRevoked follows a new ruling. A partner that is cut off goes on as the pilot, and its log may be read only after its
 // reinstatement. But each nation publishes every ruling as it hears of it, and daily, so that log shows where it learned better.
 func (l *Ledger) awaitRevoked(r *escrow.Ruling) {

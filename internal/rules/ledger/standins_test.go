@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"testing"
 
 	"accord.example/boreal/internal/platform/knownbug"
@@ -134,5 +135,35 @@ func TestAListThatJoinsTwoBranchesWouldOutlastAReinstatement(t *testing.T) {
 	w.takePieces(0, w.inBranches(closeAt(5), closeAt(7)))
 	if list := w.nations[0].Draft(0, w.contact()).Segment.Blackouts; len(list.Closures) != 2 || !list.Lasting {
 		t.Errorf("the joined list is %v", list)
+	}
+}
+
+// Nation 2 is away while the pilot corrects itself, and reads the rulings before it reads the pilot's log.
+func TestAPartnerThatWasAwayTakesACorrectionFromBeforeARevocation(t *testing.T) {
+	w := acquainted(t)
+	w.loadOrbit(0, 600, false)
+	w.spreadNews()
+	w.loadOrbit(0, 60, true)
+	for _, kind := range []msg.Motion_Kind{msg.Motion_REVOKE, msg.Motion_GRANT} {
+		w.voteFor(0, w.motion(kind, 0))
+		w.voteFor(1, w.motion(kind, 0))
+		w.must(errors.Join(w.hear(0, 1, false), w.hear(1, 0, false)))
+		w.fetchKey()
+	}
+	w.must(w.hear(2, 1, false))
+	w.spreadNews()
+	w.wantOrbit("after its return", 2, 60)
+}
+
+func TestAPilotsNewKeyRevivesNoBlackoutThatItsSatelliteHasReportedLifted(t *testing.T) {
+	w := closedAboard(t)
+	w.must(w.hear(2, 0, false))
+	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.passes(0, 2)
+	w.voteFor(0, w.motion(msg.Motion_GRANT, 0))
+	w.voteFor(1, w.motion(msg.Motion_GRANT, 0))
+	w.must(errors.Join(w.hear(1, 0, false), w.hear(2, 1, false)))
+	if listed := w.nations[2].Closures(msg.Closures_BLACKOUTS); listed != nil {
+		t.Errorf("it lists %v again", listed)
 	}
 }
