@@ -59,8 +59,8 @@ type Config struct {
 	// retries carry a call over a leader's death or pause, in 43 to 394 ms. Turn it on to probe
 	// one replica, or if the caller retries by itself. See journal/client-failover.md.
 	NoRetry bool
-	// StopAtHalt makes a call return a halted nation's Problem at once, and not wait for the halt to end. Such a call
-	// has changed nothing. Turn it on where a person waits for the answer.
+	// StopAtHalt makes a call return a halted nation's Problem at once, and not wait for the halt to end. A write
+	// may still be in force on the halted disks, and the Problem then says so. Turn it on where a person waits for the answer.
 	StopAtHalt bool
 	// Window is how many calls may be under way before others wait their turn. One
 	// that later calls have overtaken no longer counts. The default is 1,024, which

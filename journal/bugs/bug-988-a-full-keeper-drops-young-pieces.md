@@ -10,7 +10,7 @@ A model that [went through the limits](../limits-row-by-row.md) found it listed 
 Few orders had ended by then, and the cores were too busy to go on. With a piece more for each sealing and ending, it is about 8 days by calculation.
 
 **Fixed at stations.**
-- A station drops no file before the horizon and 37 days, and grows instead. With too little disk it refuses, and logs why. Ages are the sums of the steps between the files' dates, each of two days at most, so a wrong clock can't empty it.
+- A station drops no file before the horizon and 37 days, and grows instead. With too little disk it refuses, and logs why. Ages are the sums of the steps between the files' dates, and one jump of the clock counts as two days (bug 1020).
 - It can't read the policy, and the retention may be ten years. So a ledger with more than 30 days sends its ended orders again every 30. The upgrade does that once, for what stations have already dropped.
 - A recovery stopped after a keeper's oldest 2 GiB, which would now have lost the newest pieces. It reads a station to the end. No test has that much.
 

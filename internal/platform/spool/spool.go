@@ -24,7 +24,7 @@ import (
 const (
 	// The room is split into this many files, and the oldest goes when the last is full, unless it is too young.
 	files = 16
-	// longestStep is the most that the time between two files adds to an age, so that a clock which jumps ahead ages nothing much.
+	// A gap in the files' dates that is over longestStep may be a clock that has jumped ahead.
 	longestStep = 48 * time.Hour
 	// spareFiles is how many files' worth of the disk a spool that has outgrown its room leaves to the rest of its process.
 	spareFiles = 6
@@ -53,12 +53,13 @@ type Spool struct {
 	size         int        // of its sound records
 	last, beyond []byte     // see Last and Beyond
 	torn         bool       // see Torn
+	idleSince    time.Time  // the last record, or Open, by the monotonic clock
 }
 
 // Open reads the spool in dir, which need not exist. It holds roomBytes, which must be under 64 GiB,
 // and grows beyond that sooner than drop a record that is younger than keep.
 func Open(dir string, roomBytes int, keep time.Duration) (*Spool, error) {
-	s := &Spool{dir: dir, fileBytes: roomBytes / files, keep: keep}
+	s := &Spool{dir: dir, fileBytes: roomBytes / files, keep: keep, idleSince: time.Now()}
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -161,7 +162,7 @@ func (s *Spool) Append(record []byte) error {
 	if err != nil { // the kernel may now show bytes that it will never write, and that the next Open would believe
 		return errors.Join(err, s.open.Truncate(int64(s.withMark(s.size))))
 	}
-	s.last, s.size, s.torn = record, s.size+len(framed), false
+	s.last, s.size, s.torn, s.idleSince = record, s.size+len(framed), false, time.Now()
 	return nil
 }
 
@@ -209,8 +210,10 @@ func (s *Spool) makeRoom() error {
 }
 
 // youngFiles counts the newest files that may hold a record younger than keep. It goes by when each was last written.
+// It doubts the time since the newest, as far as this process has not seen that pass, and one long gap between files.
+// More such gaps come of a light load.
 func (s *Spool) youngFiles() (young int, _ error) {
-	age, later := time.Duration(0), time.Now()
+	age, later, doubted := time.Duration(0), time.Now(), false
 	for ; young < len(s.numbers) && s.keep > 0; young++ {
 		info, err := os.Stat(s.path(s.numbers[len(s.numbers)-1-young]))
 		if errors.Is(err, fs.ErrNotExist) { // an operator has moved it away
@@ -218,8 +221,13 @@ func (s *Spool) youngFiles() (young int, _ error) {
 		} else if err != nil {
 			return 0, err
 		}
-		age, later = age+min(max(later.Sub(info.ModTime()), 0), longestStep), info.ModTime()
-		if age >= s.keep {
+		step := max(later.Sub(info.ModTime()), 0)
+		if young == 0 {
+			step = min(step, max(longestStep, time.Since(s.idleSince)))
+		} else if step > longestStep && !doubted {
+			step, doubted = longestStep, true
+		}
+		if age, later = age+step, info.ModTime(); age >= s.keep {
 			break
 		}
 	}

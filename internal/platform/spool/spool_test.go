@@ -92,7 +92,11 @@ func TestOnlyOldRecordsMakeRoom(t *testing.T) {
 		ago     func(laterFiles int) time.Duration
 		dropped int
 	}{
-		"a file a day":          {func(later int) time.Duration { return time.Duration(later)*day + time.Hour }, 10},
+		"a file a day":   {func(later int) time.Duration { return time.Duration(later)*day + time.Hour }, 10},
+		"a file a month": {func(later int) time.Duration { return time.Duration(later)*30*day + time.Hour }, 50 - (files - 1)},
+		"the clock leapt since": {func(later int) time.Duration {
+			return time.Duration(later)*time.Hour + time.Duration(min(later/5, 1))*3000*day
+		}, 0},
 		"the clock has leapt":   {func(later int) time.Duration { return time.Duration(later)*time.Hour + 3000*day }, 0},
 		"the clock is set back": {func(later int) time.Duration { return time.Duration(later)*time.Hour - 3000*day }, 0},
 	} {
@@ -115,6 +119,13 @@ func TestAFullDiskRefusesRecordsAndDropsNone(t *testing.T) {
 	expect(t, s, numbered(0, 250))
 	add(t, s, numbered(250, 251))
 	expect(t, s, numbered(0, 251))
+}
+
+func TestASpoolThatHasWaitedLongEnoughDropsWhatItHeld(t *testing.T) {
+	s := aged(t, func(int) time.Duration { return 41 * day })
+	s.idleSince = time.Now().Add(-41 * day)
+	add(t, s, numbered(250, 251))
+	expect(t, s, numbered(250-5*(files-1), 251))
 }
 
 func damage(t *testing.T, s *Spool, number uint64, offset int) {
