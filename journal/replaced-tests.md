@@ -380,11 +380,19 @@ A second model, which wrote neither fix, read each test as it was and is. It ran
 ## With the fix of bug 950
 `TestARevokedSecretRemovesNoStationWhileNoneIsHeard` would have passed on the new 503, though the station is removed. It now also demands that the station stays, and is still expected to fail. That only adds a check.
 
-## With the fix of bug 831
-Not yet checked by a second model.
+A second model read both forms and ran the new one. **As strict:** it still demands the 503, and fails only because the station is removed.
+While it is expected to fail, a return to 200 would not show here, but `TestARosterThatNobodyElseHasIsNotConfirmed` guards that.
 
+The script of bug 951 now accepts an old roster that is marked `incomplete`, and demands that `roster save` fails or warns. **Looser, and sound:** the bug was an old answer with no mark.
+It still exits 1 with ledger 43. But the mark now excuses the control too, which so no longer shows that the current disks list the new key.
+
+## With the fix of bug 831
 `TestAStandInsBlackoutOfLedger42EndsWithTheReinstatement` now makes the stand-in's own list one of ledger 42's too. It had left that with ledger 43's mark, which is bug 831's case and must count.
 `StripClosures` keeps the version of a nation's own list, as ledger 42 did. The test expects what it did.
+
+A second model ran both forms. The old one now fails, rightly: it demanded that an order runs in a blackout that its stand-in had marked as lasting.
+**The new one is as strict** for the rule in its name. It fails if the satellite or the ledger ignores the mark, or if a stand-in marks its list after its term.
+The old form's case, a partner that upgrades only after the reinstatement, now has no test that demands the refusal.
 
 ## With the fix of bug 988
 `TestAFullKeeperDropsNoPieceThatItHasJustConfirmed` sets its room of 64 KiB on the keeper, where it gave that a spool. Not yet checked by a second model.
