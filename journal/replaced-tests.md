@@ -395,4 +395,5 @@ A second model ran both forms. The old one now fails, rightly: it demanded that 
 The old form's case, a partner that upgrades only after the reinstatement, now has no test that demands the refusal.
 
 ## With the fix of bug 988
-`TestAFullKeeperDropsNoPieceThatItHasJustConfirmed` sets its room of 64 KiB on the keeper, where it gave that a spool. Not yet checked by a second model.
+`TestAFullKeeperDropsNoPieceThatItHasJustConfirmed` sets its room of 64 KiB on the keeper, where it gave that a spool. A second model, which did not write the fix, read it as it was and is. **As strict, and a little stricter:** the room, the pieces and the demand are the same, it must now pass, and the keeper opens its own spool, so its choice of what to keep is tested too.
+With a station's age to keep set to 0, it fails as the old one did. The partner's case has the same 64 KiB, and fails with the expected words. Neither form notices a keeper that refuses every later piece, which `TestOnlyOldRecordsMakeRoom` covers for the spool.

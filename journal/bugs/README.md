@@ -48,6 +48,9 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [1021](bug-1020-what-a-station-keeps.md) | After the stations' disks are replaced in turn, a recovery lacks ended orders of over a week ago |
+| [1022](bug-1020-what-a-station-keeps.md) | After a leap of its clock and an outage, a station drops young pieces |
+| [1023](bug-1020-what-a-station-keeps.md) | `boreal up` fails after a station is added whose key it lacks |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
@@ -58,6 +61,7 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [1020](bug-1020-what-a-station-keeps.md) | A lightly loaded station with little free disk refused every piece |
 | [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
 | [284](bug-284-two-branches.md) | A rollback that a start did not notice |
 | [303](bug-303-a-rollback-past-a-delivered-loan.md) | A lender that is rolled back past a delivered loan grants its seconds again |

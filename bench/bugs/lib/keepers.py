@@ -3,10 +3,23 @@ import os
 import shutil
 import signal
 import time
+from collections.abc import Sequence
 from typing import Any
 
 from disks import Faulty
 from ops import need
+
+
+def age_copy(folder: str, days_ago: Sequence[float]) -> None:
+    """Stands in for a stopped station's long life, by repeating the pieces of its only file in full files that have those dates."""
+    (first,) = os.listdir(folder)
+    with open(f"{folder}/{first}", "rb") as f:
+        pieces = f.read()
+    for number, days in enumerate(days_ago, 1):
+        path, written = f"{folder}/{number:010d}", time.time() - days * 86400
+        with open(path, "wb") as f:
+            f.write(pieces * ((64 << 20) // len(pieces)))
+        os.utime(path, (written, written))
 
 
 class Keepers(Faulty):
