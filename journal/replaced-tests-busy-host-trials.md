@@ -44,7 +44,7 @@ The other trials were stopped after 98. They showed the failures on 503s above. 
 | `TestALenderThatIsHeardAgainAfterACutCanBeAsked` | One order of 30 was refused |
 
 ## Checked by a second model
-At `baaab203`. Only the batch test was run. The rest was read. The last column was added afterwards. **Its changes await a second model.**
+At `baaab203`. Only the batch test was run. The rest was read. The last column was added afterwards. Its changes are [checked below](#the-mends-checked-by-another-model).
 
 | change | verdict | to tighten it | what was mended |
 |---|---|---|---|
@@ -54,3 +54,15 @@ At `baaab203`. Only the batch test was run. The rest was read. The last column w
 | 503s sent again, in five tests | **Weaker on any machine.** They accept 503s for all of `patience`, not just one. A grant still fails those that want `halted` | Send again only if time was stolen during that try | Only if stalls came to a second during the try or in the 10 s before it (`TestOnlyAStallHoldsARequestUp`). With one 503 planted in the node, the three tests that want `halted` fail |
 | `ErrUndecided` sent again | Weaker on any machine: four undecided tries now pass | The same | The same. With one planted for each order, `TestAnOrderForAPlaceIsGrantedInAnyOfItsSightings` fails |
 | One reading of the hour | The old test was wrong, and the new one is as strict | | Nothing to mend |
+
+## The mends, checked by another model
+At `6c96e45f`. With no stolen time, these trials are as strict as at `c640f28b`. No starved run was repeated.
+
+| mend | verdict |
+|---|---|
+| Limits in given time | Mended. A limit that only the wall clock misses is listed |
+| The batch's minute | Mended. It passes in 38 s. A second of stalls gives it a whole further minute, with no verdict |
+| Bug 30 put back | Confirmed. With the patch the test fails, with 725 of 1,000 orders saved |
+| 503s sent again | Mended, and the five pass three runs of three. A grant still fails those that want `halted`. **A 503 that a stall excuses is not listed**, so `--release` doesn't see it |
+| `ErrUndecided` sent again | Mended, and likewise not listed. Two of its tests pass three runs of three |
+| One reading of the hour | As strict |

@@ -20,7 +20,7 @@ Before, a drill passed if stalls over less than half of it explained its latenes
 | CI runs `bench reunion --percent 5` | It is a benchmark, which CI only starts. It judges no deadline |
 
 ## Checked by a second model
-At `baaab203`. The old drills were wrong to blame Boreal for a host's pause. The new ones are **not as strict**. The last column was added afterwards. **Its changes await a second model.**
+At `baaab203`. The old drills were wrong to blame Boreal for a host's pause. The new ones are **not as strict**. The last column was added afterwards. Its changes are [checked below](#the-mends-checked-by-another-model).
 
 | change | verdict | to tighten it | what was mended |
 |---|---|---|---|
@@ -66,3 +66,17 @@ Other work kept the cores busy throughout. No full-size drill and no full `reuni
 | `TestSmoke`, an older Accord that goes on, and nations that upgrade in turn, under `starve 50` | They pass, or have no verdict. The last failed once, when its upgrades were drawn out until they left no time between them. That now counts |
 | `TestSmoke` starved under a load of up to 590, which left its Accord under 0.2 cores | Three runs of three failed its own demand that something is borrowed, which is unchanged. The audit took nothing late for lost. The longer waits and the reading took up to two minutes |
 | The trial of the greedy desk, under that load | It failed on a 503, which it has never allowed |
+
+## The mends, checked by another model
+At `6c96e45f`. With no stolen time, these checks are as strict as at `c640f28b`, but for a second cancellation's copy, where the old one was wrong. Under stalls they are still weaker.
+
+| mend | verdict |
+|---|---|
+| `hosttest.NoVerdict` | Mended. The planted panic fails |
+| `own_orders_at_once` | Mended. 404, 200, 404 fails |
+| No verdict | **Mended in part.** Of 179 planted violations, none passes beside a stall of a quarter of a second, a second or the whole run. The first leaves none without a verdict. **One second, at the wrong moment, leaves 14**: seven false retryable refusals, five of late news, and two of grants that did not run |
+| The longer waits | Each has an end. With them forced on, `TestSmoke` and full-size `chaos` pass, and neither reading waits out its 60 s. On a starved host they can add minutes to each drill |
+| `.ci/run` (read only) | Mended. Without `--release` it still ends well with tests unjudged, and says so |
+| `tooLate` (read only) | As strict with no stall. With one it still subtracts more than was stolen, and lists the test |
+| A silent nation | Mended. It can no longer pass |
+| `reunion` | Mended. All of it ran once, in 3 min 19 s on six cores, with its replicas pinned to those |
