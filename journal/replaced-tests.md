@@ -2,7 +2,7 @@
 
 ## Since `5803657b`
 [Those changes have their own file](replaced-tests-quorum.md), with a second model's verdict on each. Several are weaker.
-A busy host changed [the drills](replaced-tests-busy-host.md) and [the trials](replaced-tests-busy-host-trials.md). A second model found several of those changes less strict. Both pages say what was mended, and the mends await a second model.
+A busy host changed [the drills](replaced-tests-busy-host.md) and [the trials](replaced-tests-busy-host-trials.md). A second model found several of those changes less strict. Both pages say what was mended, and what another model found when it checked the mends.
 A second model found [the tests that changed with bugs 512, 793, 785, 858, 941 and 970](replaced-tests-lenders.md) as strict or stricter.
 
 ## Since `a16cec8c`
