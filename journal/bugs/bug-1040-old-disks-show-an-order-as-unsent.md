@@ -1,0 +1,10 @@
+# Bug 1040: old disks show an order that is on board as not yet sealed
+
+**Found by** a model that judged the scenario `old-backup` with `literal_check.py`, and then in 2 runs of 2. Ledger 43 has it too. It is open.
+
+**How it shows.** An order is shown `on_board`. The replicas get older disks, halt and read their copy. `GET /v1/orders/{id}` then answers 200 `accepted` or `held`, with no mark, and its history has lost the sealing and the receipt (P1005).
+The halted nation takes no cancellation, and the order still runs, so nothing is lost. With the current disks it stays `on_board`.
+
+**Cause.** The copy leaves out an order's way to its satellite (`flush` in `ledger/copy.go`). Only a ledger that was restored from a backup shows its open orders as `unknown`.
+
+**Script.** `bench/bugs/1040-old-disks-show-an-order-as-unsent/run`.
