@@ -85,9 +85,11 @@ func TestAnAccordResumesWithARosterThatWasNotSaved(t *testing.T) {
 			return err == nil && saved.Digest() == n.Set.Digest()
 		})
 	}
-	if _, err := Start(t.Context(), Config{Dir: config.Dir}); err == nil || !strings.Contains(err.Error(), "its key is not in") {
-		t.Fatalf("without the new key, the start gave %v", err)
+	keyless := startTrial(t, Config{Dir: config.Dir})
+	if keyless.status(Station(1)).PID != 0 {
+		t.Error("a station runs without its new key")
 	}
+	first.must(nil, keyless.Stop())
 	added := filepath.Join(filepath.Dir(first.NationKeyPath(0)), addedKeysDir)
 	first.must(nil, errors.Join(os.MkdirAll(added, 0o700), charter.SaveKey(filepath.Join(added, "new.key"), private)))
 	second := startTrial(t, Config{Dir: config.Dir})

@@ -45,7 +45,7 @@ type process struct {
 	kills, pauses int
 	skewS         float64
 	unfounded     bool // its next start is its first ever
-	removed       bool // by a roster
+	removed       bool // by a roster, or for lack of the key that one lists
 	retired       bool
 }
 

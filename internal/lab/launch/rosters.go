@@ -100,7 +100,9 @@ func (f *rosterFollower) follow() error {
 			p = f.added[Station(i).Identity()]
 		}
 		if !station.OutOfService {
-			err = errors.Join(err, f.relist(p, station.Key, station.Address))
+			if lacking := f.relist(p, station.Key, station.Address); lacking != nil && !errors.Is(lacking, ErrStopped) {
+				slog.Error("a station can't run as its roster lists it", "error", lacking) // the rest go on, so that it can be removed
+			}
 		} else if p != nil {
 			err = errors.Join(err, p.change(func() error { p.removed = true; return nil }))
 		}
@@ -119,9 +121,9 @@ func (f *rosterFollower) follow() error {
 // relist has a process run with a key and some addresses.
 func (f *rosterFollower) relist(p *process, key ed25519.PublicKey, addresses ...string) error {
 	return p.change(func() error {
-		p.removed = false
 		path := p.keyPath()
 		found, err := f.findKey(key, *path)
+		p.removed = err != nil && p.child == nil && p.id().Role == wire.Station
 		if err == nil && (found != *path || !slices.Equal(addresses, p.listed)) {
 			*path, p.listed, p.addresses = found, addresses, addresses[:1]
 			p.end(stopGrace)

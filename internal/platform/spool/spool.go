@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -209,29 +210,37 @@ func (s *Spool) makeRoom() error {
 	return err
 }
 
-// youngFiles counts the newest files that may hold a record younger than keep. It goes by when each was last written.
-// It doubts the time since the newest, as far as this process has not seen that pass, and one long gap between files.
-// More such gaps come of a light load.
+// youngFiles counts the newest files that may hold a record younger than keep. It doubts the time since the newest was written,
+// as far as this process has not seen that pass, and the longest gap between two files. More such gaps come of a light load.
 func (s *Spool) youngFiles() (young int, _ error) {
-	age, later, doubted := time.Duration(0), time.Now(), false
-	for ; young < len(s.numbers) && s.keep > 0; young++ {
-		info, err := os.Stat(s.path(s.numbers[len(s.numbers)-1-young]))
-		if errors.Is(err, fs.ErrNotExist) { // an operator has moved it away
-			continue
-		} else if err != nil {
-			return 0, err
-		}
-		step := max(later.Sub(info.ModTime()), 0)
-		if young == 0 {
-			step = min(step, max(longestStep, time.Since(s.idleSince)))
-		} else if step > longestStep && !doubted {
-			step, doubted = longestStep, true
-		}
-		if age, later = age+step, info.ModTime(); age >= s.keep {
-			break
-		}
+	steps, err := s.steps()
+	if err != nil || len(steps) == 0 || s.keep == 0 {
+		return 0, err
+	}
+	steps[0] = min(steps[0], max(longestStep, time.Since(s.idleSince)))
+	if between := steps[1:]; len(between) > 0 {
+		longest := slices.Max(between)
+		between[slices.Index(between, longest)] = min(longest, longestStep)
+	}
+	for left := s.keep; young < len(steps) && steps[young] < left; young++ {
+		left -= steps[young]
 	}
 	return young, nil
+}
+
+// steps returns, newest first, by how long each file's last write came before the next file's, or before now.
+func (s *Spool) steps() (steps []time.Duration, _ error) {
+	later := time.Now()
+	for _, number := range slices.Backward(s.numbers) {
+		written := later // if an operator has moved it away, or its date is wrong
+		if info, err := os.Stat(s.path(number)); err == nil && info.ModTime().Before(later) {
+			written = info.ModTime()
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		steps, later = append(steps, later.Sub(written)), written
+	}
+	return steps, nil
 }
 
 func (s *Spool) closeFile() (err error) {

@@ -97,6 +97,13 @@ func TestOnlyOldRecordsMakeRoom(t *testing.T) {
 		"the clock leapt since": {func(later int) time.Duration {
 			return time.Duration(later)*time.Hour + time.Duration(min(later/5, 1))*3000*day
 		}, 0},
+		"a leap, and a stop": {func(later int) time.Duration {
+			ago := time.Duration(later)*time.Hour + time.Duration(min(later/5, 1))*3*day
+			if later == 10 {
+				ago -= 365 * day
+			}
+			return ago
+		}, 0},
 		"the clock has leapt":   {func(later int) time.Duration { return time.Duration(later)*time.Hour + 3000*day }, 0},
 		"the clock is set back": {func(later int) time.Duration { return time.Duration(later)*time.Hour - 3000*day }, 0},
 	} {
