@@ -98,6 +98,8 @@ type keeper struct {
 	slow atomic.Bool
 	// awaitedSince is when it was first called since it last took the copy, or nil.
 	awaitedSince atomic.Pointer[time.Time]
+
+	refillPlanned atomic.Bool // and it has taken no piece since
 }
 
 // number is how the ledger names a keeper.

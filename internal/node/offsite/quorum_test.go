@@ -337,3 +337,30 @@ func TestAHeadOfUnknownKeysVouchesForNoReadAndIsNotWrittenOver(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c, stop := r.start(store.NewMemory())
+		r.save(3)
+		for range 3 { // the day's own copying of open orders is then over
+			r.pass(time.Minute)
+			r.report(c)
+		}
+		r.pass(time.Minute)
+		r.locked(func() { ledger.ChangeLog(0).Retain(r.disk, r.charter.Start.Unix()+1, 0) })
+		for station := range r.dirs {
+			r.wipe(station)
+			for range 3 {
+				r.pass(time.Minute)
+				r.report(c)
+			}
+		}
+		r.pass(time.Minute)
+		stop()
+		_, stop = r.start(store.NewMemory())
+		defer stop()
+		if r.pass(time.Minute); r.saved() != 3 {
+			r.Errorf("%d orders of 3 were read back", r.saved())
+		}
+	})
+}

@@ -128,6 +128,9 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 	if head == nil && newest.BeyondDamage == nil && k.Role == wire.Station { // one of ledger 42 ignores Partial, and would then vouch for an old ledger
 		persist(ctx, c.HeardEnough)
 	}
+	if err := s.planRefill(ctx, k, position); err != nil {
+		return err
+	}
 	pause, size := clock.UntilBeat(sendEvery, 0), pieceSize{bytes: leastPieceBytes, awaited: slices.Contains(s.to.quorum, k)}
 	if k.Role == wire.Replica && time.Since(calledAt) > answerWithin {
 		pause = partnersRest
@@ -147,6 +150,7 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 		}
 		if k.answers.Store(true); next.Piece != nil {
 			head, position = next.Head, next.through
+			k.refillPlanned.Store(false)
 		}
 		if !bytes.Equal(newest.Head.GetSignature(), head.GetSignature()) {
 			return errStartOver
@@ -162,6 +166,18 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 		size.note(took, next.full)
 	}
 	return ctx.Err()
+}
+
+// planRefill has the ledger copy its orders again, if a station lacks changes that the log no longer holds. One that takes no piece asks only once.
+func (s *sending) planRefill(ctx context.Context, k *keeper, position uint64) error {
+	lacks := false
+	s.View(func(r store.Reader) { lacks = position < s.changes.Dropped(r) })
+	if !lacks || k.Role != wire.Station || k.refillPlanned.Load() {
+		return nil
+	}
+	err := s.Commit(ctx, &ledger.Command{Does: &ledger.Command_Recopy{Recopy: true}})
+	k.refillPlanned.Store(err == nil)
+	return err
 }
 
 // A pieceSize suits one keeper's pieces to its link.

@@ -58,6 +58,9 @@ func (l Log) start(r store.Reader) *msg.Chunk {
 	return decode(value, new(msg.Chunk))
 }
 
+// Dropped returns the last position that Retain has dropped, or 0.
+func (l Log) Dropped(r store.Reader) uint64 { return l.start(r).After }
+
 func (l Log) trimmedAt(r store.Reader) int64 {
 	value, _ := r.Get(l.key(partTrimmedAt))
 	return int64(binary.BigEndian.Uint64(value))

@@ -216,6 +216,7 @@ type Command struct {
 	//	*Command_Rechecks
 	//	*Command_Witness
 	//	*Command_Word
+	//	*Command_Recopy
 	//	*Command_NewEpoch
 	//	*Command_Fetched
 	//	*Command_Asked
@@ -575,6 +576,15 @@ func (x *Command) GetWord() *msg.Word {
 	return nil
 }
 
+func (x *Command) GetRecopy() bool {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Recopy); ok {
+			return x.Recopy
+		}
+	}
+	return false
+}
+
 func (x *Command) GetNewEpoch() bool {
 	if x != nil {
 		if x, ok := x.Does.(*Command_NewEpoch); ok {
@@ -767,6 +777,10 @@ type Command_Word struct {
 	Word *msg.Word `protobuf:"bytes,520,opt,name=word,proto3,oneof"` // whose signature and form the proposer has checked
 }
 
+type Command_Recopy struct {
+	Recopy bool `protobuf:"varint,1532,opt,name=recopy,proto3,oneof"` // a station lacks changes that the log has dropped
+}
+
 type Command_NewEpoch struct {
 	NewEpoch bool `protobuf:"varint,521,opt,name=new_epoch,json=newEpoch,proto3,oneof"` // for the nation's own words
 }
@@ -856,6 +870,8 @@ func (*Command_Rechecks) isCommand_Does() {}
 func (*Command_Witness) isCommand_Does() {}
 
 func (*Command_Word) isCommand_Does() {}
+
+func (*Command_Recopy) isCommand_Does() {}
 
 func (*Command_NewEpoch) isCommand_Does() {}
 
@@ -1384,7 +1400,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
 	" \x01(\x06R\x05nonce\x12\x13\n" +
-	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\xcf\x0f\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\xea\x0f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12+\n" +
 	"\x05write\x18\xe0\b \x01(\v2\x14.boreal.ledger.WriteR\x05write\x12/\n" +
@@ -1423,7 +1439,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\areplans\x18\xef\x04 \x01(\v2\x0f.boreal.ReplansH\x00R\areplans\x126\n" +
 	"\brechecks\x18\xf0\x04 \x01(\v2\x17.boreal.ledger.RechecksH\x00R\brechecks\x122\n" +
 	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x12#\n" +
-	"\x04word\x18\x88\x04 \x01(\v2\f.boreal.WordH\x00R\x04word\x12\x1e\n" +
+	"\x04word\x18\x88\x04 \x01(\v2\f.boreal.WordH\x00R\x04word\x12\x19\n" +
+	"\x06recopy\x18\xfc\v \x01(\bH\x00R\x06recopy\x12\x1e\n" +
 	"\tnew_epoch\x18\x89\x04 \x01(\bH\x00R\bnewEpoch\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
@@ -1639,6 +1656,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Rechecks)(nil),
 		(*Command_Witness)(nil),
 		(*Command_Word)(nil),
+		(*Command_Recopy)(nil),
 		(*Command_NewEpoch)(nil),
 		(*Command_Fetched)(nil),
 		(*Command_Asked)(nil),

@@ -26,6 +26,12 @@ func (l *Ledger) planRecopyOfEnded() {
 	}
 }
 
+// planRecopyOfAll is for a station that is new, emptied or long away, since the log of changes holds only a week.
+func (l *Ledger) planRecopyOfAll() {
+	l.life.Ended = &Recopy{Through: l.totals.Orders}
+	l.planRecopyOfOpen()
+}
+
 // recopySome does nothing while the stations are behind.
 func (l *Ledger) recopySome() {
 	const behindBy = 16
