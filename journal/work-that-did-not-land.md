@@ -1,5 +1,9 @@
 # The work that did not land
 
+## Beside ledger 43
+Commit `163b71f6` mends [bug 581](bugs/README.md), but breaks an election on slow disks. Commit `07dbc7e0` has the handover message that bug 885 needs. The rest of it, and all of `dd648e4d`, are in ledger 44.
+Ledger 43's fixture was made once more after its release, by the released program, since the one that was committed came from an earlier build.
+
 ## After `a16cec8c`
 The desk, campaigns, the worldwide Accord and much speed work failed CI. They are kept as commit `567762f6`, and `bee0aa48` went back to the tree of `a16cec8c`.
 We took only fixes and tests from it: [bug 551](bugs/README.md) has the list. None of its field numbers or key prefixes (`4` and `%`) is used again.

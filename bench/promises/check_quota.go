@@ -193,7 +193,7 @@ func checkCutOffGrants(f *Facts, v *Finding) {
 
 // lacksQuota says whether an order was turned down for want of quota, with nobody named as silent.
 func (o *Order) lacksQuota() bool {
-	return slices.Contains([]string{"no_time", "no_energy", "no_storage", "search_incomplete"}, o.Reason)
+	return slices.Contains([]string{"no_time", "no_energy", "no_storage", "lender_blocked", "search_incomplete"}, o.Reason)
 }
 
 // checkShareKept: a cut-off nation that has granted under a quarter of its share of an hour must find room on some imager.

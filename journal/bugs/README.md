@@ -48,9 +48,6 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
-| [1021](bug-1020-what-a-station-keeps.md) | After the stations' disks are replaced in turn, a recovery lacks ended orders of over a week ago |
-| [1022](bug-1020-what-a-station-keeps.md) | After a leap of its clock and an outage, a station drops young pieces |
-| [1023](bug-1020-what-a-station-keeps.md) | `boreal up` fails after a station is added whose key it lacks |
 | [511](bug-511-refusals-that-looked-false.md) | Some final refusals may have been false, which is not reproduced |
 | [540](bug-540-a-nation-silent-for-29-s.md) | A nation answered nothing for 29 s |
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
@@ -280,6 +277,9 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1002](bug-1000-keys-and-damaged-folders.md) | A damaged log blocked a restore from a folder whose state was sound |
 | [1010](bug-1010-a-new-key-revives-a-blackout.md) | A pilot's new key revives a lifted blackout at a cut-off nation, and spoils its orders |
 | [1011](bug-1011-overruled-elements-stay.md) | A partner that was away over a reinstatement keeps elements that the pilot has overruled |
+| [1021](bug-1020-what-a-station-keeps.md) | After the stations' disks are replaced in turn, a recovery lacks ended orders of over a week ago |
+| [1022](bug-1020-what-a-station-keeps.md) | After a leap of its clock and an outage, a station drops young pieces |
+| [1023](bug-1020-what-a-station-keeps.md) | `boreal up` fails after a station is added whose key it lacks |
 
 ## Not a bug
 

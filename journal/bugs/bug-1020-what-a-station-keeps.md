@@ -15,3 +15,14 @@ The fix of 1020 caused this: `youngFiles` doubts the newest long gap, and takes 
 
 **1023.** After `roster add-station` with a key that is not in `keys/added`, `boreal up` refuses to start its folder until that key is put there. Ledger 43 starts.
 The fix of bug 956 caused this: `followRosters` (`launch/rosters.go`) saves the roster, and fails on an error that a running launcher only logs.
+
+## Fixes
+
+| bug | fix | test |
+|---|---|---|
+| 1020 | Above. | `TestOnlyOldRecordsMakeRoom`, `TestASpoolThatHasWaitedLongEnoughDropsWhatItHeld` |
+| 1021 | Before a leader sends to a station that lacks more than the log holds, it has the ledger copy all its orders again. The station counts before that is over, which takes about four hours at the reference load, by calculation. | `TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped` |
+| 1022 | A file that is dated after its successor takes that one's date, and the longest gap is the one in doubt. | `TestOnlyOldRecordsMakeRoom` |
+| 1023 | A station whose key is missing stays down, and the rest start. | `TestAnAccordResumesWithARosterThatWasNotSaved` |
+
+Each failed without its fix, and the scripts hold. The test of 1021 first passed without it, since the leader still had the old piece in its cache.

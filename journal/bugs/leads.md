@@ -36,3 +36,6 @@ The systemd units, a loss of power in an upgrade, and filling a real disk to tes
 - Read: a console's vote can reuse a stale write id. The console shows voters neither a new life's number nor a satellite's seal key. `close --from 14:00`, repeated after 14:00, can close tomorrow. `AllClaims` drops `unheard` and `partial`.
 - Read: a rollback past data going `down` would go unnoticed. A held order that is executed before the copy is read may get no lane number.
 - Not tried: removing a nation's last station in a cut, and then losing its disks.
+- Read: since the fix of bug 1010, a thief's list under an earlier, unrevoked key can hide a blackout until the pilot's next contact. Since that of 1011, a once-revoked pilot that republishes its copy out of order could briefly put partners on older elements.
+- A gift that takes borrowed seconds keeps them from their lender; two runs of `quota_load.py` showed 3 s and 69 s. Sending ended orders again may push open ones out of a partner's ring for a day.
+- Deleting a spool's file under a running station stalled a recovery for as long as it was watched.

@@ -21,7 +21,7 @@ Key = tuple[int, str]
 ENDED = ("executed", "expired", "cancelled", "refused")
 AMOUNTS = ("energy_j", "storage_mb")
 RANK = dict(queued=0, held=1, accepted=2, sealed=3, on_board=3, **dict.fromkeys(ENDED, 4))
-SHORT = ("no_time", "no_energy", "no_storage", "partner_unreachable", "witnesses_unreachable")
+SHORT = ("no_time", "no_energy", "no_storage", "lender_blocked", "partner_unreachable", "witnesses_unreachable")
 
 
 def window(order: Json) -> tuple[int, int]:

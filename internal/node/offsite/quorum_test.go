@@ -348,6 +348,7 @@ func TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped(t *testing.T) {
 		}
 		r.pass(time.Minute)
 		r.locked(func() { ledger.ChangeLog(0).Retain(r.disk, r.charter.Start.Unix()+1, 0) })
+		r.save(1)
 		for station := range r.dirs {
 			r.wipe(station)
 			for range 3 {
@@ -359,8 +360,8 @@ func TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped(t *testing.T) {
 		stop()
 		_, stop = r.start(store.NewMemory())
 		defer stop()
-		if r.pass(time.Minute); r.saved() != 3 {
-			r.Errorf("%d orders of 3 were read back", r.saved())
+		if r.pass(time.Minute); r.saved() != 4 {
+			r.Errorf("%d orders of 4 were read back", r.saved())
 		}
 	})
 }

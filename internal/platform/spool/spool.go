@@ -34,7 +34,7 @@ const (
 )
 
 // ErrFull means that a record could be stored only in the place of others that are too young to go.
-var ErrFull = errors.New("the disk is too full for more, and nothing is old enough to be dropped: give it more space")
+var ErrFull = errors.New("the disk is too full for more, and nothing is known to be old enough to be dropped: give it more space")
 
 // Tests replace this with a smaller disk.
 var diskUsage = vfs.Default.GetDiskUsage
