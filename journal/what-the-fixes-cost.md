@@ -1,4 +1,4 @@
-# What the fixes of ledger 43 cost
+# What the fixes of ledgers 43 and 44 cost
 
 `boreal drill crisis --ends 4200` ran three times at `a16cec8c` and at `116e8736`, in turn, on 32 cores of an AMD EPYC with a quiet host. Every promise held in all six.
 
@@ -14,6 +14,15 @@
 | deeds | 1,479, 1,476, 1,492 | 1,505, 1,492, 1,509 |
 
 Answers now wait for [the stations](bugs/bug-502-the-last-second.md), and loans for their deeds (bug 584). The drill puts no distance between a nation and its own stations, so real answers will wait for that round trip too.
+
+The same comparison was made with `a7510399`, which has all of ledger 44 but the fix of bug 1041. Every promise held in all six runs, and ledger 44 adds nothing that shows.
+
+| | `a16cec8c` | `a7510399` |
+|---|---|---|
+| processor seconds | 601, 557, 586 | 651, 646, 637 |
+| a grant on quota already held, p99, ms | 11, 11, 12 | 31, 32, 30 |
+| the worst p99, ms | 93, 92, 92 | 146, 146, 146 |
+| fill, % | 98.7, 98.7, 98.9 | 98.6, 98.6, 98.6 |
 
 An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5% more processor time, on a noisy host. The program had grown from 62 to 70 MB by then, for the frozen rules of [bug 501](bugs/bug-501-a-killed-ledger-opens-in-no-release.md).
 
@@ -57,3 +66,4 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 ## Refills and bursts
 - Each station that is new, emptied or away for over a week has all keepers sent the nation's orders again (1021).
 - With 198 of 200 imagers closed, 300 orders for `best_angle` at once wait up to 26 s, where they waited 7 ([1030](bugs/bug-1030-a-burst-for-the-best-angle-waits.md), from the fix of 980).
+- While a loan is stalled, orders that could use it get a retryable refusal after the usual wait, and no final one (1041).

@@ -41,6 +41,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [988](bug-988-a-full-keeper-drops-young-pieces.md) | A full keeper drops pieces that it has just confirmed |
 | [989](bug-989-four-round-trips.md) | On a slow link, a new connection takes longer than the 10 s |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
+| [1040](bug-1040-old-disks-show-an-order-as-unsent.md) | Old disks show an order that is on board as not yet sealed |
 
 ## Open, with no test
 
@@ -54,8 +55,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
-| [1040](bug-1040-old-disks-show-an-order-as-unsent.md) | Old disks show an order that is on board as not yet sealed |
-| [1041](bug-1041-a-stalled-loan-makes-a-refusal-final.md) | A lender whose loan has stalled refuses its own order for those seconds for good |
 
 ## Fixed
 
@@ -280,6 +279,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1021](bug-1020-what-a-station-keeps.md) | After the stations' disks are replaced in turn, a recovery lacks ended orders of over a week ago |
 | [1022](bug-1020-what-a-station-keeps.md) | After a leap of its clock and an outage, a station drops young pieces |
 | [1023](bug-1020-what-a-station-keeps.md) | `boreal up` fails after a station is added whose key it lacks |
+| [1041](bug-1041-a-stalled-loan-makes-a-refusal-final.md) | A lender whose loan has stalled refuses its own order for those seconds for good |
 
 ## Not a bug
 

@@ -8,3 +8,7 @@ The halted nation takes no cancellation, and the order still runs, so nothing is
 **Cause.** The copy leaves out an order's way to its satellite (`flush` in `ledger/copy.go`). Only a ledger that was restored from a backup shows its open orders as `unknown`.
 
 **Script.** `bench/bugs/1040-old-disks-show-an-order-as-unsent/run`.
+
+**Left to try.** No fix was tried, since it was found too late. A halted nation could show every open order as `unknown`, as a restored one does.
+
+**Expected to fail.** `TestOldDisksShowNoOrderAsUnsentThatWasOnBoard`.

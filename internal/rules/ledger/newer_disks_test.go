@@ -56,3 +56,22 @@ func TestABackupRevivesNoLiftThatALaterLifeBeganWithout(t *testing.T) {
 		t.Error("after the restore, the blackout is gone")
 	}
 }
+
+func TestOldDisksShowNoOrderAsUnsentThatWasOnBoard(t *testing.T) {
+	if knownbug.Open(t, 1040, `it was on_board, and is shown as`) {
+		return
+	}
+	w := newWorld(t)
+	old := w.nations[0].store.Clone()
+	w.order(0, &ledger.Request{DurationS: 5, NotBefore: w.start + 6*hourS, NotAfter: w.start + 7*hourS})
+	copied := w.copyOf(0)
+	w.wait(w.start + 5*hourS)
+	w.pass(0)
+	was := w.orders(0)[0].State
+	copied.catchUp(0, w.nations[0].store)
+	w.restore(0, old)
+	w.readBack(0, copied)
+	if o := w.orders(0)[0]; o.State < msg.State_SEALED && !w.nations[0].Unconfirmed().Has(o) {
+		t.Errorf("it was %s, and is shown as %s", was.Word(), o.State.Word())
+	}
+}

@@ -107,3 +107,13 @@ func TestNoBorrowerWaitsForADeedBehindOneThatCannotBeSigned(t *testing.T) {
 		t.Errorf("without the first deed's key, a borrower waits for deed %d", got)
 	}
 }
+
+func TestAReceiversWordIsNotFirmWhileOurStalledDeedMayReachIt(t *testing.T) {
+	a := newAccordOf(t, 3)
+	a.Apply(1, &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 2, Hour: a.Slot.Hour, EnergyJ: 1}}})
+	a.Apply(1, &ledger.Command{Does: &ledger.Command_Publish{Publish: &ledger.Publish{Stalled: []uint64{1}}}})
+	giver, from := a.Nations[1], lending.Source{Lender: 2, Slot: a.Slot}
+	if stalled, standing := giver.Ledger.Stalled(a.Slot), giver.Standing(from, lending.NewQuote(new(msg.Spare), a.Slot.Hour)); !stalled || standing == lending.Firm {
+		t.Errorf("that the deed is stalled is %v, and the receiver's word is %v", stalled, standing)
+	}
+}

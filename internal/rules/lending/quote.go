@@ -124,11 +124,11 @@ func (v View) blocked(from Source, q *Quote) bool {
 	return deeds >= escrow.MaxDeeds || bytes > escrow.MaxDeedBytes/2 // the size of the deed that didn't fit is not known
 }
 
-// deedsTo counts the deeds of a slot that have credited a nation, or soon will.
+// deedsTo counts the deeds of a slot that have credited a nation, or soon may. One that has stalled can still go at any moment.
 func (v View) deedsTo(to Source) (count int) {
 	l := v.Ledger
 	for _, d := range l.Book().Deeds(to.Satellite, to.Hour) {
-		if d.Receiver == to.Lender && d.Standing == escrow.Honoured && (!d.Pending() || d.ID.Number <= v.LastGiven(to.Slot)) {
+		if d.Receiver == to.Lender && d.Standing == escrow.Honoured && (!d.Pending() || d.ID.Number < l.FirstUnsignable(to.Slot)) {
 			count++
 		}
 	}
