@@ -55,6 +55,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
+| [1060](bug-1060-two-seeds-of-20000.md) | In one simulator seed, an order within its own quota is refused `no_pass` |
+| [1061](bug-1060-two-seeds-of-20000.md) | In one simulator seed, an order has no answer for over 10 s |
 
 ## Fixed
 
