@@ -215,5 +215,6 @@ func (e *evidence) ownContactEnds(lane *laneUse, sent, answered time.Duration) i
 
 func (e *evidence) countsOn(nation int, c record.Contact, sent, answered time.Duration) bool {
 	return e.Charter.Stations[c.Station].Nation == nation && e.cutoff(c) >= answered+notice &&
-		!e.stationUpset[c.Station].touch(sent-promised, answered) && e.agreeOn(nation, c, span{sent, e.Run.Wall(c.End)})
+		!e.stationUpset[c.Station].touch(sent-promised, answered) && e.agreeOn(nation, c, span{sent, e.Run.Wall(c.End)}) &&
+		!slices.ContainsFunc(e.Replanned, func(r record.Replanned) bool { return r.Contact == c && r.At > sent })
 }

@@ -247,3 +247,27 @@ func TestOnlyAContactThatMayBeFullExcusesARefusal(t *testing.T) {
 		}
 	}
 }
+
+// The order is sent at 40 s. Bug 1060 blamed a nation for contacts that it planned only later.
+func TestAReplanExcusesOnlyTheRefusalsBeforeIt(t *testing.T) {
+	for _, c := range []struct {
+		at     time.Duration
+		lacked func(record.Contact) bool
+		blamed bool
+	}{
+		{41 * sec, func(c record.Contact) bool { return c.Satellite == 0 }, false},
+		{39 * sec, func(c record.Contact) bool { return c.Satellite == 0 }, true},
+		{41 * sec, func(c record.Contact) bool { return c.Satellite != 0 || c.Station != 0 }, true},
+	} {
+		sc := newScene(t)
+		for _, contact := range sc.Contacts {
+			if c.lacked(contact) {
+				sc.Replanned = append(sc.Replanned, record.Replanned{Contact: contact, At: c.at})
+			}
+		}
+		sc.draft(0, 0, sc.dealt(0, 0, 9000)).refuse(40 * sec)
+		if blamed := sc.blames(t, "working_nations_grant", "fitted its nation's own quota"); blamed != c.blamed {
+			t.Errorf("with %d contacts planned at %v, blamed: %v", len(sc.Replanned), c.at, blamed)
+		}
+	}
+}

@@ -41,11 +41,12 @@ type Record struct {
 	KeysAway      []LateKey // from when any new key was proposed until its nation had it, if that was later
 
 	// Read through the API from Run.Read on.
-	Orders   []Order // every order of every nation
-	Deeds    []Deed
-	Holdings []Holding
-	Mirrors  []Mirror
-	Contacts []Contact
+	Orders    []Order // every order of every nation
+	Deeds     []Deed
+	Holdings  []Holding
+	Mirrors   []Mirror
+	Contacts  []Contact
+	Replanned []Replanned // only the simulator knows
 
 	// Read last, so that they tell of all that the API did.
 	SatelliteLog []onboard.Entry
@@ -240,6 +241,12 @@ type Contact struct {
 	Satellite int   `json:"satellite"`
 	Start     int64 `json:"start"`
 	End       int64 `json:"end"`
+}
+
+// Replanned says when a replan gave a nation a contact that it lacked until then.
+type Replanned struct {
+	Contact
+	At time.Duration
 }
 
 // VotedAgainst reports whether any nation has voted to revoke this one.

@@ -25,7 +25,7 @@ func (r *replica) sendWord(a control.Tell) {
 
 // takeWord answers a word, once it is committed.
 func (n *nation) takeWord(borrower int, signed *msg.Signed, answer func(*msg.Signed)) {
-	word, err := ledger.OpenWord(n.charter, n.ledger.Mandates(), borrower, n.index, signed)
+	word, err := ledger.OpenWord(n.ledger.Charter(), n.ledger.Mandates(), borrower, n.index, signed)
 	_, voices := n.ledger.Mandates().Voice(n.index)
 	key := n.anyKey(voices)
 	if err != nil || key == nil {

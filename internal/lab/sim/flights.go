@@ -139,12 +139,33 @@ func (n *nation) track() {
 	for _, command := range job(n.archive()) {
 		n.Tally["hours replanned"] += len(command.GetReplans().GetReplans())
 		n.tracking++
+		gained := n.gainedBy(command.GetReplans())
 		n.propose(command, func(r ledger.Result) {
 			if n.tracking--; r.Err != nil {
 				n.tracker = tracking.Tracker{}
 			}
+			for _, c := range gained {
+				n.record.Replanned = append(n.record.Replanned, record.Replanned{Contact: c, At: n.now})
+			}
 		})
 	}
+}
+
+// gainedBy returns the contacts of some replans that the nation has not planned now.
+func (n *nation) gainedBy(replans *msg.Replans) (gained []record.Contact) {
+	for _, r := range replans.GetReplans() {
+		had := n.archive().Planned(n.index, r.Hour)
+		for _, c := range r.Contacts {
+			if !slices.ContainsFunc(had, func(was *msg.Contact) bool { return contactOf(was) == contactOf(c) }) {
+				gained = append(gained, contactOf(c))
+			}
+		}
+	}
+	return gained
+}
+
+func contactOf(c *msg.Contact) record.Contact {
+	return record.Contact{Station: int(c.Station), Satellite: int(c.Satellite), Start: c.Start, End: c.End}
 }
 
 // plannedContacts returns the nation's contacts of the whole run, as its replans have left them.

@@ -16,7 +16,7 @@ import (
 
 // countersign answers a plea, once its record is committed.
 func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte, holders []int32)) {
-	witness, bodies, err := ledger.OpenPlea(n.charter, n.ledger.Mandates(), plea)
+	witness, bodies, err := ledger.OpenPlea(n.ledger.Charter(), n.ledger.Mandates(), plea)
 	if err != nil {
 		return // it may not have heard of that mandate yet
 	}

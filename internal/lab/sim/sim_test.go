@@ -40,6 +40,15 @@ func TestAFewSeedsOfThePhysicalFleet(t *testing.T) {
 // This seed showed bug 627.
 func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) { play(t, 730051605, 1) }
 
+func TestSeedsThatShowedBugs(t *testing.T) {
+	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			play(t, seed, 1)
+		})
+	}
+}
+
 // TestNewSeeds also makes sure that the runs still reach what they are meant to try.
 func TestNewSeeds(t *testing.T) {
 	if !long() {

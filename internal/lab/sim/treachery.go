@@ -95,7 +95,7 @@ func (n *nation) pushRival(body []byte) {
 		for _, i := range n.charter.Witnesses(n.index) {
 			witness := n.nations[i]
 			n.after(wait, witness.whileUp(func() {
-				command, _, err := ledger.OpenPlea(n.charter, witness.ledger.Mandates(), plea)
+				command, _, err := ledger.OpenPlea(witness.ledger.Charter(), witness.ledger.Mandates(), plea)
 				if err != nil || signatures[i] != nil {
 					return
 				}

@@ -248,7 +248,7 @@ func (l *Ledger) takeClosures(nation int, list *msg.Closures) error {
 		return err
 	}
 	kept := bareClosures(list)
-	if lifted := unliftedAboard(l.closures.lists[closureKey{list.Kind, int(list.Subject), nation}], kept); lifted != nil && l.lanes[list.Subject].mayLack(nation, kept) {
+	if lifted := l.unliftedAboard(l.closures.lists[closureKey{list.Kind, int(list.Subject), nation}], kept); lifted != nil && l.lanes[list.Subject].mayLack(nation, kept) {
 		kept.Lifted = lifted
 	}
 	l.setClosures(nation, kept)

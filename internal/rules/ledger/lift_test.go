@@ -4,8 +4,10 @@ import (
 	"maps"
 	"testing"
 
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
+	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -119,4 +121,38 @@ func TestABlackoutThatTheSatelliteHasReportedOutlivesItsDisk(t *testing.T) {
 	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
 	w.passes(0, 2)
 	w.expectExecution(2, w.tryHour(2, 5, false))
+}
+
+// liftMany has the pilot announce and lift a blackout in the first ten minutes of each of some hours, with no contact meanwhile.
+func (w *world) liftMany(firstHour, hours int64) {
+	for hour := firstHour; hour < firstHour+hours; hour++ {
+		start := w.start + hour*hourS
+		w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS, Start: start, End: start + pilot.MinClosureS}))
+		w.liftBlackouts()
+	}
+}
+
+func TestManyLiftedBlackoutsCloseNoTimeBetweenThem(t *testing.T) {
+	w := acquainted(t)
+	w.liftMany(1, 2*pilot.MaxClosures)
+	o := w.tryHour(2, 2, false)
+	if o.Start < w.start+2*hourS+pilot.MinClosureS {
+		t.Fatalf("the order is %v", o)
+	}
+	w.expectExecution(2, o)
+}
+
+func TestAPilotsLiftsTakeBoundedRoomAndAllStayClosed(t *testing.T) {
+	w := acquainted(t)
+	fit := w.charter.HorizonS / pilot.MinClosureS
+	w.liftMany(1, 2*fit)
+	closed := w.nations[2].Closed(0)
+	if int64(len(closed)) > fit+2*pilot.MaxClosures {
+		t.Errorf("a partner keeps %d spans", len(closed))
+	}
+	for hour := int64(1); hour <= 2*fit; hour++ {
+		if start := w.start + hour*hourS; closed.Within(escrow.Run{Start: start, End: start + pilot.MinClosureS}).Len() != pilot.MinClosureS {
+			t.Fatalf("the blackout in hour %d is open, though the satellite may heed it", hour)
+		}
+	}
 }

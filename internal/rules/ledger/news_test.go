@@ -81,6 +81,26 @@ func TestNoRefusalIsFinalForWhatMayHaveBeenLiftedUnheard(t *testing.T) {
 	}
 }
 
+// The first satellite's sighting is too soon for any contact, and the nation is revoked on the second.
+func TestNoRefusalForAPlaceIsFinalIfOneSightingsRevocationMayHaveBeenLifted(t *testing.T) {
+	w := fourUpgraded(t)
+	revoke := w.motion(msg.Motion_REVOKE, 2)
+	revoke.Satellites = []int32{1}
+	w.carryAmong(revoke, []int{0, 1, 2, 3})
+	sightings := []*ledger.Sighting{{Start: w.now, End: w.now + 30}, {Satellite: 1, Start: w.start + 2*hourS, End: w.start + 3*hourS}}
+	try := func(id string) *ledger.Order {
+		submit := &ledger.Submit{Request: &ledger.Request{Id: id, Target: &msg.Point{}, DurationS: 1}, Sightings: sightings}
+		result := w.do(2, &ledger.Command{Does: &ledger.Command_Submit{Submit: submit}})
+		w.must(result.Err)
+		return result.Order
+	}
+	if o := try("in-touch"); o.Reason != msg.Reason_NO_PASS || o.Retryable() {
+		t.Errorf("with current news, the order is %v", o)
+	}
+	w.fallBehind(2, 0, 1, 3)
+	w.expectRetryable(try("cut-off"), msg.Reason_REVOKED)
+}
+
 func TestNoRefusalForABlackoutIsFinalBeforeANewLeadersFirstTick(t *testing.T) {
 	w := acquainted(t)
 	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))

@@ -19,13 +19,16 @@ import (
 
 // unliftedAboard returns the spans that a partner's next list of blackouts opens, with those that its earlier lists opened and
 // the satellite may still heed. A list of wire 12 has no version, so no report could confirm its lifts.
-func unliftedAboard(had, next *msg.Closures) []*msg.Closure {
+func (l *Ledger) unliftedAboard(had, next *msg.Closures) []*msg.Closure {
 	if next.Kind != msg.Closures_BLACKOUTS || next.Version == 0 {
 		return nil
 	}
 	lifted := pilot.Seconds(slices.Concat(had.GetLifted(), had.GetClosures())).Minus(pilot.Seconds(next.Closures))
-	if len(lifted) > pilot.MaxClosures { // or a pilot could make it grow without end
-		lifted = escrow.Runs{{Start: lifted[0].Start, End: lifted[len(lifted)-1].End}}
+	lifted = slices.DeleteFunc(lifted, func(run escrow.Run) bool { return run.End <= l.Settled()-escrow.HourS })
+	// A pilot could make the list grow without end, so the last spans are joined. Too many come before those for a horizon to hold them all.
+	if most := int(l.charter.HorizonS/pilot.MinClosureS) + 2*pilot.MaxClosures; len(lifted) > most {
+		lifted[most-1].End = lifted[len(lifted)-1].End
+		lifted = lifted[:most]
 	}
 	return pilot.Spans(lifted)
 }
