@@ -55,8 +55,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
-| [1060](bug-1060-two-seeds-of-20000.md) | In one simulator seed, an order within its own quota is refused `no_pass` |
-| [1061](bug-1060-two-seeds-of-20000.md) | In one simulator seed, an order has no answer for over 10 s |
 
 ## Fixed
 
@@ -282,6 +280,11 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1022](bug-1020-what-a-station-keeps.md) | After a leap of its clock and an outage, a station drops young pieces |
 | [1023](bug-1020-what-a-station-keeps.md) | `boreal up` fails after a station is added whose key it lacks |
 | [1041](bug-1041-a-stalled-loan-makes-a-refusal-final.md) | A lender whose loan has stalled refuses its own order for those seconds for good |
+| [1060](bug-1060-a-contact-that-was-planned-later.md) | The auditor blames a nation for a contact that it planned only after the refusal |
+| [1061](bug-1061-one-sightings-revocation-is-overlooked.md) | An order for a place is planned again and again if a revocation on one of its satellites may have been lifted |
+| [1120](bug-1120-lifted-blackouts-close-the-time-between.md) | More than eight lifted blackouts close all the time between them |
+| [1121](bug-1121-a-simulated-witness-knows-too-much.md) | A simulated witness records a deed on a satellite that its ledger lacks, and panics |
+| [1122](bug-1061-one-sightings-revocation-is-overlooked.md) | An order for a place that lacks quota is queued late, as `search_incomplete` |
 
 ## Not a bug
 

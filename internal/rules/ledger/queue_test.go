@@ -200,3 +200,18 @@ func TestAQueuedOrderThatLackedEnergyDoesNotExpireAsRevoked(t *testing.T) {
 		t.Errorf("it is %s %s", o.State.Word(), o.Reason.Word())
 	}
 }
+
+// The leader saw that someone was missing for one of its sightings. But the ledger names nobody for an order that is queued for quota.
+func TestAnOrderThatLacksQuotaIsQueuedAtTheLeadersFirstWord(t *testing.T) {
+	for _, queue := range []bool{true, false} {
+		w := newWorld(t)
+		r := &ledger.Request{Id: "a", Target: new(msg.Point), DurationS: 1, EnergyJ: w.charter.Share(0, 0).EnergyJ + 1, Queue: queue}
+		sightings := []*ledger.Sighting{{Start: w.start + 2*hourS, End: w.start + 3*hourS}}
+		turn := w.do(0, &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r, Sightings: sightings}}}).Waits
+		w.do(0, &ledger.Command{Does: &ledger.Command_Decide{Decide: &ledger.Decide{Turn: turn, Sightings: sightings, Retryable: true}}})
+		o := w.archive(0).Find("a")
+		if queued := o.GetState() == msg.State_QUEUED && o.Reason == msg.Reason_NO_ENERGY; queued != queue || w.nations[0].Waitlist().Has(turn) == queue {
+			t.Errorf("with queue %v, the order is %v", queue, o)
+		}
+	}
+}
