@@ -55,6 +55,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
+| [1080](bug-1080-a-second-load-says-published.md) | A second press of the console's Load can say "published", and load nothing |
+| [1081](bug-1081-an-own-stalled-deed-holds-an-order.md) | Since the fix of bug 1041, an order for the seconds of a nation's own stalled deed waits 10 s |
 
 ## Fixed
 
