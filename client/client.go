@@ -25,6 +25,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 )
 
 // LeaderHeader is where a replica that does not lead gives the leader's
@@ -102,6 +103,10 @@ func New(config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no endpoints: name at least one of the nation's replicas")
 	}
+	// A token that was read from a file may bring the end of its line.
+	if config.Token = strings.TrimSpace(config.Token); !fitsHeader(config.Token) {
+		return nil, errors.New("the token has a line break or another control character: give only its secret")
+	}
 	if config.HedgeAfter <= 0 {
 		config.HedgeAfter = 150 * time.Millisecond
 	}
@@ -135,6 +140,9 @@ func New(config Config) (*Client, error) {
 	}
 	return c, nil
 }
+
+// fitsHeader reports whether text can be sent in a header. net/http refuses one that can't as if the replica had failed.
+func fitsHeader(text string) bool { return !strings.ContainsFunc(text, unicode.IsControl) }
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }

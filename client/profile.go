@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 )
@@ -20,7 +22,7 @@ type Profile struct {
 
 // Access is the way in to one nation.
 type Access struct {
-	Nation    int                 `json:"nation"`
+	Nation    int                 `json:"nation"` // -1 if the file doesn't say
 	Name      string              `json:"name,omitempty"`
 	Endpoints []string            `json:"endpoints"`
 	Token     string              `json:"token"`
@@ -46,17 +48,30 @@ func LoadProfile(path string) (Profile, error) {
 }
 
 func parseProfile(data []byte) (Profile, error) {
+	if bytes.IndexByte(data, 0) >= 0 {
+		return Profile{}, errors.New("it seems to be in UTF-16: save it as UTF-8")
+	}
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	var profile Profile
 	if err := json.Unmarshal(data, &profile); err != nil {
 		return Profile{}, err
 	}
+	var stated struct{ Nations []struct{ Nation *int } }
+	if err := json.Unmarshal(data, &stated); err != nil {
+		return Profile{}, err
+	}
+	for i, access := range stated.Nations {
+		if access.Nation == nil {
+			profile.Nations[i].Nation = -1 // 0 is some nation's number
+		}
+	}
 	if len(profile.Nations) == 0 {
 		return Profile{}, fmt.Errorf(`"nations" must list at least one nation`)
 	}
-	for _, access := range profile.Nations {
+	for i, access := range profile.Nations {
 		for _, key := range access.Keys {
 			if len(key) != ed25519.PublicKeySize {
-				return Profile{}, fmt.Errorf("a key of nation %d has %d bytes, not %d", access.Nation, len(key), ed25519.PublicKeySize)
+				return Profile{}, fmt.Errorf("a key of nations[%d] has %d bytes, not %d", i, len(key), ed25519.PublicKeySize)
 			}
 		}
 	}

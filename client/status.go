@@ -1,8 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"iter"
+	"strings"
 	"time"
 )
 
@@ -148,11 +151,19 @@ func (c *Client) Claims(ctx context.Context, filter ClaimFilter) (ClaimPage, err
 	return fetch[ClaimPage](ctx, c, pageCall("/v1/claims", q, filter.Paging))
 }
 
-// AllClaims goes through every page. Only Claims says whose orders may be missing.
+// AllClaims goes through every page. It ends with [ErrIncomplete] if any names a partner as Unheard or Partial.
 func (c *Client) AllClaims(ctx context.Context, filter ClaimFilter) iter.Seq2[Claim, error] {
 	return All(filter.Paging, func(paging Paging) (Page[Claim], error) {
 		filter.Paging = paging
 		page, err := c.Claims(ctx, filter)
+		var doubts []string
+		for _, nation := range page.Unheard {
+			doubts = append(doubts, fmt.Sprintf("nation %d is not heard", nation))
+		}
+		for _, p := range page.Partial {
+			doubts = append(doubts, fmt.Sprintf("nation %d may have more orders before %s", p.Nation, p.WholeFrom.Format(time.RFC3339)))
+		}
+		page.Incomplete = cmp.Or(page.Incomplete, strings.Join(doubts, "; "))
 		return page.Page, err
 	})
 }

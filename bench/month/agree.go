@@ -30,7 +30,7 @@ func (n *nation) granted(ctx context.Context, replica int) (claims []client.Clai
 
 // mirrored returns what a replica has of a partner's for the same hours.
 func (n *nation) mirrored(ctx context.Context, replica, of int) (claims []client.Claim, err error) {
-	for claim, err := range n.desks[replica].AllClaims(ctx, client.ClaimFilter{Nation: &of, From: n.ago(recentHours)}) {
+	for claim, err := range client.EvenIfIncomplete(n.desks[replica].AllClaims(ctx, client.ClaimFilter{Nation: &of, From: n.ago(recentHours)})) {
 		if err != nil {
 			return nil, err
 		}

@@ -73,3 +73,18 @@ func TestTheZeroTimeIsNotTakenForOneThatWasLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAProfileThatGivesNoNumberIsNotTakenForNationZero(t *testing.T) {
+	url, writes := stub(t, func(*http.Request) string { return `{"nation":1,"name":"b","partners":[{"nation":0,"name":"a"}]}` })
+	profile := filepath.Join(t.TempDir(), "profile.json")
+	if err := os.WriteFile(profile, fmt.Appendf(nil, `{"nations":[{"name":"b","endpoints":[%q],"token":"t"}]}`, url), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for flags, acts := range map[string]bool{"--nation=0": false, "--nation=-1": false, "--nation=b": true, "": true} {
+		before := len(writes)
+		output, ok := runBoreal(t, []string{"BOREAL_PROFILE=" + profile}, strings.Fields("motion revoke 1 "+flags)...)
+		if voted := len(writes) > before; ok != acts || voted != acts {
+			t.Errorf("with %q, that nation b voted is %v: %s", flags, voted, output)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type desk struct {
 	patience *time.Timer
 	timeout  time.Duration
 	status   *client.Status // fetched on first use
+	writeID  string         // of the write that is being repeated
+	dated    string         // for each time of day that was read, the words that tell a repeat its date
 }
 
 const defaultTimeout = 15 * time.Second
@@ -78,23 +80,23 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 		defer giveUp(nil)
 		patience := time.AfterFunc(f.timeout, func() { giveUp(fmt.Errorf("gave up after %v", f.timeout)) })
 		defer patience.Stop()
-		d := &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, patience: patience, timeout: f.timeout}
+		d := &desk{Client: c, out: cmd.OutOrStdout(), asJSON: f.asJSON, patience: patience, timeout: f.timeout, writeID: f.writeID}
 		if err := f.checkNation(ctx, d); err != nil {
 			return err
 		}
-		return f.adviseOnWrite(run(client.WithWriteID(ctx, f.writeID), d, args))
+		return d.adviseOnWrite(run(client.WithWriteID(ctx, f.writeID), d, args))
 	}
 	return cmd
 }
 
 // adviseOnWrite says how to repeat a write that got no answer, so that it can't take effect later as well.
-func (f deskFlags) adviseOnWrite(err error) error {
+func (d *desk) adviseOnWrite(err error) error {
 	if write, ok := errors.AsType[*client.UnansweredWrite](err); ok {
-		return fmt.Errorf("%w\nIt may yet take effect. To settle that, repeat the command with --write-id %s", err, write.ID)
+		return fmt.Errorf("%w\nIt may yet take effect. To settle that, repeat the command with --write-id %s%s", err, write.ID, d.dated)
 	}
 	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Code == client.CodeIDReused && problem.Field == client.WriteHeader {
 		// A time such as 2h moves with the clock, so the very same command can come here.
-		return fmt.Errorf("the write %s has been decided, with other times or contents, and can take no further effect: look at how things stand", f.writeID)
+		return fmt.Errorf("the write %s has been decided, with other times or contents, and can take no further effect: look at how things stand", d.writeID)
 	}
 	return err
 }
@@ -224,7 +226,7 @@ func accessByCharter(path, nation string) (access client.Access, err error) {
 }
 
 func isNamed(given, name string, number int) bool {
-	return strings.EqualFold(given, name) || given == strconv.Itoa(number)
+	return strings.EqualFold(given, name) || number >= 0 && given == strconv.Itoa(number)
 }
 
 // accord returns the status, for its mission time and its nations' names.

@@ -31,16 +31,23 @@ func parseWhen(text string, now time.Time) (time.Time, error) {
 			return t.UTC(), nil
 		}
 	}
-	for _, layout := range []string{time.TimeOnly, "15:04"} {
-		if clock, err := time.Parse(layout, text); err == nil {
-			t := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), 0, time.UTC)
-			if t.Before(now) {
-				t = t.AddDate(0, 0, 1)
-			}
-			return t, nil
+	if clock, ok := parseTimeOfDay(text); ok {
+		t := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), 0, time.UTC)
+		if t.Before(now) {
+			t = t.AddDate(0, 0, 1)
 		}
+		return t, nil
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time. %s", text, strings.ReplaceAll(timeHelp, "\n", " "))
+}
+
+func parseTimeOfDay(text string) (clock time.Time, ok bool) {
+	for _, layout := range []string{time.TimeOnly, "15:04"} {
+		if clock, err := time.Parse(layout, text); err == nil {
+			return clock, true
+		}
+	}
+	return time.Time{}, false
 }
 
 // when reads a time flag. One that was not given is the zero time.
@@ -48,11 +55,19 @@ func (d *desk) when(ctx context.Context, text string) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
 	}
+	_, lacksDate := parseTimeOfDay(text)
+	if lacksDate && d.writeID != "" {
+		return time.Time{}, fmt.Errorf("%s may by now mean a later day than in the write that you repeat: give it with its date, as that write's error did", text)
+	}
 	status, err := d.timedAccord(ctx)
 	if err != nil {
 		return time.Time{}, err
 	}
-	return parseWhen(text, status.MissionTime)
+	t, err := parseWhen(text, status.MissionTime)
+	if lacksDate {
+		d.dated += fmt.Sprintf(" and %s for %s", t.Format(time.RFC3339), text)
+	}
+	return t, err
 }
 
 // timedAccord returns the status of a replica that knows the nation's time.

@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +35,47 @@ func TestAnUnansweredCommandSaysHowToRepeatItsWrite(t *testing.T) {
 	close(ids)
 	if first, repeat, other := <-ids, <-ids, <-ids; first == "" || repeat != first || other == first {
 		t.Errorf("the advice was %sand the ids %q, %q when it was followed, and %q when not", advice, first, repeat, other)
+	}
+}
+
+func TestARepeatedWriteDoesNotMoveToTheNextDay(t *testing.T) {
+	var late atomic.Bool
+	writes := make(chan string, 100)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		now := "13:59:59"
+		if late.Load() {
+			now = "14:00:30"
+		}
+		if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPost && late.Load() {
+			writes <- string(body)
+		}
+		fmt.Fprintf(w, `{"mission_time":"2027-01-01T%sZ"}`, now)
+	}))
+	defer node.Close()
+	const today = "2027-01-01T14:00:00Z"
+
+	c, err := client.New(client.Config{Endpoints: []string{node.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	d := &desk{Client: c}
+	if _, err := d.when(t.Context(), "14:00"); err != nil {
+		t.Fatal(err)
+	}
+	if advice := d.adviseOnWrite(&client.UnansweredWrite{ID: "a", Err: io.EOF}); !strings.Contains(advice.Error(), today+" for 14:00") {
+		t.Errorf("the advice is: %v", advice)
+	}
+
+	late.Store(true)
+	repeat := func(from string) (string, bool) {
+		return runBoreal(t, []string{"BOREAL_ENDPOINT=" + node.URL, "BOREAL_TOKEN=t"}, strings.Fields("close --satellite 0 --for 2h --write-id a --from "+from)...)
+	}
+	if output, ok := repeat("14:00"); ok || len(writes) > 0 {
+		t.Fatalf("the repeat made %d writes, and said %s", len(writes), output)
+	}
+	if output, ok := repeat(today); !ok || len(writes) == 0 || !strings.Contains(<-writes, today) {
+		t.Errorf("with its date, the repeat said %s", output)
 	}
 }
 

@@ -3,6 +3,7 @@ package web
 // A replica may lack what its nation has committed, and not know it. This file says what it may answer all the same.
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -60,4 +61,14 @@ func (s *server) checkInTouch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	return s.catchUp(ctx)
+}
+
+// vouchForReader is checkInTouch for partners' orders. They are not in the ledger, so nothing else holds them back
+// while it may be an old one, which lacks the revocation of the caller's token.
+func (s *server) vouchForReader(ctx context.Context) error {
+	if err := s.checkInTouch(ctx); err != nil {
+		return err
+	}
+	doubt := cmp.Or(s.doubtStart(ctx), s.awaitCopy(ctx))
+	return cmp.Or(s.stillLive(ctx), doubt)
 }

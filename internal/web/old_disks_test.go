@@ -68,3 +68,19 @@ func TestALedgerThatMayBeOldDeniesNoSatelliteAndNoToken(t *testing.T) {
 		expect(http.StatusUnprocessableEntity, http.StatusOK, http.StatusUnauthorized)
 	})
 }
+
+func TestALedgerThatMayBeOldShowsARevokedTokenNoOrderOfAPartners(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		expect := func(status int) {
+			k.Helper()
+			k.expect(status, "GET", "/v1/claims", "")
+			k.expect(status, "GET", "/v1/claims/1/1", "")
+		}
+		k.revokeAndStop()
+		k.found()
+		expect(http.StatusServiceUnavailable)
+		k.startStation(0)
+		time.Sleep(15 * time.Second)
+		expect(http.StatusUnauthorized)
+	})
+}

@@ -196,7 +196,7 @@ func (s *server) listClaims(ctx context.Context, q *claimQuery) (page client.Cla
 		}
 	}, partners...)
 	if err == nil {
-		err = s.checkInTouch(ctx)
+		err = s.vouchForReader(ctx)
 	}
 	if err != nil {
 		return client.ClaimPage{}, err
@@ -222,7 +222,7 @@ func (s *server) getClaim(ctx context.Context, in *struct {
 	if err := s.readMirror(func(m *mirror.Mirror) { claim, ok = m.Claim(in.Nation, in.Serial) }, in.Nation); err != nil {
 		return client.Claim{}, err
 	}
-	if err := s.checkInTouch(ctx); err != nil {
+	if err := s.vouchForReader(ctx); err != nil {
 		return client.Claim{}, err
 	}
 	if !ok && neverHeard {

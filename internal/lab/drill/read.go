@@ -129,7 +129,7 @@ func (d *drill) readMirror(ctx context.Context, m record.Mirror) (err error) {
 	for first := true; ; first = false {
 		patient := watch.Elapsed() < d.patience
 		m.Sent = d.now()
-		if m.Claims, err = collect(replica.AllClaims(ctx, client.ClaimFilter{Nation: &m.Owner}), recordedClaim); err != nil {
+		if m.Claims, err = collect(client.EvenIfIncomplete(replica.AllClaims(ctx, client.ClaimFilter{Nation: &m.Owner})), recordedClaim); err != nil {
 			return err
 		}
 		m.ReadAgain = patient && d.mayFill(m) && clock.Pause(ctx, time.Second)

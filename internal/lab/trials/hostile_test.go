@@ -156,7 +156,7 @@ func TestAbsurdClaimsHideNobodyElses(t *testing.T) {
 		return errors.Join(lies, truth)
 	})
 	var last client.Claim
-	for claim, err := range desk.AllClaims(tr.ctx(), client.ClaimFilter{Paging: client.Paging{Limit: 1}}) {
+	for claim, err := range client.EvenIfIncomplete(desk.AllClaims(tr.ctx(), client.ClaimFilter{Paging: client.Paging{Limit: 1}})) {
 		tr.must(err)
 		last = claim
 	}

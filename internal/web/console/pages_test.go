@@ -146,3 +146,19 @@ func TestAnUnansweredProposalMayHaveTakenEffect(t *testing.T) {
 	b.see(t, ".votes .wrong", "does not answer")
 	b.expect(t, "document.querySelector('.votes .wrong').textContent.includes('may have taken effect')", "true")
 }
+
+func TestASecondPressOfVoteSaysSoIfItCastsNone(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "(window.confirm = () => true, location.hash = 'fleet')")
+	b.see(t, ".members form:last-of-type", "Propose to retire")
+	const propose = "(f => { f.satellite.value = 9; f.reason.value = 'old'; f.requestSubmit(); })(document.querySelector('.members form:last-of-type'))"
+	// The first answer is lost. The second is as a repeat's would be, once a partner has voted for the change and another desk for a rival.
+	b.eval(t, `(real => window.fetch = (path, options) => options.method !== 'POST' || (window.presses = (window.presses ?? 0) + 1) > 2 ? real(path, options) :
+		presses === 1 ? Promise.reject(new Error('the answer is lost')) : Promise.resolve(Response.json({ voters: [1] })))(fetch)`)
+	b.eval(t, propose)
+	b.see(t, ".members .wrong", "does not answer")
+	b.eval(t, propose)
+	b.see(t, ".members .wrong", "cast no vote")
+	b.eval(t, propose)
+	b.see(t, ".members td", "1 of 2: Aldmark")
+}

@@ -1,6 +1,6 @@
 // The Accord: who is reachable and how fresh, who has lent what, mandates and votes.
 
-import { first, get, list, poll, post } from './api.js';
+import { castVote, first, get, list, poll } from './api.js';
 import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { countReachable, isStale, linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
 import { badge, count, doubt, energy, failure, length, nationName, nationTag, plural, satelliteName, sentence, storage, time, tint, together } from './words.js';
@@ -29,7 +29,7 @@ export function open(root, _, signal) {
 
   async function cast(path, body, question) {
     if (!confirm(`${question} A vote can’t be taken back.`)) return;
-    show(complaint, await post(path, body).then(() => '', failure));
+    show(complaint, await castVote(path, body, live.status.nation).then(() => '', failure));
     hurry();
   }
   const proposal = mayAdminister() && form('tools', ({ kind, nation, reason }) =>

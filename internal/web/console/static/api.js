@@ -52,12 +52,22 @@ export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}
 export const send = (method, path, body, id) => call(path, { method, body: JSON.stringify(body) }, id);
 export const post = (path, body = {}, id) => send('POST', path, body, id);
 
+const isRepeat = (method, path, body) => unanswered?.request === describe(method, path, JSON.stringify(body));
+
 // ensure is send for a write that another desk can undo. The answer to a second press says only that the first took effect at some time.
 // So a new write follows, unless stands finds the change in that answer.
 export async function ensure(method, path, body, stands) {
-  const repeats = unanswered?.request === describe(method, path, JSON.stringify(body));
+  const repeats = isRepeat(method, path, body);
   const answer = await send(method, path, body);
   return repeats && !stands?.(answer) ? send(method, path, body) : answer;
+}
+
+// castVote is post for a nation's vote or proposal. A second press only settles the first, whose vote may since have lapsed or been replaced.
+// No new write follows unasked, since a proposal may by now be for another mandate, and its vote can't be taken back.
+export async function castVote(path, body, nation) {
+  const repeats = isRepeat('POST', path, body);
+  const { carried, voters } = await post(path, body);
+  if (repeats && !carried && !voters?.includes(nation)) throw new Problem(409, 'this press only repeated an earlier one, and cast no vote: press again if you still want to');
 }
 
 // A page may end early, even empty, so only its next says whether there is more.

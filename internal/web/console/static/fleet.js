@@ -1,6 +1,6 @@
 // The fleet: its satellites, and the votes to add or retire some.
 
-import { list, poll, post } from './api.js';
+import { castVote, list, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { live, mayAdminister } from './live.js';
 import { satelliteChoice } from './orders.js';
@@ -22,7 +22,7 @@ export function open(root, _, signal) {
 
   async function cast(path, body, question) {
     if (!confirm(`${question} This takes the place of the nation’s vote for any other open change.`)) return;
-    show(complaint, await post(path, body).then(() => '', failure));
+    show(complaint, await castVote(path, body, live.status.nation).then(() => '', failure));
     hurry();
   }
   const row = change => h('tr',
