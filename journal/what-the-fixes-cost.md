@@ -67,3 +67,8 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 - Each station that is new, emptied or away for over a week has all keepers sent the nation's orders again (1021).
 - With 198 of 200 imagers closed, 300 orders for `best_angle` at once wait up to 26 s, where they waited 7 ([1030](bugs/bug-1030-a-burst-for-the-best-angle-waits.md), from the fix of 980).
 - While a loan is stalled, orders that could use it get a retryable refusal after the usual wait, and no final one (1041).
+
+## Profiles, repeats and partners' orders
+- After all its replicas have started, a nation shows partners' orders only once it has heard most of its stations, as it does its own (1106).
+- A Go program that stops at any error now stops after the last item of `AllClaims` while a partner is unheard or partly listed (1103).
+- A profile that omits `nation` is no longer found by `--nation 0`, even if it is nation 0's (1100). A repeat under `--write-id` needs its times with their dates (1104).

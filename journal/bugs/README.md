@@ -287,6 +287,13 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1120](bug-1120-lifted-blackouts-close-the-time-between.md) | More than eight lifted blackouts close all the time between them |
 | [1121](bug-1121-a-simulated-witness-knows-too-much.md) | A simulated witness records a deed on a satellite that its ledger lacks, and panics |
 | [1122](bug-1061-one-sightings-revocation-is-overlooked.md) | An order for a place that lacks quota is queued late, as `search_incomplete` |
+| [1100](bug-1100-profiles-repeats-and-claims.md) | With a profile that omits `nation`, `--nation 0` acts as another nation |
+| [1101](bug-1100-profiles-repeats-and-claims.md) | A token that ends in a carriage return is retried until the timeout |
+| [1102](bug-1100-profiles-repeats-and-claims.md) | A profile with a byte-order mark is refused |
+| [1103](bug-1100-profiles-repeats-and-claims.md) | `AllClaims` gives a list as whole that may lack a partner's orders |
+| [1104](bug-1100-profiles-repeats-and-claims.md) | `close --from 14:00`, repeated after 14:00, closes the next day |
+| [1105](bug-1100-profiles-repeats-and-claims.md) | A second press of Vote casts no vote, and says nothing |
+| [1106](bug-1100-profiles-repeats-and-claims.md) | Old disks show partners' orders to a revoked token |
 
 ## Not a bug
 

@@ -5,6 +5,7 @@ Models that read or tested ledger 43 left these as leads.
 ## Bug 1000
 A file in `--mandate-keys` that was cut short, or open to every user, was skipped in silence. The operator was told to put in the folder a key that was there.
 `keyring.read` dropped the errors. It now logs them whenever they change, and the error for a missing key has them. `TestAKeyThatCannotBeReadIsNamedWithTheReason`.
+A second model saw that test fail if the errors are dropped as before, if the missing key's error lacks them, and if they are logged at every reading.
 
 ## Bug 1001
 A start scrubs a store that has crashed its replica, but a restore from that folder did not. Damage that no checksum shows went into the new disk, where no scrub could find it.

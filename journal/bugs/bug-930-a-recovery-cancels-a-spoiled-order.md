@@ -10,3 +10,10 @@ takes the satellite's receipt, and ends it `cancelled`, though nobody cancelled 
 **Script.** `bench/bugs/930-recovery-cancels-a-spoiled-order/run`.
 
 **Fix.** A spoiled order is copied too. `TestAnOrderThatABlackoutSpoiledIsNotCalledCancelledAfterALossOfDisks` fails without that. Its first form passed, since it read the whole copy only afterwards.
+
+## A check of the rewritten test
+The fix of bug 934 rewrote it. A second model, which wrote neither form, ran both, and took the fixes out one at a time.
+
+`TestAnOrderThatABlackoutSpoiledIsNotCalledCancelledAfterALossOfDisks` makes the same demand, now with the receipt both before and after the copy is read. It fails without the fix of 930, and without that of 934.
+**As strict in its demand, on other disks:** its old disks now have the sealed order, where they were from before it. So it no longer reads back an order that the disks lack, as in the bug's story.
+The old form still passes, and still fails without the fix of 930.

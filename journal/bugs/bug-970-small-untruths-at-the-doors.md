@@ -12,7 +12,7 @@ Models that tested ledger 43 left these as leads. Each was reproduced by its tes
 
 ## Cost
 970 breaks a Go program that stops at any error, for as long as lists are marked. A mark that the caller had to ask for would have been missed as before.
-The lab's drills and trials wrap their lists in `EvenIfIncomplete`, and so see what they saw before. `AllClaims` still drops `unheard` and `partial`, as its comment says.
+The lab's drills and trials wrap their lists in `EvenIfIncomplete`, and so see what they saw before. `AllClaims` followed with [bug 1103](bug-1100-profiles-repeats-and-claims.md).
 
 ## Two leads that were no bugs
 - The console's "No station" says that nothing is granted, and a tester saw grants. Far orders could then count on a station that had been silent only briefly, which 52179dda ended.

@@ -30,10 +30,9 @@ Models that tested ledger 43 and its fixes left these. None has been repeated, o
 The systemd units, a loss of power in an upgrade, and filling a real disk to test the rooms, whose sizes are only calculated. No tester has reached the triggers of bugs 380 and 541 on real processes, or aimed a run at the fixes of 518, 565 to 568, 570, 745, 746, 750 to 753, 785 and 787.
 
 ## At ledger 44
-- Seen once: with a profile that omits `nation`, `--nation 0` acts as that profile's nation. A token that ends in a carriage return is retried until the timeout. A profile with a byte-order mark gets only "invalid character".
-- Seen once: old disks that have heard no station answer `/v1/claims` to a revoked token. A halted nation shows a `sealed` order as `accepted`.
+- Seen once: a halted nation shows a `sealed` order as `accepted`.
 - After a new life, orders for one hour of one satellite waited 5 s and got `search_incomplete`, in two scenarios. That is not traced.
-- Read: a console's vote can reuse a stale write id. The console shows voters neither a new life's number nor a satellite's seal key. `close --from 14:00`, repeated after 14:00, can close tomorrow. `AllClaims` drops `unheard` and `partial`.
+- Read: the console shows voters neither a new life's number nor a satellite's seal key. An order or a gift with a time of day, whose first try never arrived, is for the next day if it is repeated after that time.
 - Read: a rollback past data going `down` would go unnoticed. A held order that is executed before the copy is read may get no lane number.
 - Not tried: removing a nation's last station in a cut, and then losing its disks.
 - Read: since the fix of bug 1010, a thief's list under an earlier, unrevoked key can hide a blackout until the pilot's next contact. Since that of 1011, a once-revoked pilot that republishes its copy out of order could briefly put partners on older elements.
