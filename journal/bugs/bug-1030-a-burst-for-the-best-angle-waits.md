@@ -14,6 +14,8 @@ A burst of 100 took 2.8 s, where it had taken 1.1 s. The fix does its job: that 
 
 **Cause.** Once a whole pass has room, `search.advance` starts again with every pass divided. It then judges each part of the passes that it has just found to have no room at all.
 
-**An idea, not tried.** Divide only the passes that had room.
+**An idea, not tried.** Divide only the passes that had room. The search would have to judge all whole passes first, and still name those whose silence ruled out a steeper part.
 
 The script is `bench/bugs/1030-best-angle-burst-waits`.
+
+**Expected to fail.** `TestASearchForTheBestAngleDividesNoPassThatItHasFoundFull` counts the sightings that one search is given: 17,978 if the last of 1,001 passes has room, and 1,833 if none has.

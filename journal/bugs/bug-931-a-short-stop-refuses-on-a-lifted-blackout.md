@@ -10,8 +10,12 @@ A pause needs no election at all, and the ledger doubts its news only after `fre
 
 **Script.** `bench/bugs/931-short-stop-refuses-on-a-lifted-blackout/run`.
 
-**Fix.** A batch that comes over a third of `freshFor` after the last one puts every partner's log in doubt. That mended the kills, but not the pause: the leader's first tick went by heartbeats that had waited in its sockets.
+**Fix, in part.** A batch that comes over a third of `freshFor` after the last one puts every partner's log in doubt. That mended the kills, but not the pause: the leader's first tick went by heartbeats that had waited in its sockets.
 So for half a second after a pause of over a second, the leader takes no log for read. A try that only doubted a log while its entries were being taken in changed nothing.
-News can still be as old as a partner's silence may be before it counts, about 2 s. At real speed the ledger counts whole seconds, so a tester still got a final refusal after 3 of 16 pauses of 1.3 s, and 1 of 16 of 1.7 s.
+
+**Still open.** News can still be as old as a partner's silence may be before it counts, about 2 s. At real speed the ledger counts whole seconds, so a tester still got a final refusal after 3 of 16 pauses of 1.3 s, and 1 of 16 of 1.7 s.
+A short cut does the same. A lower threshold would only narrow the gap. To close it, such a refusal must wait for a heartbeat that the pilot wrote after the order came, or else be retryable. That changes how every order waits, and was not tried.
 
 **Tests.** `TestNoRefusalForABlackoutIsFinalJustAfterAShortStop` and `TestOnlyOneLongPauseLeavesNewsUnreadAndOnlyForAMoment`. Only the script shows the pause from end to end.
+
+**Expected to fail.** `TestNoRefusalIsFinalForABlackoutThatWasLiftedASecondAgo`, on real replicas in virtual time, with a cut in place of the pause.

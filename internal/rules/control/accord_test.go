@@ -28,6 +28,7 @@ type accord struct {
 	leaders    []*leader
 	asks       int // that orders waited for
 	deliveries int
+	sighted    int // sightings that searches were given
 	calls      []func(*msg.Answer)
 
 	sightings []*ledger.Sighting // of any place
@@ -208,6 +209,7 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 			if a.DividesAll {
 				all = n.divided
 			}
+			n.sighted += min(len(all), a.Limit)
 			then(0, control.Sighted{ID: a.ID, Sightings: all[:min(len(all), a.Limit)]})
 		case control.Ask:
 			then(a.Timeout, control.Failed{ID: a.ID})

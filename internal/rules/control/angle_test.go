@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -39,6 +40,32 @@ func TestAnOrderForTheBestAngleGetsTheSteepestPartOfAPassBehindManyFullOnes(t *t
 		if d := a.order(0, r); d.Order.GetStart() != steepest.Start || free.Start == steepest.Start {
 			t.Errorf("behind %d full parts, it is %v at %d, and the steepest window is at %d", full, d.Order.State, d.Order.GetStart(), steepest.Start)
 		}
+	}
+}
+
+// A thousand passes lie in seconds that nation 1 has granted, and each has ten parts. The last pass has room, or else is as full.
+func TestASearchForTheBestAngleDividesNoPassThatItHasFoundFull(t *testing.T) {
+	if knownbug.Open(t, 1030, `one pass with room makes it \d+ sightings`) {
+		return
+	}
+	search := func(hasRoom bool) (sightings int) {
+		a := newAccordOf(t, 2)
+		r, taken, free := a.place(0, 0), a.freeTime(1)[3], a.freeTime(0)[3]
+		r.Image = &ledger.Image{BestAngle: true}
+		a.expectGrant(1, a.requestAt(taken.Start, 6, 0), "the rival")
+		full := []*ledger.Sighting{{Start: taken.Start, End: taken.Start + 6}}
+		last := full
+		if hasRoom {
+			last = []*ledger.Sighting{{Start: free.Start, End: free.End}}
+		}
+		a.sightings, a.divided = slices.Concat(slices.Repeat(full, 1000), last), slices.Concat(slices.Repeat(full, 10*1000), last)
+		if d := a.order(0, r); (d.Order.GetStart() != 0) != hasRoom {
+			t.Fatalf("the order is %v", d.Order)
+		}
+		return a.sighted
+	}
+	if hopeless, granted := search(false), search(true); granted > 2*hopeless {
+		t.Errorf("one pass with room makes it %d sightings, where none makes it %d", granted, hopeless)
 	}
 }
 
