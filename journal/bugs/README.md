@@ -42,6 +42,8 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [989](bug-989-four-round-trips.md) | On a slow link, a new connection takes longer than the 10 s |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 | [1040](bug-1040-old-disks-show-an-order-as-unsent.md) | Old disks show an order that is on board as not yet sealed |
+| [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
+| [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
 
 ## Open, with no test
 
@@ -54,7 +56,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
 | [1080](bug-1080-a-second-load-says-published.md) | A second press of the console's Load can say "published", and load nothing |
 | [1081](bug-1081-an-own-stalled-deed-holds-an-order.md) | Since the fix of bug 1041, an order for the seconds of a nation's own stalled deed waits 10 s |
 
@@ -226,7 +227,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [811](bug-810-what-the-fixes-of-blackouts-broke.md) | After an upgrade, a lifted blackout spoiled orders |
 | [871](bug-870-after-a-new-life-or-a-removal.md) | A removed station stays closed |
 | [930](bug-930-a-recovery-cancels-a-spoiled-order.md) | After a loss of disks, an order that a blackout had spoiled ends `cancelled` |
-| [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [932](bug-932-a-restart-refuses-beside-an-unread-gift.md) | Just after a restart, a final refusal overlooks a gift |
 | [934](bug-934-a-receipt-before-the-copy-cancels.md) | A receipt that comes before the copy ends a spoiled order `cancelled` |
 | [950](bug-950-rosters-without-a-quorum.md) | A change of the roster that no station has is confirmed, and can be lost |

@@ -9,6 +9,6 @@ The halted nation takes no cancellation, and the order still runs, so nothing is
 
 **Script.** `bench/bugs/1040-old-disks-show-an-order-as-unsent/run`.
 
-**Left to try.** No fix was tried, since it was found too late. A halted nation could show every open order as `unknown`, as a restored one does.
+**Left to try.** No fix was tried, since it was found too late. A halted nation could show every open order as `unknown`, as a restored one does. But `TestALedgerThatHaltsVouchesForNothingThatItsStationsNeverTook` demands that it show a confirmed order as it was, and no record tells the two apart. To copy each order again as it is sealed would enlarge the copy.
 
 **Expected to fail.** `TestOldDisksShowNoOrderAsUnsentThatWasOnBoard`.

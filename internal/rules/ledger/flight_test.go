@@ -35,8 +35,9 @@ func (w *world) reopen(n int, r *ledger.Reopen) error {
 }
 
 // acquainted returns a world in which every nation has heard that the others read flight notices. Nation 0 is the pilot.
-func acquainted(t *testing.T) *world {
-	w := newWorld(t)
+func acquainted(t *testing.T) *world { return acquaint(t, newWorld(t)) }
+
+func acquaint(t *testing.T, w *world) *world {
 	for n := range nations {
 		w.must(w.hear(n, (n+1)%nations, false))
 		w.must(w.hear(n, (n+2)%nations, false))

@@ -65,8 +65,10 @@ func (w *world) askForLife(n int, number uint64) *msg.Motion {
 }
 
 // newLife takes a halted nation through the partners' vote. Each then reads the others' logs.
-func (w *world) newLife(n int) {
-	motion, first, second := w.askForLife(n, lifeNumber), (n+1)%nations, (n+2)%nations
+func (w *world) newLife(n int) { w.voteLife(n, w.askForLife(n, lifeNumber)) }
+
+func (w *world) voteLife(n int, motion *msg.Motion) {
+	first, second := (n+1)%nations, (n+2)%nations
 	w.voteFor(first, motion)
 	w.voteFor(second, motion)
 	w.must(errors.Join(w.hear(first, second, false), w.hear(second, first, false), w.hear(n, first, false), w.hear(n, second, false)))
