@@ -58,6 +58,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | [1080](bug-1080-a-second-load-says-published.md) | A second press of the console's Load can say "published", and load nothing |
 | [1081](bug-1081-an-own-stalled-deed-holds-an-order.md) | Since the fix of bug 1041, an order for the seconds of a nation's own stalled deed waits 10 s |
+| [1082](bug-1082-a-later-proposal-is-dropped.md) | Long after a proposal got 503, the console can drop a like one, and say that it has taken effect |
 
 ## Fixed
 
