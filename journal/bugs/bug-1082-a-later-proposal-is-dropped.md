@@ -6,6 +6,6 @@
 No motion is made and no vote is cast, but the page says "This write has taken effect" (P1004). The tab must have made no other write in between.
 
 **Cause,** from reading. `call` (`console/static/api.js`) keeps an unanswered write's id for any length of time, and the proposal's body doesn't name the mandate. So a motion on mandate 2 passes for a copy of that on mandate 1.
-The fix of bug 940 left proposals as they were. Votes on the fleet and added stations keep their ids in the same way, which was not run.
+It shows with the fix of bug 1105 too, since the answer here is 409 `already_done`, which `castVote` passes on. Added stations keep their ids in the same way, which was not run.
 
 **Script.** `bench/bugs/1082-later-proposal-is-dropped/run`.
