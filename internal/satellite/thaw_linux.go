@@ -2,7 +2,6 @@ package satellite
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -41,11 +40,7 @@ func BlockThaws() error {
 	if blocked.Val[0]&thawSignal().Val[0] != 0 {
 		return nil
 	}
-	program, err := os.Executable()
-	if err == nil {
-		err = unix.Exec(program, os.Args, os.Environ())
-	}
-	return fmt.Errorf("starting over with SIGCONT blocked: %w", err)
+	return fmt.Errorf("starting over with SIGCONT blocked: %w", execAgain())
 }
 
 // WatchThaws calls BlockThaws, which does nothing the second time, and starts watching.

@@ -295,6 +295,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1104](bug-1100-profiles-repeats-and-claims.md) | `close --from 14:00`, repeated after 14:00, closes the next day |
 | [1105](bug-1100-profiles-repeats-and-claims.md) | A second press of Vote casts no vote, and says nothing |
 | [1106](bug-1100-profiles-repeats-and-claims.md) | Old disks show partners' orders to a revoked token |
+| [1123](bug-1123-an-exec-loses-a-request-to-stop.md) | A satellite that is told to stop as it starts runs on, once in 10,000 starts on busy cores |
 
 ## Not a bug
 
