@@ -62,14 +62,14 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
 | [1060](bug-1060-two-seeds-of-20000.md) | In one simulator seed, an order within its own quota is refused `no_pass` |
 | [1061](bug-1060-two-seeds-of-20000.md) | In one simulator seed, an order has no answer for over 10 s |
-| [1090](bug-1090-what-the-refill-leaves.md) | A keeper that returns over a week into a new life counts as read, but its orders are skipped |
-| [1091](bug-1090-what-the-refill-leaves.md) | New disks at the stations get no older write ids, so after a recovery a late copy lifts a later blackout |
-| [1093](bug-1090-what-the-refill-leaves.md) | A leap of a station's clock drops young files, if the station has had a longer outage |
 
 ## Fixed
 
 | bug | what was reported |
 |---|---|
+| [1090](bug-1090-what-the-refill-leaves.md) | A keeper that returns over a week into a new life counts as read, but its orders are skipped |
+| [1091](bug-1090-what-the-refill-leaves.md) | New disks at the stations get no older write ids, so after a recovery a late copy lifts a later blackout |
+| [1093](bug-1090-what-the-refill-leaves.md) | A leap of a station's clock drops young files, if the station has had a longer outage |
 | [1020](bug-1020-what-a-station-keeps.md) | A lightly loaded station with little free disk refused every piece |
 | [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
 | [284](bug-284-two-branches.md) | A rollback that a start did not notice |

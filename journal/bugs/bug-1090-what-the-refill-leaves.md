@@ -1,4 +1,4 @@
-# Bugs 1090 to 1093: a late keeper, and what the refill of a station leaves (open)
+# Bugs 1090 to 1093: a late keeper, and what the refill of a station leaves
 
 A model that tested the fixes of [bugs 1020 to 1023](bug-1020-what-a-station-keeps.md) found them on real processes. Each showed in 2 runs of 2 or more, and its control held. Their scripts are in `bench/bugs`.
 
@@ -12,3 +12,13 @@ So a former life's pieces are skipped a week after the new life's log has passed
 
 **1093.** A station was down for 45 days, and its clock later leapt 31 days ahead. It drops 6 of 24 files that are under 12 days old, though one leap is said to cost nothing.
 `youngFiles` (`spool/spool.go`) doubts only the longest gap of all, even if that lies before the files in question. Files with chosen dates stand in for the station's life.
+
+## Fixes
+
+| bug | fix | test |
+|---|---|---|
+| 1090 | A former life's piece is passed over only if the log still has its hash. | `TestAKeeperIsReadThoughTheNewLifeHasDroppedTheStartOfItsLog` |
+| 1091 | Whatever sends the ended orders again now sends the ids of writes too. That also mends that part of bug 988. | `TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped` |
+| 1093 | The longest gap since each file is the one in doubt. | `TestOnlyOldRecordsMakeRoom` |
+
+Each failed without its fix, and the scripts hold.

@@ -11,12 +11,11 @@ Few orders had ended by then, and the cores were too busy to go on. With a piece
 
 **Fixed at stations.**
 - A station drops no file before the horizon and 37 days, and grows instead. With too little disk it refuses, and logs why. Ages are the sums of the steps between the files' dates, and one jump of the clock counts as two days (bug 1020).
-- It can't read the policy, and the retention may be ten years. So a ledger with more than 30 days sends its ended orders again every 30. The upgrade does that once, for what stations have already dropped.
+- It can't read the policy, and the retention may be ten years. So a ledger with more than 30 days sends its ended orders and its writes' ids again every 30. The upgrade does that once, for what stations have already dropped.
 - A recovery stopped after a keeper's oldest 2 GiB, which would now have lost the newest pieces. It reads a station to the end. No test has that much.
 
 **Left.**
 - A partner keeps its ring. To grow would let one nation fill another's disk. To refuse would lose the newest pieces in place of the oldest, since no answer waits for a partner. It would take a room that the nations agree on, and so a change of protocol.
-- The ids of writes other than orders are not sent again, so under a long retention a recovery lacks those that are over 40 days old.
 - A pass over the ended orders must take under the ten days to spare: some 270 million, or five years of the reference load.
 
 **Tests.** `TestAFullKeeperDropsNoPieceThatItHasJustConfirmed`, `TestOnlyOldRecordsMakeRoom`, `TestAFullDiskRefusesRecordsAndDropsNone` and `TestEndedOrdersOutliveThePiecesThatFirstHeldThemUnderALongRetention`.

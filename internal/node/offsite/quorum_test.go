@@ -342,6 +342,10 @@ func TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped(t *testing.T) {
 	withRig(t, func(r *rig) {
 		c, stop := r.start(store.NewMemory())
 		r.save(3)
+		const writes = 40
+		for i := range byte(writes) {
+			r.must(r.commit(&ledger.Command{Write: &ledger.Write{Id: []byte{i}}, Does: &ledger.Command_Policy{Policy: new(ledger.Policy)}}))
+		}
 		for range 3 { // the day's own copying of open orders is then over
 			r.pass(time.Minute)
 			r.report(c)
@@ -363,5 +367,13 @@ func TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped(t *testing.T) {
 		if r.pass(time.Minute); r.saved() != 4 {
 			r.Errorf("%d orders of 4 were read back", r.saved())
 		}
+		r.locked(func() {
+			for i := range byte(writes) {
+				if (ledger.Archive{Reader: r.disk}).Written([]byte{i}) == nil {
+					r.Errorf("the id of write %d was not read back", i)
+					break
+				}
+			}
+		})
 	})
 }

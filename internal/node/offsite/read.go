@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -235,12 +236,19 @@ func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClien
 }
 
 // isOurs reports whether a piece comes from the history that a new life has, and so can add nothing to that.
+// A former life's piece must match an entry that is still in the log, since nothing tells the branches apart where that is trimmed.
 func (r *reading) isOurs(piece *wire.Piece) bool {
 	if r.Halted() {
 		return false
 	}
-	position, _, _ := r.judge(piece.Head)
-	return position > 0
+	head := new(msg.Head)
+	if position, _, _ := r.judge(piece.Head); position == 0 || msg.Decode(piece.Head.Body, head) != nil {
+		return false
+	}
+	mandate, _ := r.Life()
+	ours := head.Life == mandate
+	r.View(func(s store.Reader) { ours = ours || r.changes.Has(s, head.Position, head.Hash) })
+	return ours
 }
 
 // take commits some pieces' records. A piece may hold a single order, so many share an entry of the log.

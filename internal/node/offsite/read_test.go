@@ -141,6 +141,26 @@ func TestAKeeperThatReturnsInTheNewLifeIsReadOnce(t *testing.T) {
 	})
 }
 
+func TestAKeeperIsReadThoughTheNewLifeHasDroppedTheStartOfItsLog(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.loseDisks(5)
+		for _, stop := range r.stops {
+			stop()
+		}
+		_, stop := r.start(r.restored())
+		defer stop()
+		r.expectReadBack(0)
+		r.newLifeAtALoss()
+		for i := range 20 { // which takes its log beyond the former life's
+			r.must(r.commit(&ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: int64(1 + i)}}}))
+		}
+		r.locked(func() { ledger.ChangeLog(0).Retain(r.disk, r.charter.Start.Unix()+1, 0) })
+		r.serve(1, func(*wire.KeptPieces) {})
+		r.pass(time.Minute)
+		r.expectLate(5)
+	})
+}
+
 func TestPiecesAreReadWhenTheirKeyIsFoundInTheNewLife(t *testing.T) {
 	withRig(t, func(r *rig) {
 		_, mislaid := charter.NewKey()

@@ -211,19 +211,20 @@ func (s *Spool) makeRoom() error {
 }
 
 // youngFiles counts the newest files that may hold a record younger than keep. It doubts the time since the newest was written,
-// as far as this process has not seen that pass, and the longest gap between two files. More such gaps come of a light load.
+// as far as this process has not seen that pass, and the longest gap since the file in question. More such gaps come of a light load.
 func (s *Spool) youngFiles() (young int, _ error) {
 	steps, err := s.steps()
 	if err != nil || len(steps) == 0 || s.keep == 0 {
 		return 0, err
 	}
 	steps[0] = min(steps[0], max(longestStep, time.Since(s.idleSince)))
-	if between := steps[1:]; len(between) > 0 {
-		longest := slices.Max(between)
-		between[slices.Index(between, longest)] = min(longest, longestStep)
-	}
-	for left := s.keep; young < len(steps) && steps[young] < left; young++ {
-		left -= steps[young]
+	for age, doubted := time.Duration(0), time.Duration(0); young < len(steps); young++ {
+		if young > 0 {
+			doubted = max(doubted, steps[young]-longestStep)
+		}
+		if age += steps[young]; age-doubted >= s.keep {
+			break
+		}
 	}
 	return young, nil
 }

@@ -104,6 +104,9 @@ func TestOnlyOldRecordsMakeRoom(t *testing.T) {
 			}
 			return ago
 		}, 0},
+		"a leap, after a longer stop": {func(later int) time.Duration {
+			return time.Duration(later)*time.Hour + time.Duration(min(later/5, 1))*45*day + time.Duration(min(later/49, 1))*90*day
+		}, 1},
 		"the clock has leapt":   {func(later int) time.Duration { return time.Duration(later)*time.Hour + 3000*day }, 0},
 		"the clock is set back": {func(later int) time.Duration { return time.Duration(later)*time.Hour - 3000*day }, 0},
 	} {

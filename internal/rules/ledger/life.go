@@ -309,7 +309,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	l.settleUnproven()
 	l.settleUnconfirmed()
 	former := &LifeState{Mandate: life.Mandate, ReadWhole: life.ReadWhole}
-	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended}
+	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended, Writes: life.Writes}
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
 	for _, serial := range l.queue.Keys() {

@@ -618,6 +618,7 @@ type LifeState struct {
 	Ended          *Recopy      `protobuf:"bytes,1322,opt,name=ended,proto3" json:"ended,omitempty"`                                            // orders that may be from before the nation kept a copy
 	EndedPlannedAt int64        `protobuf:"varint,1560,opt,name=ended_planned_at,json=endedPlannedAt,proto3" json:"ended_planned_at,omitempty"` // when a long retention last had them sent again
 	Open           *Recopy      `protobuf:"bytes,1323,opt,name=open,proto3" json:"open,omitempty"`                                              // orders that the keepers would in time drop for room
+	Writes         *Recopy      `protobuf:"bytes,1640,opt,name=writes,proto3" json:"writes,omitempty"`                                          // the ids of writes, by the times at which those ended
 	Displaced      uint64       `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`                                    // how many spare numbers all its lives have given to orders whose serials were taken
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -747,6 +748,13 @@ func (x *LifeState) GetEndedPlannedAt() int64 {
 func (x *LifeState) GetOpen() *Recopy {
 	if x != nil {
 		return x.Open
+	}
+	return nil
+}
+
+func (x *LifeState) GetWrites() *Recopy {
+	if x != nil {
+		return x.Writes
 	}
 	return nil
 }
@@ -986,7 +994,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\x90\x04\n" +
+	"\x04step\"\xc0\x04\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -1008,7 +1016,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\v2\x15.boreal.ledger.RecopyR\x05ended\x12)\n" +
 	"\x10ended_planned_at\x18\x98\f \x01(\x03R\x0eendedPlannedAt\x12*\n" +
 	"\x04open\x18\xab\n" +
-	" \x01(\v2\x15.boreal.ledger.RecopyR\x04open\x12\x1d\n" +
+	" \x01(\v2\x15.boreal.ledger.RecopyR\x04open\x12.\n" +
+	"\x06writes\x18\xe8\f \x01(\v2\x15.boreal.ledger.RecopyR\x06writes\x12\x1d\n" +
 	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"!\n" +
 	"\vFormerVoice\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"6\n" +
@@ -1078,11 +1087,12 @@ var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	6,  // 20: boreal.ledger.LifeState.former_voice:type_name -> boreal.ledger.FormerVoice
 	7,  // 21: boreal.ledger.LifeState.ended:type_name -> boreal.ledger.Recopy
 	7,  // 22: boreal.ledger.LifeState.open:type_name -> boreal.ledger.Recopy
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 23: boreal.ledger.LifeState.writes:type_name -> boreal.ledger.Recopy
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }

@@ -729,6 +729,18 @@ func (m *LifeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Writes != nil {
+		size, err := m.Writes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x66
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.EndedPlannedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedPlannedAt))
 		i--
@@ -1362,6 +1374,10 @@ func (m *LifeState) SizeVT() (n int) {
 	}
 	if m.EndedPlannedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndedPlannedAt))
+	}
+	if m.Writes != nil {
+		l = m.Writes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3428,6 +3444,42 @@ func (m *LifeState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Writes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Writes == nil {
+				m.Writes = &Recopy{}
+			}
+			if err := m.Writes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,11 +2,18 @@ package ledger
 
 // Orders that must go into the copy again do so a few at each tick. All at once would hold up every answer until the stations had them.
 
+import "slices"
+
 // planRecopy is the migration that has all ended orders copied. No record says which of them beginCopy left out, or stations dropped for room.
 func planRecopy(l *Ledger) {
 	life := loadLife(l.store)
-	life.Ended = &Recopy{Through: l.totals.Orders}
+	life.planHistory(l.totals)
 	life.save(l.store)
+}
+
+// planHistory has all that is kept for the retention copied: ended orders, and the ids of other writes.
+func (life *LifeState) planHistory(t *Totals) {
+	life.Ended, life.Writes = &Recopy{Through: t.Orders}, &Recopy{From: 1, Through: maxTime}
 }
 
 // planRecopyOfOpen comes every day, since keepers drop their oldest pieces, and an order may stay open for days.
@@ -21,14 +28,15 @@ func (l *Ledger) planRecopyOfEnded() {
 	life, everyS := l.life, DefaultPolicy().RetentionS
 	isDue := l.Now() >= life.EndedPlannedAt+everyS || l.Now() < life.EndedPlannedAt
 	if isDue && life.Ended == nil && l.totals.Policy.RetentionS > everyS {
-		life.Ended, life.EndedPlannedAt = &Recopy{Through: l.totals.Orders}, l.Now()
+		life.planHistory(l.totals)
+		life.EndedPlannedAt = l.Now()
 		life.save(l.store)
 	}
 }
 
 // planRecopyOfAll is for a station that is new, emptied or long away, since the log of changes holds only a week.
 func (l *Ledger) planRecopyOfAll() {
-	l.life.Ended = &Recopy{Through: l.totals.Orders}
+	l.life.planHistory(l.totals)
 	l.planRecopyOfOpen()
 }
 
@@ -36,11 +44,12 @@ func (l *Ledger) planRecopyOfAll() {
 func (l *Ledger) recopySome() {
 	const behindBy = 16
 	life := l.life
-	if life.Ended == nil && life.Open == nil || l.halted() {
+	if life.Ended == nil && life.Open == nil && life.Writes == nil || l.halted() {
 		return
 	}
 	if end, _ := ChangeLog(l.self).End(l.store); end <= l.copier.progress.Position+behindBy {
 		life.Ended, life.Open = l.recopy(endedPrefix, life.Ended), l.recopy(livePrefix, life.Open)
+		life.Writes = l.recopyWrites(life.Writes)
 		life.save(l.store)
 	}
 }
@@ -59,5 +68,28 @@ func (l *Ledger) recopy(prefix byte, orders *Recopy) (rest *Recopy) {
 		next = append(next, &Order{Serial: keyNumber(k, 0)})
 	}
 	l.copier.flush(l.store, l.totals, next)
+	return rest
+}
+
+// recopyWrites is recopy for the ids of writes. It stops only between two seconds.
+func (l *Ledger) recopyWrites(times *Recopy) (rest *Recopy) {
+	if times == nil {
+		return nil
+	}
+	var next []*EndedWrite
+	last := times.From
+	for k := range l.store.Scan(key(writtenPrefix, times.From), key(writtenPrefix, times.Through+1)) {
+		if len(next) >= ordersPerChange && keyNumber(k, 0) > last {
+			rest = &Recopy{From: keyNumber(k, 0), Through: times.Through}
+			break
+		}
+		id := slices.Clone(k[len(writtenKey(0, nil)):])
+		written := l.archive().Written(id)
+		next, last = append(next, &EndedWrite{Id: id, Digest: written.GetDigest(), Refusal: written.GetRefusal()}), keyNumber(k, 0)
+	}
+	for some := range slices.Chunk(next, ordersPerChange) {
+		l.copier.changes().Writes = append(l.copier.changes().Writes, some...)
+		l.copier.flush(l.store, l.totals, nil)
+	}
 	return rest
 }
