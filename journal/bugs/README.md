@@ -59,9 +59,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1080](bug-1080-a-second-load-says-published.md) | A second press of the console's Load can say "published", and load nothing |
 | [1081](bug-1081-an-own-stalled-deed-holds-an-order.md) | Since the fix of bug 1041, an order for the seconds of a nation's own stalled deed waits 10 s |
 | [1082](bug-1082-a-later-proposal-is-dropped.md) | Long after a proposal got 503, the console can drop a like one, and say that it has taken effect |
-| [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
-| [1060](bug-1060-two-seeds-of-20000.md) | In one simulator seed, an order within its own quota is refused `no_pass` |
-| [1061](bug-1060-two-seeds-of-20000.md) | In one simulator seed, an order has no answer for over 10 s |
 
 ## Fixed
 
