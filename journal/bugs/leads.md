@@ -38,3 +38,6 @@ The systemd units, a loss of power in an upgrade, and filling a real disk to tes
 - Read: since the fix of bug 1010, a thief's list under an earlier, unrevoked key can hide a blackout until the pilot's next contact. Since that of 1011, a once-revoked pilot that republishes its copy out of order could briefly put partners on older elements.
 - A gift that takes borrowed seconds keeps them from their lender; two runs of `quota_load.py` showed 3 s and 69 s. Sending ended orders again may push open ones out of a partner's ring for a day.
 - Deleting a spool's file under a running station stalled a recovery for as long as it was watched.
+- Each refill of one station sends all orders to every keeper. Two grew a sound station's copy by 55%, and no figure for its disk allows for that.
+- Read: a station whose new disk fails for over a week gets no second refill from the same leader (`refillPlanned`).
+- Seen once: `boreal up` doesn't start after `change-replica` with a key that is kept elsewhere, and gives up after 120 s if such a station is one of its nation's two.
