@@ -38,6 +38,24 @@ func readWriteID(ctx huma.Context, next func(huma.Context)) {
 	}
 }
 
+// ledgersWriteID keeps the ids of different tokens apart.
+func ledgersWriteID(ctx context.Context, name string) []byte {
+	id := sha256.Sum256([]byte(callerOf(ctx).Name + "\n" + name))
+	return id[:]
+}
+
+// isLateCopy reports whether a request's write has ended already, so that the ledger will skip its commands.
+func (s *server) isLateCopy(ctx context.Context) (bool, error) {
+	name, marked := ctx.Value(writeIDKey{}).(string)
+	if !marked {
+		return false, nil
+	}
+	err := s.catchUp(ctx)
+	return err == nil && s.node.Written(ledgersWriteID(ctx, name)) != nil, err
+}
+
+var errAlreadyDone = alreadyDone.say("this write has taken effect, but its answer can't be given again: read how things stand now")
+
 // once runs a handler. If the request has a write id, it gets a final answer only after the ledger has recorded how that write
 // ended, so that no copy can take effect later. That includes a write that was refused, or found nothing to change.
 func (s *server) once(ctx context.Context, to route, input any, handle func(context.Context) error) error {
@@ -45,11 +63,11 @@ func (s *server) once(ctx context.Context, to route, input any, handle func(cont
 	if !marked {
 		return handle(ctx)
 	}
-	id, digest := sha256.Sum256([]byte(callerOf(ctx).Name+"\n"+name)), sha256.New()
+	digest := sha256.New()
 	if err := json.MarshalWrite(digest, []any{to.pattern, input}, json.Deterministic(true), leniently); err != nil {
 		return malformed.say("the request can't be recorded: %.200s", err)
 	}
-	write := &ledger.Write{Id: id[:], Digest: digest.Sum(nil)}
+	write := &ledger.Write{Id: ledgersWriteID(ctx, name), Digest: digest.Sum(nil)}
 	ctx = node.WithWrite(ctx, write)
 
 	end := new(ledger.Written)
@@ -79,7 +97,7 @@ func (s *server) once(ctx context.Context, to route, input any, handle func(cont
 		}
 		return refusal
 	case len(end.Refusal) > 0:
-		return alreadyDone.say("this write has taken effect, but its answer can't be given again: read how things stand now")
+		return errAlreadyDone
 	}
 	return nil
 }

@@ -63,6 +63,10 @@ func (s *server) loadOrbits(ctx context.Context, in *struct{ Body client.OrbitFi
 	if err != nil {
 		return answer, invalid.about("text", "%v", err)
 	}
+	late, err := s.isLateCopy(ctx) // first, so that the view has what the write did
+	if err != nil {
+		return answer, err
+	}
 	f, err := s.viewFleet(ctx)
 	if err != nil {
 		return answer, err
@@ -79,6 +83,9 @@ func (s *server) loadOrbits(ctx context.Context, in *struct{ Body client.OrbitFi
 		}
 		result := s.judgeOffer(f, offer, in.Body.Force)
 		if answer.Results = append(answer.Results, result); result.Outcome == client.OrbitLoaded || result.Outcome == client.OrbitPublished {
+			if late && !pilot.Unpack(pilot.Pack(offer.Elements)).Equal(pilot.Unpack(f.orbits[offer.Satellite].Elements)) {
+				return client.OrbitResults{}, errAlreadyDone // others have taken their place, and stay
+			}
 			taken = append(taken, &msg.Orbit{Satellite: int32(offer.Satellite), Elements: pilot.Pack(offer.Elements)})
 		}
 	}

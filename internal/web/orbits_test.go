@@ -3,6 +3,7 @@ package web
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/orbit"
 )
 
@@ -26,4 +28,22 @@ func TestAnEmptyOMMFailsAFileOnlyIfItIsOfTheFleet(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARepeatedLoadSaysPublishedOnlyWhileItsElementsAreInUse(t *testing.T) {
+	t.Parallel()
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 1, Satellites: 1}, 0, 0)
+	writes := lateCopies(d.node.Charter())
+	load := writes[slices.IndexFunc(writes, func(c lateCopy) bool { return c.operation == "load-orbits" })]
+	expect := func(id, request, word string) {
+		t.Helper()
+		if w := d.sendWrite(t, id, request); !strings.Contains(w.Body.String(), word) {
+			t.Errorf("got %d %s, not %s", w.Code, w.Body, word)
+		}
+	}
+	expect("first", load.write, "published")
+	expect("first", load.write, "published")
+	expect("other", load.later[0], "published")
+	expect("first", load.write, client.CodeAlreadyDone)
+	expect("anew", load.write, "published")
 }

@@ -91,3 +91,23 @@ func TestASecondPressStandsThoughAnotherDeskUndidTheFirst(t *testing.T) {
 	b.see(t, ".closures .outcome", "Announced")
 	b.expect(t, blackouts, "1")
 }
+
+func TestASecondPressOfLoadStandsThoughTheFirstWasReplaced(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "(window.sent = [], location.hash = 'flight')")
+	b.see(t, ".orbits form", "Load")
+	b.eval(t, `(real => window.fetch = async (path, options) => {
+		if (options.method !== 'POST') return real(path, options);
+		if (sent.push(options.headers['Boreal-Write-Id']) === 1) throw new Error('the answer is lost');
+		return sent.at(-1) === sent[0] ? Response.json({ code: 'already_done', detail: 'done' }, { status: 409 }) : Response.json({ results: [{ outcome: 'published' }] });
+	})(fetch)`)
+	b.eval(t, `(files => {
+		files.items.add(new File(['elements'], 'fleet.tle'));
+		document.querySelector('.orbits form').file.files = files.files;
+	})(new DataTransfer())`)
+	b.click(t, ".orbits form button")
+	b.see(t, ".orbits .wrong", "does not answer")
+	b.click(t, ".orbits form button")
+	b.see(t, ".orbits .outcome", "1 published")
+	b.expect(t, "sent.map(id => id === sent[0]).join()", "true,true,false")
+}

@@ -60,7 +60,11 @@ export function open(root, _, signal) {
   }
   function load({ file, force }) {
     show(loaded, 'Loading…');
-    attempt(loaded, async () => sumUp(await post('orbits', { text: await textOf(file), force: !!force })));
+    attempt(loaded, async () => {
+      const body = { text: await textOf(file), force: !!force };
+      // That code says that an earlier press took effect, and that other elements have since replaced these.
+      return sumUp(await post('orbits', body).catch(problem => problem.code === 'already_done' ? post('orbits', body) : Promise.reject(problem)));
+    });
   }
 
   root.append(
