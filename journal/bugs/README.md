@@ -57,7 +57,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | [1081](bug-1081-an-own-stalled-deed-holds-an-order.md) | Since the fix of bug 1041, an order for the seconds of a nation's own stalled deed waits 10 s |
-| [1082](bug-1082-a-later-proposal-is-dropped.md) | Long after a proposal got 503, the console can drop a like one, and say that it has taken effect |
 
 ## Fixed
 
@@ -300,6 +299,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1106](bug-1100-profiles-repeats-and-claims.md) | Old disks show partners' orders to a revoked token |
 | [1123](bug-1123-an-exec-loses-a-request-to-stop.md) | A satellite that is told to stop as it starts runs on, once in 10,000 starts on busy cores |
 | [1080](bug-1080-a-second-load-says-published.md) | A second press of the console's Load can say "published", and load nothing |
+| [1082](bug-1082-a-later-proposal-is-dropped.md) | Long after a proposal got 503, the console can drop a like one, and say that it has taken effect |
 
 ## Not a bug
 

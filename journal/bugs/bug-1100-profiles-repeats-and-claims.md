@@ -10,7 +10,7 @@ Models that tested or read ledger 44 left these as leads. Each test was seen to 
 | 1102 | A profile with a byte-order mark got "invalid character". | JSON has no such mark. | It is skipped, and UTF-16 is named. | `TestAProfileMayHaveAByteOrderMark` |
 | 1103 | `AllClaims` gave a cut-off nation's list as whole. | It kept only a page's items. | It ends with `ErrIncomplete`, and names the partners. | `TestAListOfClaimsSaysWhoseItMayLack` |
 | 1104 | `close --from 14:00` got no answer and never arrived. Repeated after 14:00 with its `--write-id`, as advised, it closed the next day. | A time of day means the next one. | The advice gives each such time with its date, and `--write-id` takes none without. That holds for `open` and retirements too. | `TestARepeatedWriteDoesNotMoveToTheNextDay` |
-| 1105 | A vote's answer was lost, and another desk replaced that vote. A later press cast none, and showed no complaint. | It reused the first press's write id, as in bug 940. | If the answer to a second press lacks the nation's vote, the console says so. A third press is a new write. | `TestASecondPressOfVoteSaysSoIfItCastsNone` |
+| 1105 | A vote's answer was lost, and another desk replaced that vote. A later press cast none, and showed no complaint. | It reused the first press's write id, as in bug 940. | If the answer to a second press lacks the nation's vote, the console says so, and asks whether to vote anew. | `TestASecondPressOfVoteSaysSoIfItCastsNone` |
 | 1106 | On disks from before its revocation, and with no station heard, a token could read `/v1/claims`. | Partners' orders are not in the ledger, whose reads wait for the stations. | They wait as an administrator does. | `TestALedgerThatMayBeOldShowsARevokedTokenNoOrderOfAPartners` |
 
 ## Not taken

@@ -32,6 +32,7 @@ The systemd units, a loss of power in an upgrade, and filling a real disk to tes
 ## At ledger 44
 - Seen once: a halted nation shows a `sealed` order as `accepted`.
 - After a new life, orders for one hour of one satellite waited 5 s and got `search_incomplete`, in two scenarios. That is not traced.
+- Read: a second press of the console's Add may say "Done" though another desk has since removed that station.
 - Read: the console shows voters neither a new life's number nor a satellite's seal key. An order or a gift with a time of day, whose first try never arrived, is for the next day if it is repeated after that time.
 - Read: a rollback past data going `down` would go unnoticed. A held order that is executed before the copy is read may get no lane number.
 - Not tried: removing a nation's last station in a cut, and then losing its disks.

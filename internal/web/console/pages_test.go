@@ -149,16 +149,30 @@ func TestAnUnansweredProposalMayHaveTakenEffect(t *testing.T) {
 
 func TestASecondPressOfVoteSaysSoIfItCastsNone(t *testing.T) {
 	b := signedIn(t)
-	b.eval(t, "(window.confirm = () => true, location.hash = 'fleet')")
+	b.eval(t, "(window.confirm = question => !question.includes('anew') || window.anew, location.hash = 'fleet')")
 	b.see(t, ".members form:last-of-type", "Propose to retire")
 	const propose = "(f => { f.satellite.value = 9; f.reason.value = 'old'; f.requestSubmit(); })(document.querySelector('.members form:last-of-type'))"
-	// The first answer is lost. The second is as a repeat's would be, once a partner has voted for the change and another desk for a rival.
-	b.eval(t, `(real => window.fetch = (path, options) => options.method !== 'POST' || (window.presses = (window.presses ?? 0) + 1) > 2 ? real(path, options) :
-		presses === 1 ? Promise.reject(new Error('the answer is lost')) : Promise.resolve(Response.json({ voters: [1] })))(fetch)`)
-	b.eval(t, propose)
-	b.see(t, ".members .wrong", "does not answer")
-	b.eval(t, propose)
-	b.see(t, ".members .wrong", "cast no vote")
-	b.eval(t, propose)
+	// The first answer is lost, and a copy of that write gets the answer that the test has set.
+	b.eval(t, `(real => window.fetch = async (path, options) => {
+		if (options.method !== 'POST') return real(path, options);
+		const id = options.headers['Boreal-Write-Id'];
+		if (id === window.lost) return repeat;
+		if (window.lost) return real(path, options);
+		window.lost = id;
+		throw new Error('the answer is lost');
+	})(fetch)`)
+	pressTwice := func(repeat string, anew bool) {
+		b.eval(t, fmt.Sprintf("(window.lost = null, window.repeat = %s, window.anew = %t)", repeat, anew))
+		b.eval(t, propose)
+		b.see(t, ".members .wrong", "does not answer")
+		b.eval(t, propose)
+	}
+	const alreadyDone = "Response.json({ code: 'already_done', detail: 'this write has taken effect' }, { status: 409 })"
+	for _, repeat := range []string{"Response.json({ voters: [1] })", alreadyDone} {
+		pressTwice(repeat, false)
+		b.see(t, ".members .wrong", "cast no vote")
+	}
+	b.expect(t, "import('./api.js').then(({ list }) => list('fleet-changes')).then(all => all.length)", "0")
+	pressTwice(alreadyDone, true)
 	b.see(t, ".members td", "1 of 2: Aldmark")
 }

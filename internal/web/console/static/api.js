@@ -62,12 +62,14 @@ export async function ensure(method, path, body, stands) {
   return repeats && !stands?.(answer) ? send(method, path, body) : answer;
 }
 
-// castVote is post for a nation's vote or proposal. A second press only settles the first, whose vote may since have lapsed or been replaced.
+// castVote is post for a nation's vote or proposal. A second press only settles the first, whose vote may since have carried, lapsed or been replaced.
 // No new write follows unasked, since a proposal may by now be for another mandate, and its vote can't be taken back.
 export async function castVote(path, body, nation) {
   const repeats = isRepeat('POST', path, body);
-  const { carried, voters } = await post(path, body);
-  if (repeats && !carried && !voters?.includes(nation)) throw new Problem(409, 'this press only repeated an earlier one, and cast no vote: press again if you still want to');
+  const { carried, voters } = await post(path, body).catch(problem => repeats && problem.code === 'already_done' ? {} : Promise.reject(problem));
+  if (!repeats || carried || voters?.includes(nation)) return;
+  if (confirm('An earlier press, which got no answer, took effect at the time. This one only repeated it. Vote anew, as things stand now?')) await post(path, body);
+  else throw new Problem(409, 'this press only repeated an earlier one, and cast no vote');
 }
 
 // A page may end early, even empty, so only its next says whether there is more.
