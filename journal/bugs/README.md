@@ -56,7 +56,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| [1081](bug-1081-an-own-stalled-deed-holds-an-order.md) | Since the fix of bug 1041, an order for the seconds of a nation's own stalled deed waits 10 s |
 
 ## Fixed
 
@@ -287,6 +286,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1041](bug-1041-a-stalled-loan-makes-a-refusal-final.md) | A lender whose loan has stalled refuses its own order for those seconds for good |
 | [1060](bug-1060-a-contact-that-was-planned-later.md) | The auditor blames a nation for a contact that it planned only after the refusal |
 | [1061](bug-1061-one-sightings-revocation-is-overlooked.md) | An order for a place is planned again and again if a revocation on one of its satellites may have been lifted |
+| [1081](bug-1081-an-own-stalled-deed-holds-an-order.md) | Since the fix of bug 1041, an order for the seconds of a nation's own stalled deed waits 10 s |
 | [1120](bug-1120-lifted-blackouts-close-the-time-between.md) | More than eight lifted blackouts close all the time between them |
 | [1121](bug-1121-a-simulated-witness-knows-too-much.md) | A simulated witness records a deed on a satellite that its ledger lacks, and panics |
 | [1122](bug-1061-one-sightings-revocation-is-overlooked.md) | An order for a place that lacks quota is queued late, as `search_incomplete` |

@@ -9,4 +9,9 @@ and the receiver and third nations are told `witnesses_unreachable` at once. Fur
 **Cause,** from reading. `deedsTo` (`lending/quote.go`) now counts a stalled deed, so the receiver's quote stays `Provisional` for as long as the stall lasts.
 `judgeShortage` (`control/shortage.go`) surveys until its patience is used up. `silent` then blames the search, and shortens the patience with a receiver that has done nothing wrong.
 
+**Fix.** A quote from a partner that awaits a stalled deed of the nation's counts as unwitnessed. So no refusal rests on it, and nobody is asked again. The order is told `witnesses_unreachable`, with the nation itself as `unwitnessed`, as third nations are told.
+**Cost:** in the moment between the end of a stall and the deed's signatures, such an order is refused and may be tried again, where it waited.
+
+**Test.** `TestAnOrderForSecondsInTheNationsOwnStalledGiftIsToldSoAtOnce` fails without it.
+
 **Script.** `bench/bugs/1081-own-stalled-deed-holds-an-order/run`.

@@ -205,3 +205,17 @@ func TestAReminderDoesNotWaitOutARoundTripThatACutHasInflated(t *testing.T) {
 		t.Errorf("after %v, the order is %v", d.waited, d.Order)
 	}
 }
+
+func TestAnOrderForSecondsInTheNationsOwnStalledGiftIsToldSoAtOnce(t *testing.T) {
+	a := newAccordOf(t, 4)
+	a.leaders[2].silent, a.leaders[3].silent = true, true // though they seem to be up, like witnesses that have voted against it
+	start := a.freeTime(0)[1].Start
+	a.leaders[0].commit(&ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Receiver: 1, Hour: a.Slot.Hour, Time: []*msg.Span{{Start: start, End: start + 10}}}}})
+	if a.run(8 * time.Second); !a.leaders[0].ledger.Stalled(a.Slot) {
+		t.Fatal("the gift has not stalled")
+	}
+	d := a.order(0, a.requestFor(start, 10))
+	if !d.Order.Retryable() || !slices.Equal(d.Order.Missing.Unwitnessed, []int32{0}) || d.waited > time.Second {
+		t.Errorf("after %v and %d asks, the order is %v", d.waited, a.leaders[0].asks, d.Order)
+	}
+}

@@ -153,7 +153,7 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 		if r.Target == nil && from.Satellite != int(r.Satellite) || p.Ledger.ClaimOf(from.Satellite, allowed).Clip(escrow.Hour(from.Hour)).Len() == 0 {
 			continue // to judge a quote takes a while
 		}
-		if quote.Unwitnessed || p.isFirm(from, quote) {
+		if quote = p.rules.WithStalls(from, quote); quote.Unwitnessed || p.isFirm(from, quote) {
 			firm[from] = quote
 		}
 	}
@@ -176,8 +176,15 @@ func (p *pass) isFirm(from lending.Source, quote *lending.Quote) bool {
 // not named: its quote may hang on a third nation's deed, or on its own orders. The search is then just incomplete.
 func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledger.Missing {
 	unwitnessed, holders := w.unwitnessed, map[int]int{} // by lender
+	var awaitOurs lending.Nations
 	for from, quote := range p.broker.asks.quotedSince(w.came) {
-		if quote.Unwitnessed && slices.Contains(b.Slots(), from.Slot) {
+		if !slices.Contains(b.Slots(), from.Slot) {
+			continue
+		}
+		if quote = p.rules.WithStalls(from, quote); quote.Unwitnessed {
+			if quote.AwaitsOurs {
+				awaitOurs.Add(from.Lender)
+			}
 			if unwitnessed.Add(from.Lender); quote.Holder >= 0 && quote.Holder < len(p.Partners) {
 				holders[from.Lender] = quote.Holder
 			}
@@ -194,6 +201,8 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 			missing.Holders, missing.Partners = append(missing.Holders, int32(holder)), append(missing.Partners, int32(holder))
 		case barred:
 			missing.Holders, missing.Search = append(missing.Holders, int32(holder)), true
+		case awaitOurs.Has(nation):
+			missing.Unwitnessed = append(missing.Unwitnessed, int32(p.Ledger.Nation()))
 		case unwitnessed.Has(nation), partner.Unwitnessed && partner.State == health.Up:
 			missing.Unwitnessed = append(missing.Unwitnessed, int32(nation))
 		case partner.State != health.Up:

@@ -35,7 +35,9 @@ type Quote struct {
 	// Unwitnessed says that the lender's deeds there get no quorum, and Holder whose earmark is the cause, or escrow.Nobody.
 	Unwitnessed bool
 	Holder      int
-	asGiven     *Quote // if this one has promised quota added
+	// AwaitsOurs says that the deed with no quorum is not the lender's, but one of the nation's to the lender.
+	AwaitsOurs bool
+	asGiven    *Quote // if this one has promised quota added
 }
 
 // Quotes has the quotes that a Market believes.
@@ -103,6 +105,19 @@ func (v View) Standing(from Source, q *Quote) Standing {
 		return Firm
 	}
 	return Early
+}
+
+// WithStalls returns a quote as unwitnessed if its lender awaits a deed of the nation's that has stalled.
+// No refusal may rest on that quote, and to ask again would bring no other.
+func (v View) WithStalls(from Source, q *Quote) *Quote {
+	l := v.Ledger
+	if q.Unwitnessed || !l.Stalled(from.Slot) || q.credits >= v.deedsTo(from) ||
+		!slices.ContainsFunc(l.Book().Deeds(from.Satellite, from.Hour), func(d *escrow.Deed) bool { return d.Receiver == from.Lender && d.Pending() }) {
+		return q
+	}
+	stalled := *q
+	stalled.Unwitnessed, stalled.AwaitsOurs, stalled.Holder = true, true, l.StalledBy(from.Slot)
+	return &stalled
 }
 
 // blocked reports whether a lender refuses a whole slot although its terms allow a loan, and the nation knows of a cause.
