@@ -68,7 +68,7 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 
 ## Refills and bursts
 - Each station that is new, emptied or away for over a week has all keepers sent the nation's orders again (1021), and its writes' ids (1091).
-- A new life that reads a keeper late takes in again what is older than its own log of changes (1090).
+- A new life that reads a keeper late takes in again what is older than its own log of changes (1090). It sends its open orders again as it begins (1092).
 - With 198 of 200 imagers closed, 300 orders for `best_angle` at once wait up to 26 s, where they waited 7 ([1030](bugs/bug-1030-a-burst-for-the-best-angle-waits.md), from the fix of 980).
 - While a loan is stalled, orders that could use it get a retryable refusal after the usual wait, and no final one (1041).
 

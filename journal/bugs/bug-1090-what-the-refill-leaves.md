@@ -23,6 +23,7 @@ So a former life's pieces are skipped a week after the new life's log has passed
 |---|---|---|
 | 1090 | A former life's piece is passed over only if the log still has its hash. | `TestAKeeperIsReadThoughTheNewLifeHasDroppedTheStartOfItsLog` |
 | 1091 | Whatever sends the ended orders again now sends the ids of writes too. That also mends that part of bug 988. | `TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped` |
+| 1092 | A life copies its open orders again when it begins, and whenever it reads one late. | `TestANewLifeCopiesTheSealedOrdersThatItHasRead` |
 | 1093 | The longest gap since each file is the one in doubt. | `TestOnlyOldRecordsMakeRoom` |
 
 Each failed without its fix, and the scripts hold.

@@ -111,7 +111,9 @@ func (l *Ledger) takeOrder(o *Order) {
 		was = msg.State_STATE_UNKNOWN // to its lane, and to the partners
 	}
 	if l.save(o, was); !l.halted() {
-		l.inherit(o)
+		if l.inherit(o); !o.State.Ended() {
+			l.planRecopyOfOpen()
+		}
 	}
 }
 

@@ -216,3 +216,30 @@ func TestAnIDThatWasUsedAgainAfterItsRetentionShowsItsLaterOrderInANewLife(t *te
 		}
 	}
 }
+
+// A station with a new disk is sent only the new life's log of changes.
+func TestANewLifeCopiesTheSealedOrdersThatItHasRead(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		w := newWorld(t)
+		old := w.nations[0].store.Clone()
+		id := w.order(0, &ledger.Request{DurationS: 5, NotBefore: w.start + 6*hourS, NotAfter: w.start + 7*hourS}).Request.Id
+		w.wait(w.start + 5*hourS)
+		if w.pass(0); w.findOrder(0, id).State != msg.State_ON_BOARD {
+			t.Fatalf("the order is %v", w.findOrder(0, id))
+		}
+		former := w.copyOf(0)
+		if w.restoreMarked(0, old); !late {
+			w.takePieces(0, former)
+		}
+		w.newLife(0)
+		copied := w.confirm(new(kept))
+		if late {
+			w.takePieces(0, former)
+		}
+		w.confirm(w.confirm(copied))
+		w.restoreMarked(0, old)
+		if w.takePieces(0, copied); w.archive(0).Find(id) == nil {
+			t.Errorf("read late: %v; the new life's copy lacks the order", late)
+		}
+	}
+}

@@ -331,6 +331,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	t.BootstrapLife = min(t.BootstrapLife, mandate)
 	l.settleUnsavedSettings(former)
 	l.recopySettings() // a backup may have brought what the keepers lack
+	l.planRecopyOfOpen()
 	l.copier.changes() // so that a keeper's head shows a disk from before the life to be old
 	l.note("", "life", "a new life began, under mandate %d", mandate)
 }

@@ -17,6 +17,7 @@ func (life *LifeState) planHistory(t *Totals) {
 }
 
 // planRecopyOfOpen comes every day, since keepers drop their oldest pieces, and an order may stay open for days.
+// A new life needs it too, since the sealed orders that it reads don't enter its log of changes.
 func (l *Ledger) planRecopyOfOpen() {
 	l.life.Open = &Recopy{Through: l.totals.Orders}
 	l.life.save(l.store)
