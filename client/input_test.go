@@ -8,14 +8,20 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestAProfileMayHaveAByteOrderMark(t *testing.T) {
 	if profile, err := parseProfile([]byte("\uFEFF" + `{"nations":[{"nation":2}]}` + "\r\n")); err != nil || profile.Nations[0].Nation != 2 {
 		t.Errorf("got %+v, %v", profile, err)
 	}
-	if _, err := parseProfile([]byte("\xFF\xFE{\x00}\x00")); err == nil || !strings.Contains(err.Error(), "UTF-16") {
-		t.Errorf("one in UTF-16 gave %v", err)
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(`{"nations":[{"nation":2}]}`)
+	if profile, err := parseProfile([]byte(wide)); err != nil || profile.Nations[0].Nation != 2 {
+		t.Errorf("one in UTF-16 gave %+v, %v", profile, err)
+	}
+	if _, err := parseProfile([]byte("{\"name\":\"\xE9\"}")); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+		t.Errorf("one in Latin-1 gave %v", err)
 	}
 }
 

@@ -1,12 +1,15 @@
 package client
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // DefaultProfilePath is where `boreal up` leaves its Profile, and where the
@@ -48,10 +51,10 @@ func LoadProfile(path string) (Profile, error) {
 }
 
 func parseProfile(data []byte) (Profile, error) {
-	if bytes.IndexByte(data, 0) >= 0 {
-		return Profile{}, errors.New("it seems to be in UTF-16: save it as UTF-8")
+	data, _, err := transform.Bytes(unicode.BOMOverride(encoding.UTF8Validator), data)
+	if err != nil {
+		return Profile{}, errors.New("it is not Unicode text: save it as UTF-8")
 	}
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	var profile Profile
 	if err := json.Unmarshal(data, &profile); err != nil {
 		return Profile{}, err

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 )
 
 // newLife has nation 0 lose every replica's disk, with no backup, and follows the runbook. Meanwhile nation 1 loses
@@ -168,10 +169,13 @@ var recoveryPlants = []Plant{
 	}},
 	{"available", "a replica with no pair trusts its disk", func(f *Facts) { f.blame(Fault{Do: "unpaired", Proc: replica(0, 0), From: 10, To: 20}) }},
 	{"no_overlap", "a new life grants the seconds of a lost order that its satellite may still run", func(f *Facts) {
-		lost := f.unrun(f.plain())
-		next := first(f.Lives, func(l *Life) bool {
-			return plain(l) && l != lost && l.Nation == lost.Nation && *l.Final.Satellite == *lost.Final.Satellite
-		})
+		sharesLane := func(with *Life) func(*Life) bool {
+			return func(l *Life) bool {
+				return plain(l) && l != with && l.Nation == with.Nation && *l.Final.Satellite == *with.Final.Satellite
+			}
+		}
+		lost := f.unrun(first(f.Lives, func(l *Life) bool { return plain(l) && slices.ContainsFunc(f.Lives, sharesLane(l)) }))
+		next := first(f.Lives, sharesLane(lost))
 		rewrite(next, func(o *Order) { o.Window = lost.Final.Window })
 		rewrite(lost, func(o *Order) { o.State = "accepted" })
 		for _, c := range f.tagged("orders", "final") {

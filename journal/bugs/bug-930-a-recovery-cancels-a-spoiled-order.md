@@ -17,3 +17,4 @@ The fix of bug 934 rewrote it. A second model, which wrote neither form, ran bot
 `TestAnOrderThatABlackoutSpoiledIsNotCalledCancelledAfterALossOfDisks` makes the same demand, now with the receipt both before and after the copy is read. It fails without the fix of 930, and without that of 934.
 **As strict in its demand, on other disks:** its old disks now have the sealed order, where they were from before it. So it no longer reads back an order that the disks lack, as in the bug's story.
 The old form still passes, and still fails without the fix of 930.
+So the test now has that case again, beside the two new ones.

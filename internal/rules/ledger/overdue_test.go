@@ -180,22 +180,25 @@ func TestAnOrderIsAskedAfterNoLongerOnceItIsForgottenOrTheTimeIsSetBack(t *testi
 }
 
 func TestAnOrderThatABlackoutSpoiledIsNotCalledCancelledAfterALossOfDisks(t *testing.T) {
-	for _, receiptFirst := range []bool{false, true} {
+	for _, c := range []struct{ disksHaveIt, receiptFirst bool }{{false, false}, {true, false}, {true, true}} {
 		w := acquainted(t)
+		old := w.nations[0].store.Clone()
 		w.order(0, &ledger.Request{DurationS: 5})
-		w.pass(0)
-		old, copied := w.nations[0].store.Clone(), w.copyOf(0)
+		if w.pass(0); c.disksHaveIt {
+			old = w.nations[0].store.Clone()
+		}
+		copied := w.copyOf(0)
 		w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
 		w.tick(0)
 		report := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
 		copied.catchUp(0, w.nations[0].store)
-		if w.restore(0, old); receiptFirst {
+		if w.restore(0, old); c.receiptFirst {
 			w.downlink(0, report)
 		}
 		w.readBack(0, copied)
 		w.downlink(0, report)
 		if o := w.orders(0)[0]; o.State != msg.State_EXPIRED || o.Reason != msg.Reason_BLACKOUT {
-			t.Errorf("with the receipt first (%v), it is %s %s", receiptFirst, o.State.Word(), o.Reason.Word())
+			t.Errorf("%+v: it is %s %s", c, o.State.Word(), o.Reason.Word())
 		}
 	}
 }
