@@ -57,6 +57,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | [1092](bug-1090-what-the-refill-leaves.md) | A new life doesn't copy the open orders that it read back, so a second recovery from new disks lacks them |
+| [1130](bug-1130-what-a-new-life-undoes.md) | A new life undoes confirmed settings of its backup, if a life between had lost them |
+| [1131](bug-1130-what-a-new-life-undoes.md) | The repeat of a write that a new life has undone is confirmed, and does nothing |
 
 ## Fixed
 
