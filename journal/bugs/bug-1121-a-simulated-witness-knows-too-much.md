@@ -9,3 +9,8 @@
 **Fix.** The simulator uses the ledger's edition, as the node does. No check changed.
 
 **Test.** `TestSeedsThatShowedBugs/1121`. The seed panicked before the fix.
+
+**Checked** by a second model, which did not write the change. The seed panics with the three lines undone. By its reading, the simulator was wrong and no real replica can commit such a command.
+A partner's come only through `Countersign` and `Earmark`, which open them with `Node.Edition`. That is the founding charter or the ledger's own, which is announced only after a committed batch. So the command follows the ruling in the log, and a backup that has the record has the ruling.
+The controller also commits its own words, which list what it means to borrow by its ledger. A word keeps only earmarks that stand already.
+The ledger itself does not check the satellite of a plea's deed again, so any new source of that command must.
