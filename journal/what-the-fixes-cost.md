@@ -50,9 +50,6 @@ An earlier comparison, with `c6f46ec5` and so without those two fixes, showed 5%
 ## Short stops
 - After a second without a commit, refusals that rest on partners' news are retryable for up to half a second (931).
 
-## A second recovery
-- A backup no longer brings back its last closures or policy if the whole copy lacks them and another life has run since. They were confirmed only if most stations have lost them unnoticed (955).
-
 ## Doors
 - Until a nation has read most of its stations, an unknown token and an invalid order get 503, and so does a retry while it reads its copy back (942, 945).
 - A Go program that stops at any error now stops after the last item of a list that may be incomplete (970).

@@ -1,6 +1,7 @@
 package satellite
 
 import (
+	"fmt"
 	"os"
 	"time"
 	"unsafe"
@@ -30,11 +31,19 @@ func execAgain() error {
 	return unix.Exec(program, os.Args, os.Environ())
 }
 
-// awaitOtherThreads returns once it has seen each of them asleep or ended. Go's signal handler never sleeps.
+// awaitOtherThreads returns once it has seen each asleep or ended. The caller must be locked to its own. Go's signal handler never sleeps.
 func awaitOtherThreads() error {
-	threads, err := procfs.AllThreads(os.Getpid())
+	var process, own int // as /proc numbers them, which may be of another namespace
+	link, err := os.Readlink("/proc/thread-self")
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Sscanf(link, "%d/task/%d", &process, &own); err != nil {
+		return err
+	}
+	threads, err := procfs.AllThreads(process)
 	for _, thread := range threads {
-		for thread.PID != unix.Gettid() {
+		for thread.PID != own {
 			if stat, err := thread.Stat(); err != nil || stat.State != "R" && stat.State != "D" {
 				break
 			}

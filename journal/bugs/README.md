@@ -56,9 +56,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| [1092](bug-1090-what-the-refill-leaves.md) | A new life doesn't copy the open orders that it read back, so a second recovery from new disks lacks them |
-| [1130](bug-1130-what-a-new-life-undoes.md) | A new life undoes confirmed settings of its backup, if a life between had lost them |
-| [1131](bug-1130-what-a-new-life-undoes.md) | The repeat of a write that a new life has undone is confirmed, and does nothing |
 
 ## Fixed
 
@@ -66,6 +63,7 @@ These have neither a whole fix nor a test that is expected to fail.
 |---|---|
 | [1090](bug-1090-what-the-refill-leaves.md) | A keeper that returns over a week into a new life counts as read, but its orders are skipped |
 | [1091](bug-1090-what-the-refill-leaves.md) | New disks at the stations get no older write ids, so after a recovery a late copy lifts a later blackout |
+| [1092](bug-1090-what-the-refill-leaves.md) | A new life doesn't copy the open orders that it read back, so a second recovery from new disks lacks them |
 | [1093](bug-1090-what-the-refill-leaves.md) | A leap of a station's clock drops young files, if the station has had a longer outage |
 | [1020](bug-1020-what-a-station-keeps.md) | A lightly loaded station with little free disk refused every piece |
 | [173](bug-173-windows-in-the-past-after-a-thaw.md) | Just after a thaw, orders got windows hours in the past |
@@ -302,6 +300,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1123](bug-1123-an-exec-loses-a-request-to-stop.md) | A satellite that is told to stop as it starts runs on, once in 10,000 starts on busy cores |
 | [1080](bug-1080-a-second-load-says-published.md) | A second press of the console's Load can say "published", and load nothing |
 | [1082](bug-1082-a-later-proposal-is-dropped.md) | Long after a proposal got 503, the console can drop a like one, and say that it has taken effect |
+| [1130](bug-1130-what-a-new-life-undoes.md) | A new life undoes confirmed settings of its backup, if a life between had lost them |
+| [1131](bug-1130-what-a-new-life-undoes.md) | The repeat of a write that a new life has undone is confirmed, and does nothing |
 
 ## Not a bug
 

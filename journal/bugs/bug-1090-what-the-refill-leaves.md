@@ -10,7 +10,7 @@ So a former life's pieces are skipped a week after the new life's log has passed
 **1091.** The stations' disks are replaced one at a time, nine days after a blackout was lifted, and the replicas' are lost later. In the new life a copy of that lift, with its write id, lifts a later blackout.
 `planRecopyOfAll` (`ledger/recopy.go`) sends only orders again, and not the ids of other writes. Bug 988 lists that loss only for a retention of over 37 days. Like that of 1021, the script also empties the partners' keepers.
 
-**1092, still open.** A nation recovers from its copy, its stations' disks are replaced one at a time, and it recovers again. Open orders from before the first recovery then get 409 `unknown`, though they may run. Ledger 43 does the same.
+**1092.** A nation recovers from its copy, its stations' disks are replaced one at a time, and it recovers again. Open orders from before the first recovery then get 409 `unknown`, though they may run. Ledger 43 does the same.
 `copier.flush` (`ledger/copy.go`) leaves a sealed order out of the log of changes, even if `takeOrder` has just read it and that log has never had it. So no keeper gets it until it ends, or the daily copy of open orders comes.
 `beginLife` plans no such copy. In the script the partners' keepers are down as the orders are granted.
 

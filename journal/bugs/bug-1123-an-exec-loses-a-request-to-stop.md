@@ -11,3 +11,5 @@ The exec ends all other threads, and with them a signal that one has taken and n
 **Fix.** Before the exec, SIGTERM and SIGINT get their default action back, and each other thread is awaited until it has been seen asleep. The third program lost 28 signals in 25,228 starts before, and none in 23,928 after.
 
 **Test.** `TestAnExecLosesNoRequestToStopThatAnotherThreadHasTaken` failed 5 times of 5 without the fix. The old test is unchanged.
+
+A second model read the fix, and saw that it took the process's id for its number in `/proc`, which may be of another namespace. It now asks `/proc` for that.

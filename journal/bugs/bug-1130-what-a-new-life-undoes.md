@@ -14,3 +14,5 @@ It succeeds, and closes nothing. No loss is needed.
 
 `settleUnsavedSettings` undoes the change but keeps the record of its write, so `doOnce` (`ledger/writes.go`) skips the repeat. By the code, lifts and changes of the policy do the same.
 A restore from a backup hides it, since the repeat then has another token.
+
+**Fix.** The fix of 955 was undone before any release had it, so that bug is open again. `TestABackupKeepsItsLastSettings/since_the_last_tick` fails with it. Nothing undoes a write any more, so 1131 has only its script.

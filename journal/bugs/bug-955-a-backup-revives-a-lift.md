@@ -9,19 +9,13 @@ After a second loss it was restored from that backup, and the blackout was gone.
 
 Old disks that are put back after another life do the same. `GET /v1/backup` has always held that end; the fix of 857 only let the command reach it.
 
-**Fix, in part** (`ledger/unsaved_settings.go`). Before it reads the copy, a halted ledger notes the closures and the parts of the policy that it changed after the stations' last known position, and then follows what the copy alone says of those.
-If it has read the whole copy, and the partners have voted another life since its own, the new life changes them back. The script now holds, and failed before.
+**A fix that was undone.** Before it read the copy, a halted ledger noted the closures and the parts of the policy that it changed after the stations' last known position, and then followed what the copy alone says of those.
+If it had read the whole copy, and the partners had voted another life since its own, the new life changed them back. The script held.
+But that [also undid confirmed settings](bug-1130-what-a-new-life-undoes.md), which is worse. A backup does not record exactly what was confirmed, and a whole copy may be one that a later life has refilled.
+A sound fix needs both of those facts, and must forget the ids of the writes that it undoes.
 
 **Designs that were dropped.**
 - A new life could date all that it inherits as its own. But if that life had lost a confirmed blackout, no backup could then bring it back.
 - A restore could set the backup's last settings aside, as it does a folder's last entries. But the daily copy of every setting may be among those, and every first recovery would change.
 
-**Still open.**
-- Until the new life begins, the halted nation lists what the backup has, since only then is the copy known to be whole. It grants nothing meanwhile.
-- After `--accept-loss`, nothing shows that the change was unconfirmed, so it stays.
-- Elements stay. To undo them takes a forced load of older ones at every partner, which was not tried.
-- An order that got 503 stays listed beside the one that was sent again.
-
-**Tests.** `TestNoSettingThatWasNeverConfirmedTakesEffectAfterALifeWithoutIt` fails without the fix, and `TestABackupKeepsItsLastSettingsUnlessTheyAreKnownToBeUnconfirmed` bounds it.
-
-**Expected to fail.** `TestABackupRevivesNoLiftThatALaterLifeBeganWithout`, which looks during the halt, and `TestABackupRevivesNoElementsThatALaterLifeBeganWithout`.
+**Expected to fail.** `TestABackupRevivesNoLiftThatALaterLifeBeganWithout` and `TestABackupRevivesNoElementsThatALaterLifeBeganWithout`.

@@ -43,4 +43,4 @@ The systemd units, a loss of power in an upgrade, and filling a real disk to tes
 - Read: a station whose new disk fails for over a week gets no second refill from the same leader (`refillPlanned`).
 - Seen once: `boreal up` doesn't start after `change-replica` with a key that is kept elsewhere, and gives up after 120 s if such a station is one of its nation's two.
 - Seen once: a queued order for a place keeps its first `satellite` when its reason changes, so it can show `behind_lane` beside a satellite on which the nation is only revoked.
-- Read: the fix of bug 1123 lists threads by the process's id, so a satellite may not start in a PID namespace that has its parent's `/proc`. That of 1122 doesn't apply while the queue is full. That of 1104 gives no date for an offset such as `2h`.
+- Read: the fix of bug 1122 doesn't apply while the queue is full. That of 1104 gives no date for an offset such as `2h`.

@@ -215,7 +215,6 @@ func (l *Ledger) takeRecords(piece *Records) {
 		l.totals.ScheduledTo = l.firstUnscheduled(l.totals.ScheduledTo)
 	}
 	l.totals.countLostEras(piece.Revision)
-	l.followUnsavedSettings(piece)
 	l.restoreFlight(piece)
 	for _, vote := range piece.Votes {
 		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts

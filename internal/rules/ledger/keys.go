@@ -57,7 +57,6 @@ const (
 	copyPrefix           = 'C' // nothing: CopyProgress
 	unconfirmedPrefix    = '+' // filed number: nothing, for an order that a halted ledger can't vouch for
 	unprovenPrefix       = ',' // revision, position in the log of changes: Records that a restore has set aside
-	unsavedPrefix        = ';' // nothing: Records, with the copy's version of the settings that a halted ledger changed last
 	lifePrefix           = 'X' // nothing: LifeState
 	closuresPrefix       = 'E' // kind, satellite or station, nation: Closures
 	formerPrefix         = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them

@@ -168,9 +168,6 @@ func (l *Ledger) recover(r *Recover, by string) error {
 		// After a theft only a new life makes the old key's heads harmless, since it assumes whatever they could prove.
 		l.halt("it was revoked, and has asked for a new life")
 	}
-	if l.halted() && !l.life.CopyRead {
-		l.noteUnsavedSettings()
-	}
 	switch step := r.GetStep().(type) {
 	case *Recover_Records:
 		l.takeRecords(step.Records)
@@ -308,7 +305,6 @@ func (l *Ledger) beginLife(mandate uint32) {
 	life, t := l.life, l.totals
 	l.settleUnproven()
 	l.settleUnconfirmed()
-	former := &LifeState{Mandate: life.Mandate, ReadWhole: life.ReadWhole}
 	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended, Writes: life.Writes}
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
@@ -329,7 +325,6 @@ func (l *Ledger) beginLife(mandate uint32) {
 	l.clearTheWay("")
 	l.testifyAgain()
 	t.BootstrapLife = min(t.BootstrapLife, mandate)
-	l.settleUnsavedSettings(former)
 	l.recopySettings() // a backup may have brought what the keepers lack
 	l.planRecopyOfOpen()
 	l.copier.changes() // so that a keeper's head shows a disk from before the life to be old

@@ -97,8 +97,15 @@ func (l *Ledger) restorePolicy(read *Policy) {
 	if read == nil || l.checkPolicy(read) != nil || !l.ofFormerLife(read.Life) {
 		return
 	}
-	next := decode(msg.Encode(l.Policy()), new(Policy))
-	if !next.takeLaterParts(read) {
+	next, taken := decode(msg.Encode(l.Policy()), new(Policy)), false
+	next.Dates = next.dates()
+	for part, date := range read.dates() {
+		if setLater(date, next.Dates[part]) && !setLater(date, read) {
+			next.takePart(Policy_Part(part), read)
+			next.Dates[part], taken = date, true
+		}
+	}
+	if !taken {
 		return
 	}
 	if setLater(read, next) {
@@ -106,17 +113,6 @@ func (l *Ledger) restorePolicy(read *Policy) {
 	}
 	next.Revision = max(read.Revision, next.Revision+1)
 	l.usePolicy(next, "")
-}
-
-func (p *Policy) takeLaterParts(read *Policy) (taken bool) {
-	p.Dates = p.dates()
-	for part, date := range read.dates() {
-		if setLater(date, p.Dates[part]) && !setLater(date, read) {
-			p.takePart(Policy_Part(part), read)
-			p.Dates[part], taken = date, true
-		}
-	}
-	return taken
 }
 
 func (p *Policy) takePart(part Policy_Part, from *Policy) {

@@ -59,55 +59,9 @@ func (w *world) wantSettings(reservePercent int64, blackouts ...string) {
 	}
 }
 
-func TestNoSettingThatWasNeverConfirmedTakesEffectAfterALifeWithoutIt(t *testing.T) {
-	for _, c := range []struct {
-		name            string
-		isFirst         bool // nothing was set before
-		disk            bool // it is no backup
-		reachedStations bool // though the leader never said so
-	}{{name: "a backup"}, {name: "old disks", disk: true}, {name: "the first settings", isFirst: true}, {name: "confirmed", reachedStations: true}} {
-		t.Run(c.name, func(t *testing.T) {
-			w := keptAtAStation(t)
-			old, percent, want := w.nations[0].store.Clone(), int64(0), []string(nil)
-			if !c.isFirst {
-				w.must(w.close(0, &ledger.Close{Reason: "early"}))
-				w.choosePolicy(&ledger.Policy{ReservePercent: 10})
-				percent, want = 10, []string{"early"}
-			}
-			copied := w.confirm(new(kept))
-			w.must(w.reopen(0, new(ledger.Reopen)))
-			w.must(w.close(0, &ledger.Close{Reason: "late"}))
-			w.choosePolicy(&ledger.Policy{ReservePercent: 20})
-			last := w.nations[0].store.Clone()
-			if c.reachedStations {
-				copied.catchUp(0, last)
-				percent, want = 20, []string{"late"}
-			}
-			copied = w.secondLife(old, copied)
-			w.wantSettings(percent, want...)
-
-			if c.disk {
-				w.restore(0, last)
-				w.readBack(0, copied)
-			} else {
-				w.restoreMarked(0, last)
-				w.takePieces(0, copied)
-			}
-			w.thirdLife()
-			w.wantSettings(percent, want...)
-			if c.reachedStations {
-				return
-			}
-			w.takePieces(0, new(kept).catchUp(0, last)) // from a keeper that was away
-			w.must(w.hear(1, 0, false))
-			w.wantSettings(percent, want...)
-		})
-	}
-}
-
-// In each case the copy lacks them.
-func TestABackupKeepsItsLastSettingsUnlessTheyAreKnownToBeUnconfirmed(t *testing.T) {
-	for _, why := range []string{"confirmed", "a loss", "no life between", "no station"} {
+// In each case the copy lacks them. The stations may have confirmed them since the last tick, and then have been lost (bug 1130).
+func TestABackupKeepsItsLastSettings(t *testing.T) {
+	for _, why := range []string{"confirmed", "since the last tick", "a loss", "no life between", "no station"} {
 		t.Run(why, func(t *testing.T) {
 			w := keptAtAStation(t)
 			if why == "no station" {
