@@ -12,7 +12,7 @@ If a change of the retention gets 503 before the backup, the retention falls to 
 **1131.** A blackout gets no answer while the stations are away. A life runs without it, and the next begins on the old disks and undoes it. The command is then repeated with its `--write-id`, as it had advised.
 It succeeds, and closes nothing. No loss is needed.
 
-`settleUnsavedSettings` undoes the change but keeps the record of its write, so `doOnce` (`ledger/writes.go`) skips the repeat. By the code, lifts and changes of the policy do the same.
-A restore from a backup hides it, since the repeat then has another token.
+`settleUnsavedSettings` undoes the change but keeps the record of its write, so `doOnce` (`ledger/writes.go`) skips the repeat. By the code, lifts do the same.
+A restore from a backup hides it, since the repeat then has another token. But if that backup has an unconfirmed change of the policy, one that is made during the halt is undone too, and its repeat gets 200 and sets nothing.
 
 **Fix.** The fix of 955 was undone before any release had it, so that bug is open again. `TestABackupKeepsItsLastSettings/since_the_last_tick` fails with it. Nothing undoes a write any more, so 1131 has only its script.
