@@ -56,7 +56,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| [1132](bug-1132-a-folder-loses-its-last-confirmed-writes.md) | A restore from a folder drops its last confirmed writes, if a life between had lost them |
 
 ## Fixed
 
@@ -303,6 +302,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1082](bug-1082-a-later-proposal-is-dropped.md) | Long after a proposal got 503, the console can drop a like one, and say that it has taken effect |
 | [1130](bug-1130-what-a-new-life-undoes.md) | A new life undoes confirmed settings of its backup, if a life between had lost them |
 | [1131](bug-1130-what-a-new-life-undoes.md) | The repeat of a write that a new life has undone is confirmed, and does nothing |
+| [1132](bug-1132-a-folder-loses-its-last-confirmed-writes.md) | A restore from a folder drops its last confirmed writes, if a life between had lost them |
 
 ## Not a bug
 

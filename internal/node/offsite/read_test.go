@@ -2,6 +2,7 @@ package offsite
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -19,15 +20,20 @@ import (
 )
 
 // voteLife has the halted nation, which is alone in its Accord, vote itself a new life.
-func (r *rig) voteLife() {
+func (r *rig) voteLife() { r.voteLifeAs(1, 0) }
+
+// voteLifeAs names the life's number, and the least mandate that it may have.
+func (r *rig) voteLifeAs(life uint64, mandate uint32) {
 	_, key := charter.NewKey()
 	public := key.Public().(ed25519.PublicKey)
 	r.hold(append([]ed25519.PrivateKey{key}, *r.voices.Load()...)...)
-	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Recover{Recover: &ledger.Recover{Step: &ledger.Recover_Ask{Ask: 1}}}}))
+	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Recover{Recover: &ledger.Recover{Step: &ledger.Recover_Ask{Ask: life}}}}))
 	var ballot *msg.Vote
 	var err error
 	r.locked(func() {
-		ballot, err = r.ledger.Ballot(r.ledger.Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: public, Life: 1}, false, false))
+		motion := r.ledger.Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: public, Life: life}, false, false)
+		motion.Mandate = max(motion.Mandate, mandate)
+		ballot, err = r.ledger.Ballot(motion)
 	})
 	r.must(err)
 	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Vote{Vote: escrow.SignVote(r.charter.Fingerprint(), ballot, r.keys.Nations[0], key)}}))
@@ -219,4 +225,38 @@ func TestAKeeperIsSentADamagedPieceAgain(t *testing.T) {
 		defer stop()
 		r.expectReadBack(10)
 	})
+}
+
+// A folder's last order is in no piece. It was never confirmed, unless the stations have since lost all that its life gave them.
+func TestAFoldersLastOrderIsDroppedOnlyOnTheWordOfStationsThatKeptItsLife(t *testing.T) {
+	for _, wiped := range []int{0, 1, 2, 3} {
+		t.Run(fmt.Sprint(wiped), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				folder := r.loseDisks(2).Clone()
+				end, _ := ledger.ChangeLog(0).End(folder)
+				r.save(1)
+				last, _ := ledger.Archive{Reader: r.disk}.Piece(0, end, math.MaxUint64, math.MaxInt)
+				ledger.SetAside(folder, last)
+				r.must(ledger.MarkRestored(folder))
+				for station := range wiped {
+					r.wipe(station)
+				}
+				_, stop := r.start(r.restored())
+				r.pass(time.Minute)
+				r.newLife()
+				r.pass(time.Minute)
+				stop()
+
+				_, stop = r.start(folder)
+				defer stop()
+				r.pass(time.Minute)
+				if r.voteLifeAs(2, 3); !r.lives(time.Minute) {
+					r.Fatal("no third life has begun")
+				}
+				if got, want := r.saved(), 2+wiped/2; got != want {
+					r.Errorf("with %d stations wiped, it has %d orders, want %d", wiped, got, want)
+				}
+			})
+		})
+	}
 }

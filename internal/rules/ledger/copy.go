@@ -161,7 +161,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		return true
 	})
 	if head != nil {
-		head.Life = loadLife(a.Reader).Mandate
+		head.Life = a.LifeMandate()
 	}
 	return piece, head
 }

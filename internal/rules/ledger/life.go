@@ -61,6 +61,9 @@ func firstFencedHour(by int64) int64 { return by/escrow.HourS + 2 }
 // Life says which life the ledger is. The caller must neither change nor keep it.
 func (l *Ledger) Life() *LifeState { return l.life }
 
+// LifeMandate is the mandate with which the ledger's life began, or 0 for the first.
+func (a Archive) LifeMandate() uint32 { return loadLife(a.Reader).Mandate }
+
 // AwaitsCopy reports whether the ledger has halted, and has yet to read the keepers within reach, and a quorum of its stations.
 // Until then it may lack a cancellation or a revocation that was confirmed. An administrator may accept that.
 func (l *Ledger) AwaitsCopy() bool {
