@@ -34,7 +34,7 @@ The outside check misses 6 and 7. It counted five deeds that were still pending 
 
 ## What this doesn't show
 
-- Later commits were not played. Among them are the fixes of bugs 1020 to 1023, to the stations' spools, the copy and the start of an Accord. Nor was the selftest run.
+- Later commits were not played then, but [were afterwards](promises-after-the-last-fixes.md). Among them are the fixes of bugs 1020 to 1023, to the stations' spools, the copy and the start of an Accord. Nor was the selftest run.
 - `exact-windows` stalled for 20% of its run, while the host took processor time, and the checker asked for another. That held too, with no stall.
 - `overload` had 101 stalls. It and `flood` excuse delays and expiries, and end with some 200,000 orders still open each.
 - `full-room` made 34,997 gifts and none was turned away, so it didn't reach the limit that it is named for.
