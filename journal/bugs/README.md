@@ -56,8 +56,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| [1150](bug-1150-whose-word-drops-a-folders-end.md#bug-1150) | Since the fix of bug 1132, a restore from a folder can apply a write that was never committed, if a station got a new disk in a life between |
-| [1151](bug-1150-whose-word-drops-a-folders-end.md#bug-1151) | A restore from a folder drops its last confirmed writes, if a life between has removed the stations that had them |
 
 ## Fixed
 
@@ -305,6 +303,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1130](bug-1130-what-a-new-life-undoes.md) | A new life undoes confirmed settings of its backup, if a life between had lost them |
 | [1131](bug-1130-what-a-new-life-undoes.md) | The repeat of a write that a new life has undone is confirmed, and does nothing |
 | [1132](bug-1132-a-folder-loses-its-last-confirmed-writes.md) | A restore from a folder drops its last confirmed writes, if a life between had lost them |
+| [1150](bug-1150-whose-word-drops-a-folders-end.md#bug-1150) | Since the fix of bug 1132, a restore from a folder can apply a write that was never committed, if a station got a new disk in a life between |
+| [1151](bug-1150-whose-word-drops-a-folders-end.md#bug-1151) | A restore from a folder drops its last confirmed writes, if a life between has removed the stations that had them |
 
 ## Not a bug
 

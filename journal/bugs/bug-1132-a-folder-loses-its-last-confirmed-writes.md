@@ -8,10 +8,12 @@ It lacked the blackout in 4 runs of 4, and the order got 409 in three of those. 
 **Cause,** from reading. The restore sets aside the entries that the leader had not yet reported to be at the stations. `settleUnproven` (`ledger/unproven.go`) drops those if the copy was read whole.
 But stations that the life between has refilled are whole, and have only what that life had.
 
-**Fix.** A station that has pieces of a later life, and none of the folder's own, says nothing of what that life confirmed. Unless a majority of the others is read whole, the new life takes the entries that were set aside. No format changed.
-To take them after any life between was simpler, but would have revived unconfirmed writes where the copy is intact.
-**Cost:** after such a loss nothing can tell whether those entries were confirmed, so one that got 503 may take effect, as in [bug 955](bug-955-a-backup-revives-a-lift.md). The same holds if the stations' disks were replaced during the life between, or the first majority that is read includes such a station.
+**A fix that failed.** The reader discounted each station that had pieces of a later life and none of the folder's own. That needed no new field, but it [guessed wrong both ways](bug-1150-whose-word-drops-a-folders-end.md).
 
-**Test.** `TestAFoldersLastOrderIsDroppedOnlyOnTheWordOfStationsThatKeptItsLife` fails without it, with two or three of three stations wiped. The script now holds.
+**Fix.** A life that begins without the whole copy says so in the copy (`loss_before`), at once and every day, and later lives inherit that. A folder from before such a life keeps the entries that were set aside.
+**Cost:** after such a loss nothing can tell whether those entries were confirmed, so one that got 503 may take effect, as it does when the restore itself can't read the whole copy.
+A life that began under ledger 43 or earlier left no such word, so after it those entries are still dropped.
+
+**Test.** `TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss` fails without it, with two or three of three stations lost.
 
 **Script.** `bench/bugs/1132-a-folder-loses-its-last-confirmed-writes/run`.

@@ -23,3 +23,7 @@ The order gets 409 (3 runs of 3), and in one run a confirmed blackout was gone t
 **Cause,** from reading. `hasOwnLifeWhole` counts a majority of the present stations, here one of one, and not of those that confirmed the folder's writes. Any piece of the folder's life makes a station count, however far behind it was.
 
 **Script.** `bench/bugs/1151-a-lagging-station-drops-a-folders-writes/run`.
+
+## Fix
+
+The copy now says whether a life began at a loss, and the reader no longer guesses. See bug 1132, whose test also replaces every disk in the life between.

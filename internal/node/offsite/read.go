@@ -38,9 +38,6 @@ type reading struct {
 	// ended has the keepers that were read to the end, and says of each whether it is whole. They are listed under
 	// the mandate that they had been sealed with, and under 0 for their first reading.
 	ended map[uint32]map[wire.Identity]bool
-	// refilled has the keepers that hold nothing of the ledger's own life, only of one that has run since.
-	// However whole, they can't say what its own life had confirmed.
-	refilled map[wire.Identity]bool
 }
 
 // Unread counts the keepers that a new life has yet to read to the end.
@@ -56,7 +53,7 @@ func (c *Copy) Unread(l *ledger.Ledger) (keepers int) {
 // readBack follows each keeper for as long as the ledger wants its copy. It tells a halted ledger once each has been read or has failed,
 // and again once a quorum of the stations is sealed and read.
 func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
-	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}, ended: map[uint32]map[wire.Identity]bool{}, refilled: map[wire.Identity]bool{}}
+	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}, ended: map[uint32]map[wire.Identity]bool{}}
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for _, k := range keepers {
@@ -84,7 +81,7 @@ func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
 		}
 		mandate, asked := c.Life()
 		if sealed := r.endedUnder(mandate); mandate != 0 && asked != saidSealed && sealed.hasQuorum() &&
-			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}, Whole: r.hasOwnLifeWhole(mandate)}) == nil {
+			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}, Whole: sealed.isWhole()}) == nil {
 			saidSealed = asked
 		}
 	}
@@ -96,25 +93,13 @@ func (r *reading) endedUnder(mandate uint32) *poll {
 	return r.tally(r.ended[mandate])
 }
 
-// hasOwnLifeWhole reports whether a majority of the stations that were sealed with a mandate have all that the ledger's life gave them.
-func (r *reading) hasOwnLifeWhole(mandate uint32) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	ended := maps.Clone(r.ended[mandate])
-	maps.DeleteFunc(ended, func(id wire.Identity, _ bool) bool { return r.refilled[id] })
-	return r.tally(ended).isWhole()
-}
-
 // noteEnd follows the reading of a keeper to its end. One with pieces under a key that the replica lacks counts once that is found.
 func (r *reading) noteEnd(k *keeper, newest *wire.Newest, mark *bookmark, mandate uint32) {
 	if slices.Contains(slices.Collect(maps.Values(mark.unopened)), true) {
 		return
 	}
-	var own uint32
-	r.View(func(s store.Reader) { own = ledger.Archive{Reader: s}.LifeMandate() })
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.refilled[k.Identity] = !slices.Contains(mark.lives, own) && slices.ContainsFunc(mark.lives, func(life uint32) bool { return own < life && life < mandate })
 	if r.ended[mandate] == nil {
 		r.ended[mandate] = map[wire.Identity]bool{}
 	}
@@ -135,7 +120,6 @@ type bookmark struct {
 	leftBytes int
 	// unopened has the keys of pieces that did not open. Each is true if the replica lacked the key, and false if the piece was damaged.
 	unopened map[string]bool
-	lives    []uint32 // of the pieces that opened
 }
 
 // follow reads all that a keeper has, and then what an old site adds. If it fails, the keeper must be read again from the start.
@@ -236,9 +220,6 @@ func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClien
 			records, err := r.open(piece)
 			if _, known := mark.unopened[string(piece.Key)]; err == nil {
 				opened = append(opened, records)
-				if head := new(msg.Head); msg.Decode(piece.Head.GetBody(), head) == nil && !slices.Contains(mark.lives, head.Life) {
-					mark.lives = append(mark.lives, head.Life)
-				}
 			} else if !known {
 				r.Log.Error("a part of the nation's copy can't be opened", "keeper", k.Identity, "error", err)
 				if mark.unopened[string(piece.Key)] = errors.Is(err, errNoKey); len(mark.unopened) == mostUnknownKeys {

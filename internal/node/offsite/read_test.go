@@ -227,10 +227,10 @@ func TestAKeeperIsSentADamagedPieceAgain(t *testing.T) {
 	})
 }
 
-// A folder's last order is in no piece. It was never confirmed, unless the stations have since lost all that its life gave them.
-func TestAFoldersLastOrderIsDroppedOnlyOnTheWordOfStationsThatKeptItsLife(t *testing.T) {
-	for _, wiped := range []int{0, 1, 2, 3} {
-		t.Run(fmt.Sprint(wiped), func(t *testing.T) {
+// A folder's last order is in no piece. So it was never confirmed, unless the life between began without the whole copy.
+func TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss(t *testing.T) {
+	for _, c := range []struct{ lost, replacedLater, want int }{{0, 0, 2}, {1, 0, 2}, {0, 3, 2}, {2, 0, 3}, {3, 0, 3}, {3, 3, 3}} {
+		t.Run(fmt.Sprintf("%d lost and %d replaced", c.lost, c.replacedLater), func(t *testing.T) {
 			withRig(t, func(r *rig) {
 				folder := r.loseDisks(2).Clone()
 				end, _ := ledger.ChangeLog(0).End(folder)
@@ -238,13 +238,17 @@ func TestAFoldersLastOrderIsDroppedOnlyOnTheWordOfStationsThatKeptItsLife(t *tes
 				last, _ := ledger.Archive{Reader: r.disk}.Piece(0, end, math.MaxUint64, math.MaxInt)
 				ledger.SetAside(folder, last)
 				r.must(ledger.MarkRestored(folder))
-				for station := range wiped {
+				for station := range c.lost {
 					r.wipe(station)
 				}
 				_, stop := r.start(r.restored())
 				r.pass(time.Minute)
 				r.newLife()
 				r.pass(time.Minute)
+				for station := range c.replacedLater {
+					r.wipe(station)
+					r.pass(time.Minute)
+				}
 				stop()
 
 				_, stop = r.start(folder)
@@ -253,8 +257,8 @@ func TestAFoldersLastOrderIsDroppedOnlyOnTheWordOfStationsThatKeptItsLife(t *tes
 				if r.voteLifeAs(2, 3); !r.lives(time.Minute) {
 					r.Fatal("no third life has begun")
 				}
-				if got, want := r.saved(), 2+wiped/2; got != want {
-					r.Errorf("with %d stations wiped, it has %d orders, want %d", wiped, got, want)
+				if got := r.saved(); got != c.want {
+					r.Errorf("it has %d orders, want %d", got, c.want)
 				}
 			})
 		})

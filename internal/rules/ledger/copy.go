@@ -137,7 +137,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		piece.Closures, piece.Orbits = append(piece.Closures, changes.Closures...), append(piece.Orbits, changes.Orbits...)
 		piece.Fleet, piece.Revision = append(piece.Fleet, changes.Fleet...), changes.Revision
 		piece.Policy, piece.Bootstraps = cmp.Or(changes.Policy, piece.Policy), cmp.Or(changes.Bootstraps, piece.Bootstraps)
-		piece.Writes = append(piece.Writes, changes.Writes...)
+		piece.Writes, piece.LossBefore = append(piece.Writes, changes.Writes...), max(piece.LossBefore, changes.LossBefore)
 		enoughBytes -= len(entry)
 		for _, serial := range changes.Orders {
 			if has[serial] {
@@ -161,7 +161,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		return true
 	})
 	if head != nil {
-		head.Life = a.LifeMandate()
+		head.Life = loadLife(a.Reader).Mandate
 	}
 	return piece, head
 }
@@ -215,6 +215,7 @@ func (l *Ledger) takeRecords(piece *Records) {
 		l.totals.ScheduledTo = l.firstUnscheduled(l.totals.ScheduledTo)
 	}
 	l.totals.countLostEras(piece.Revision)
+	l.life.LossBefore = max(l.life.LossBefore, piece.LossBefore)
 	l.restoreFlight(piece)
 	for _, vote := range piece.Votes {
 		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts

@@ -61,9 +61,6 @@ func firstFencedHour(by int64) int64 { return by/escrow.HourS + 2 }
 // Life says which life the ledger is. The caller must neither change nor keep it.
 func (l *Ledger) Life() *LifeState { return l.life }
 
-// LifeMandate is the mandate with which the ledger's life began, or 0 for the first.
-func (a Archive) LifeMandate() uint32 { return loadLife(a.Reader).Mandate }
-
 // AwaitsCopy reports whether the ledger has halted, and has yet to read the keepers within reach, and a quorum of its stations.
 // Until then it may lack a cancellation or a revocation that was confirmed. An administrator may accept that.
 func (l *Ledger) AwaitsCopy() bool {
@@ -308,7 +305,10 @@ func (l *Ledger) beginLife(mandate uint32) {
 	life, t := l.life, l.totals
 	l.settleUnproven()
 	l.settleUnconfirmed()
-	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended, Writes: life.Writes}
+	if !life.ReadWhole {
+		life.LossBefore = mandate
+	}
+	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended, Writes: life.Writes, LossBefore: life.LossBefore}
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
 	for _, serial := range l.queue.Keys() {

@@ -40,7 +40,8 @@ type Changes struct {
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,1300,opt,name=nonce,proto3" json:"nonce,omitempty"` // the batch's
+	LossBefore    uint32                 `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"` // as in LifeState
+	Nonce         uint64                 `protobuf:"fixed64,1300,opt,name=nonce,proto3" json:"nonce,omitempty"`                            // the batch's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +167,13 @@ func (x *Changes) GetBootstraps() *BootstrapRule {
 	return nil
 }
 
+func (x *Changes) GetLossBefore() uint32 {
+	if x != nil {
+		return x.LossBefore
+	}
+	return 0
+}
+
 func (x *Changes) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
@@ -187,7 +195,8 @@ type Records struct {
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
-	Revision      uint64                 `protobuf:"fixed64,1162,opt,name=revision,proto3" json:"revision,omitempty"` // of the last of those Changes
+	LossBefore    uint32                 `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"` // as in LifeState
+	Revision      uint64                 `protobuf:"fixed64,1162,opt,name=revision,proto3" json:"revision,omitempty"`                      // of the last of those Changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +306,13 @@ func (x *Records) GetBootstraps() *BootstrapRule {
 		return x.Bootstraps
 	}
 	return nil
+}
+
+func (x *Records) GetLossBefore() uint32 {
+	if x != nil {
+		return x.LossBefore
+	}
+	return 0
 }
 
 func (x *Records) GetRevision() uint64 {
@@ -619,6 +635,7 @@ type LifeState struct {
 	EndedPlannedAt int64        `protobuf:"varint,1560,opt,name=ended_planned_at,json=endedPlannedAt,proto3" json:"ended_planned_at,omitempty"` // when a long retention last had them sent again
 	Open           *Recopy      `protobuf:"bytes,1323,opt,name=open,proto3" json:"open,omitempty"`                                              // orders that the keepers would in time drop for room
 	Writes         *Recopy      `protobuf:"bytes,1640,opt,name=writes,proto3" json:"writes,omitempty"`                                          // the ids of writes, by the times at which those ended
+	LossBefore     uint32       `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"`               // the mandate of the latest life that is known to have begun without the whole copy
 	Displaced      uint64       `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`                                    // how many spare numbers all its lives have given to orders whose serials were taken
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -757,6 +774,13 @@ func (x *LifeState) GetWrites() *Recopy {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *LifeState) GetLossBefore() uint32 {
+	if x != nil {
+		return x.LossBefore
+	}
+	return 0
 }
 
 func (x *LifeState) GetDisplaced() uint64 {
@@ -928,7 +952,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xa1\x04\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xc3\x04\n" +
 	"\aChanges\x12\x17\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\bR\x06roster\x122\n" +
@@ -947,9 +971,11 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x06policy\x18\x88\t \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12=\n" +
 	"\n" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
-	"bootstraps\x12\x15\n" +
+	"bootstraps\x12 \n" +
+	"\vloss_before\x18\xfc\f \x01(\rR\n" +
+	"lossBefore\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
-	" \x01(\x06R\x05nonce\"\xb9\x04\n" +
+	" \x01(\x06R\x05nonce\"\xdb\x04\n" +
 	"\aRecords\x12,\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\v2\x13.boreal.RosterChainR\x06roster\x122\n" +
@@ -966,7 +992,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x06policy\x18\x88\t \x01(\v2\x15.boreal.ledger.PolicyR\x06policy\x12=\n" +
 	"\n" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
-	"bootstraps\x12\x1b\n" +
+	"bootstraps\x12 \n" +
+	"\vloss_before\x18\xfc\f \x01(\rR\n" +
+	"lossBefore\x12\x1b\n" +
 	"\brevision\x18\x8a\t \x01(\x06R\brevision\"K\n" +
 	"\rBootstrapRule\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\tR\x04mark\x12\x12\n" +
@@ -994,7 +1022,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\xc0\x04\n" +
+	"\x04step\"\xe2\x04\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -1017,7 +1045,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x10ended_planned_at\x18\x98\f \x01(\x03R\x0eendedPlannedAt\x12*\n" +
 	"\x04open\x18\xab\n" +
 	" \x01(\v2\x15.boreal.ledger.RecopyR\x04open\x12.\n" +
-	"\x06writes\x18\xe8\f \x01(\v2\x15.boreal.ledger.RecopyR\x06writes\x12\x1d\n" +
+	"\x06writes\x18\xe8\f \x01(\v2\x15.boreal.ledger.RecopyR\x06writes\x12 \n" +
+	"\vloss_before\x18\xfc\f \x01(\rR\n" +
+	"lossBefore\x12\x1d\n" +
 	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"!\n" +
 	"\vFormerVoice\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"6\n" +

@@ -50,6 +50,13 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossBefore))
+		i--
+		dAtA[i] = 0x67
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Roster {
 		i--
 		if m.Roster {
@@ -257,6 +264,13 @@ func (m *Records) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LossBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossBefore))
+		i--
+		dAtA[i] = 0x67
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Roster != nil {
 		size, err := m.Roster.MarshalToSizedBufferVT(dAtA[:i])
@@ -729,6 +743,13 @@ func (m *LifeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossBefore))
+		i--
+		dAtA[i] = 0x67
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Writes != nil {
 		size, err := m.Writes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1114,6 +1135,9 @@ func (m *Changes) SizeVT() (n int) {
 	if m.Roster {
 		n += 3
 	}
+	if m.LossBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossBefore))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1186,6 +1210,9 @@ func (m *Records) SizeVT() (n int) {
 	if m.Roster != nil {
 		l = m.Roster.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LossBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1378,6 +1405,9 @@ func (m *LifeState) SizeVT() (n int) {
 	if m.Writes != nil {
 		l = m.Writes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LossBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1962,6 +1992,25 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Roster = bool(v != 0)
+		case 1660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossBefore", wireType)
+			}
+			m.LossBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossBefore |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2403,6 +2452,25 @@ func (m *Records) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossBefore", wireType)
+			}
+			m.LossBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossBefore |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3480,6 +3548,25 @@ func (m *LifeState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossBefore", wireType)
+			}
+			m.LossBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossBefore |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

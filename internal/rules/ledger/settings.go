@@ -89,6 +89,9 @@ func (l *Ledger) recopySettings() {
 			l.copyOrbit(o)
 		}
 	}
+	if l.life.LossBefore != 0 {
+		l.copier.changes().LossBefore = l.life.LossBefore
+	}
 	l.recopyAccess()
 }
 

@@ -2,7 +2,8 @@ package ledger
 
 // The last entries in a replica's log may never have been committed, and no disk says which were. A restore from such a folder
 // therefore applies only those that the leader had reported to be at most stations, and sets the records of the others aside.
-// Any of those that was confirmed is in the copy too. So a new life takes them only if it can't read the whole copy.
+// Any of those that was confirmed is in the copy too. So a new life takes them only if it can't read the whole copy,
+// or if a life since the folder's could not: the stations are whole again once that has filled them, but lack what it lacked.
 
 import (
 	"slices"
@@ -23,7 +24,7 @@ func (a Archive) Unproven() []*Records {
 
 // settleUnproven is the last step before a life begins.
 func (l *Ledger) settleUnproven() {
-	if !l.life.ReadWhole {
+	if !l.life.ReadWhole || l.life.LossBefore > l.life.Mandate {
 		for _, piece := range l.archive().Unproven() {
 			l.takeRecords(piece)
 		}
