@@ -24,3 +24,10 @@ Life 3 is restored from that leader's folder with all stations up, and lists no 
 **Cause,** from reading. An accepted loss clears `ReadWhole` whatever has been read, so `beginLife` (`ledger/life.go`) sets `LossBefore`. Nothing takes that back when the life goes on to read the stations whole.
 
 **Script.** `bench/bugs/1161-an-accepted-loss-revives-a-lift/run`, with `DOWN=0` for the second form.
+
+## Open
+
+No fix was tried for either, since two fixes in this place had just brought new bugs. The fix of 1132 stays: 1161 needs a loss to be accepted needlessly, and 1132 lost confirmed writes when the runbook was followed.
+A removal during a halt could count as a loss, and a life that goes on to read the stations whole could take its word of a loss back.
+
+**Expected to fail.** `TestARemovalOfStationsInAHaltDropsNoOrderOfTheFolder` and `TestALossThatLostNothingRevivesNoLiftOfAFolder`.

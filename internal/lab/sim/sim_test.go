@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -47,6 +48,13 @@ func TestSeedsThatShowedBugs(t *testing.T) {
 			play(t, seed, 1)
 		})
 	}
+}
+
+func TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack(t *testing.T) {
+	if knownbug.Open(t, 1124, `runs_once: .* ran late`) {
+		return
+	}
+	play(t, 7501835, 1)
 }
 
 // TestNewSeeds also makes sure that the runs still reach what they are meant to try.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 
+	"accord.example/boreal/internal/lab/rostertest"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -44,6 +46,45 @@ func TestALifeThatCannotReadTheWholeCopyTakesTheLastOrdersOfItsFolder(t *testing
 	w.must(w.do(0, recovery(&ledger.Recover{Step: &ledger.Recover_Ask{Ask: lifeNumber}, AcceptLoss: true})).Err)
 	if w.newLife(0); w.findOrder(0, last.Request.Id).GetStart() != last.Start {
 		t.Error("the order is gone")
+	}
+}
+
+// The station that confirmed the order is dead, and the one that is left is read whole.
+func TestARemovalOfStationsInAHaltDropsNoOrderOfTheFolder(t *testing.T) {
+	if knownbug.Open(t, 1160, `the order is gone`) {
+		return
+	}
+	w := acquainted(t)
+	roster := rostertest.New(t, w.charter, w.keys, 0)
+	w.must(w.takeRoster(0, roster.Make(roster.NewStation("Vardo"))))
+	var last *ledger.Order
+	w.setAside(func() { last = w.order(0, w.inHour(1, 1)) })
+	w.restoreMarked(0, w.nations[0].store)
+	w.must(w.takeRoster(0, roster.Make(rostertest.Removal(w.charter.FirstAddedStation(0)))))
+	if w.newLife(0); w.archive(0).Find(last.Request.Id) == nil {
+		t.Error("the order is gone")
+	}
+}
+
+// The second life accepts a loss, though it has read all of the copy.
+func TestALossThatLostNothingRevivesNoLiftOfAFolder(t *testing.T) {
+	if knownbug.Open(t, 1161, `the blackout is gone`) {
+		return
+	}
+	w := acquainted(t)
+	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	old, copied := w.nations[0].store.Clone(), w.copyOf(0)
+	w.setAside(func() { w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS})) })
+	folder := w.nations[0].store.Clone()
+	w.restoreMarked(0, old)
+	w.takePieces(0, copied)
+	w.must(w.do(0, recovery(&ledger.Recover{Step: &ledger.Recover_Ask{Ask: lifeNumber}, AcceptLoss: true})).Err)
+	w.newLife(0)
+	copied = w.copyOf(0)
+	w.restoreMarked(0, folder)
+	w.takePieces(0, copied)
+	if w.thirdLife(); len(w.nations[0].Closures(msg.Closures_BLACKOUTS)) == 0 {
+		t.Error("the blackout is gone")
 	}
 }
 
