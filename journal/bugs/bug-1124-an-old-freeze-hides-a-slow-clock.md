@@ -1,6 +1,6 @@
 # Bug 1124: an old freeze hides a clock that is set back (open)
 
-**Found by** the simulator, in seed 7501835, one of some 35,000 new ones. It fails on ledger 43 too. It has not been shown on real processes.
+**Found by** the simulator, in seed 7501835, one of the 20,000 from 7500000 on. It fails on ledger 43 too. It has not been shown on real processes.
 
 **How it shows.** A satellite is frozen for 98 s, and its clock is then set right. Ten minutes later that clock is set back by 101 s. Three orders start 103 to 130 s late, where the simulator's speed allows 102, and `runs_once` breaks.
 The first ends `time_unsure`. Two of them ran after a contact. None ran twice.

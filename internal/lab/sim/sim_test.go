@@ -57,6 +57,13 @@ func TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack(t *test
 	play(t, 7501835, 1)
 }
 
+func TestAnOrderThatBorrowsASecondAtATimeIsAnsweredInTenSeconds(t *testing.T) {
+	if knownbug.Open(t, 1125, `cut_off_keeps_granting: .* had no answer within 10s`) {
+		return
+	}
+	play(t, 7517355, 1)
+}
+
 // TestNewSeeds also makes sure that the runs still reach what they are meant to try.
 func TestNewSeeds(t *testing.T) {
 	if !long() {
