@@ -12,7 +12,7 @@ import (
 const (
 	// Ledger is the version of a ledger's records, and of the rules that write them. It rises with any
 	// change to what a command does.
-	Ledger = 44
+	Ledger = 45
 	// OldestLedger is the first version that was released. This program migrates it, and all after it.
 	OldestLedger = 40
 
