@@ -3,6 +3,9 @@
 One file for each decision: the problem, the options and their numbers, and our wrong guesses. Each tells how things stood
 when it was written. [The architecture](../docs/architecture.md) says how they stand now, and [the-first-plan](the-first-plan.md) where that departs from what we set out to build.
 
+## Where the time goes
+- [where-the-time-goes](where-the-time-goes.md): the main job at 39a8fefa, on 27 machines and on one, beside its limits.
+
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
 - [the-deal](the-deal.md): each satellite's seconds are dealt in short blocks, spread evenly by share.
