@@ -1,14 +1,15 @@
-.PHONY: test lint promises generate fixture frozen-rules next-ledger
+.PHONY: test lint promises generate fixture frozen-rules next-ledger release
 
 test:
 	go test ./...
 
-# bench is a module of its own, which ./... leaves out.
+# Needs Debian's shellcheck. bench is a module of its own, which ./... leaves out.
 lint:
 	test -z "$$(gofmt -l .)"
 	go vet ./...
 	go tool staticcheck ./...
 	staticcheck="$$(go tool -n staticcheck)" && cd bench && go vet ./... && "$$staticcheck" ./...
+	shellcheck --severity warning $$(git grep -l '^#!/.*sh$$' -- ':!*.go' ':!*.md')
 
 # Judges the promises of bench/promises/promises.md from outside. ARGS may choose scenarios and a seed.
 promises:
@@ -43,3 +44,7 @@ next-ledger:
 	$(MAKE) frozen-rules
 	sed -i "s/\bLedger = $(released)$$/Ledger = $$(($(released) + 1))/" internal/world/release/release.go
 	$(MAKE) fixture
+
+# Static programs for Linux and what an operator installs, with checksums, in dist/.
+release:
+	deploy/release.sh dist

@@ -7,27 +7,25 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
-	"os/exec"
-	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/world/charter"
 )
 
 const (
-	// The system under test has the first cores. The load, and Boreal's stations
-	// and satellites, have the rest.
-	serverCores    = 12
-	leastLoadCores = 4
 	// warmBytes is more than any target and its load use.
 	warmBytes = 6 << 30
+
+	// leastConnections keeps four batches in flight at each replica, which is what one proposes at a time.
+	leastConnections = 12
 
 	fleetSize     = 240
 	hotSatellites = 12
@@ -51,14 +49,12 @@ type target struct {
 	stop        func()
 }
 
-// A sender sends one order on its own connection and waits for the answer.
-type sender func(ctx context.Context, id string, satellite int) (grant, error)
+// A sender sends some orders in one request on its own connection, and waits for their answers. Each order is
+// a grant with only its ID and Satellite. A refusal is one with no Start.
+type sender func(ctx context.Context, orders []grant) ([]grant, error)
 
-// These answers are right, but aren't grants.
-var (
-	errRefused    = errors.New("refused")
-	errTurnedAway = errors.New("turned away")
-)
+// errTurnedAway is a right answer, but to none of a request's orders.
+var errTurnedAway = errors.New("turned away")
 
 var targets = map[string]func(context.Context) (*target, error){
 	"postgres": startPostgres, "echo": startEcho,
@@ -68,13 +64,16 @@ var targets = map[string]func(context.Context) (*target, error){
 
 func flatOutCommand() *cobra.Command {
 	var duration time.Duration
-	var connections int
+	var connections, batch int
 	command := &cobra.Command{
 		Use:       "flat-out postgres|echo|boreal|boreal-spread",
-		Short:     "Send tiny orders as fast as they are answered, one a request, 80% for 12 satellites",
+		Short:     "Send tiny orders as fast as they are answered, 80% for 12 satellites",
 		ValidArgs: []string{"postgres", "echo", "boreal", "boreal-spread"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if batch < 1 || batch > client.MaxBatch || batch > 1 && !strings.HasPrefix(args[0], "boreal") {
+				return fmt.Errorf("--batch may be 1 to %d for Boreal, and only 1 for the others", client.MaxBatch)
+			}
 			if err := pinLoad(); err != nil {
 				return err
 			}
@@ -86,28 +85,14 @@ func flatOutCommand() *cobra.Command {
 				return err
 			}
 			defer t.stop()
-			return flatOut(cmd.Context(), t, cmp.Or(connections, t.connections), duration, cmd.OutOrStdout())
+			return flatOut(cmd.Context(), t, cmp.Or(connections, max(t.connections/batch, leastConnections)), batch, duration, cmd.OutOrStdout())
 		},
 	}
 	command.Flags().DurationVar(&duration, "for", 20*time.Second, "how long to send")
-	command.Flags().IntVar(&connections, "connections", 0, "orders in flight (default: what suits the target)")
+	command.Flags().IntVar(&connections, "connections", 0, "requests in flight (default: what suits the target)")
+	command.Flags().IntVar(&batch, "batch", 1, "orders in each request")
+	command.Flags().IntVar(&replicaCores, "replica-cores", replicaCores, "cores for each of Boreal's three replicas")
 	return command
-}
-
-// cores is [from, to) in taskset's notation.
-func cores(from, to int) string { return fmt.Sprintf("%d-%d", from, to-1) }
-
-// pinLoad keeps this process, and all that it starts unpinned, off the server's cores.
-func pinLoad() error {
-	if runtime.NumCPU() < serverCores+leastLoadCores {
-		return fmt.Errorf("this needs %d cores, and there are %d", serverCores+leastLoadCores, runtime.NumCPU())
-	}
-	runtime.GOMAXPROCS(runtime.NumCPU() - serverCores)
-	output, err := exec.Command("taskset", "-a", "-c", "-p", cores(serverCores, runtime.NumCPU()), strconv.Itoa(os.Getpid())).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("taskset: %w: %s", err, output)
-	}
-	return nil
 }
 
 // A tally is what one connection got back.
@@ -117,7 +102,7 @@ type tally struct {
 	refused, turnedAway int
 }
 
-func flatOut(ctx context.Context, t *target, connections int, duration time.Duration, out io.Writer) error {
+func flatOut(ctx context.Context, t *target, connections, batch int, duration time.Duration, out io.Writer) error {
 	senders := make([]sender, connections)
 	for i := range senders {
 		var err error
@@ -134,7 +119,7 @@ func flatOut(ctx context.Context, t *target, connections int, duration time.Dura
 	deadline := time.Now().Add(duration)
 	sending, sendingCtx := errgroup.WithContext(ctx)
 	for i, send := range senders {
-		sending.Go(func() error { return tallies[i].drive(sendingCtx, send, i, deadline) })
+		sending.Go(func() error { return tallies[i].drive(sendingCtx, send, i, batch, deadline) })
 	}
 	if err := sending.Wait(); err != nil {
 		return err
@@ -169,28 +154,33 @@ func outOfRange(g grant) bool {
 	return g.End != g.Start+1 || g.Start < missionStart.Unix() || g.End > notAfter.Unix()
 }
 
-func (t *tally) drive(ctx context.Context, send sender, connection int, deadline time.Time) error {
+func (t *tally) drive(ctx context.Context, send sender, connection, batch int, deadline time.Time) error {
 	random := rand.New(rand.NewPCG(uint64(connection), 0))
-	prefix := "c" + strconv.Itoa(connection) + "-"
-	for n, sent := 0, time.Now(); sent.Before(deadline) && ctx.Err() == nil; n++ {
-		id, satellite := prefix+strconv.Itoa(n), random.IntN(hotSatellites)
-		if random.Float64() >= hotPart {
-			satellite = hotSatellites + random.IntN(fleetSize-hotSatellites)
+	prefix, orders := "c"+strconv.Itoa(connection)+"-", make([]grant, batch)
+	for n, sent := 0, time.Now(); sent.Before(deadline) && ctx.Err() == nil; n += batch {
+		for i := range orders {
+			orders[i] = grant{ID: prefix + strconv.Itoa(n+i), Satellite: random.IntN(hotSatellites)}
+			if random.Float64() >= hotPart {
+				orders[i].Satellite = hotSatellites + random.IntN(fleetSize-hotSatellites)
+			}
 		}
-		g, err := send(ctx, id, satellite)
+		answers, err := send(ctx, orders)
 		answered := time.Now()
 		switch {
-		case errors.Is(err, errRefused):
-			t.refused++
 		case errors.Is(err, errTurnedAway):
-			t.turnedAway++
+			t.turnedAway += batch
 		case err != nil:
-			return fmt.Errorf("order %s: %w", id, err)
-		case g.ID != id || g.Satellite != satellite:
-			return fmt.Errorf("order %s for satellite %d was answered with %+v", id, satellite, g)
-		default:
-			t.grants = append(t.grants, g)
-			if answered.Before(deadline) {
+			return fmt.Errorf("order %s: %w", orders[0].ID, err)
+		case len(answers) != batch:
+			return fmt.Errorf("%d orders got %d answers", batch, len(answers))
+		}
+		for i, g := range answers {
+			if g.ID != orders[i].ID || g.Satellite != orders[i].Satellite {
+				return fmt.Errorf("order %s for satellite %d was answered with %+v", orders[i].ID, orders[i].Satellite, g)
+			}
+			if g.Start == 0 {
+				t.refused++
+			} else if t.grants = append(t.grants, g); answered.Before(deadline) {
 				t.waits = append(t.waits, answered.Sub(sent))
 			}
 		}

@@ -4,11 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
 )
@@ -34,50 +35,75 @@ func httpSender(ctx context.Context, address, token string) (sender, error) {
 	if err := dial(); err != nil {
 		return nil, err
 	}
-	head := "POST /v1/orders HTTP/1.1\r\nHost: " + address + "\r\nAuthorization: Bearer " + token + "\r\nContent-Type: application/json\r\n"
+	head := " HTTP/1.1\r\nHost: " + address + "\r\nAuthorization: Bearer " + token + "\r\nContent-Type: application/json\r\n"
 	rest := `"not_after":"` + notAfter.Format(time.RFC3339) + `","duration_s":1,"energy_j":1,"storage_mb":1,"acknowledge":"now"}`
 	var body, request []byte
 	var reply bytes.Buffer
-	return func(_ context.Context, id string, satellite int) (grant, error) {
-		body = fmt.Appendf(body[:0], `{"id":"%s","satellite":%d,%s`, id, satellite, rest)
-		request = fmt.Appendf(request[:0], "%sContent-Length: %d\r\n\r\n%s", head, len(body), body)
+	return func(_ context.Context, orders []grant) ([]grant, error) {
+		path, opening, closing := "/v1/orders", "", ""
+		if len(orders) > 1 {
+			path, opening, closing = "/v1/batches", `{"orders":[`, "]}"
+		}
+		body = append(body[:0], opening...)
+		for _, o := range orders {
+			body = fmt.Appendf(body, `{"id":"%s","satellite":%d,%s,`, o.ID, o.Satellite, rest)
+		}
+		body = append(body[:len(body)-1], closing...)
+		request = fmt.Appendf(request[:0], "POST %s%sContent-Length: %d\r\n\r\n%s", path, head, len(body), body)
 		conn.SetDeadline(time.Now().Add(stragglerTimeout))
 		if _, err := conn.Write(request); err != nil {
-			return grant{}, err
+			return nil, err
 		}
 		response, err := http.ReadResponse(reader, nil)
 		if err != nil {
-			return grant{}, err
+			return nil, err
 		}
 		reply.Reset()
 		if _, err := reply.ReadFrom(response.Body); err != nil {
-			return grant{}, err
+			return nil, err
 		}
 		if response.Close {
 			forget()
 			conn.Close()
 			if err := dial(); err != nil {
-				return grant{}, err
+				return nil, err
 			}
 		}
 		return parseAnswer(response.StatusCode, reply.Bytes())
 	}, nil
 }
 
-func parseAnswer(status int, body []byte) (grant, error) {
-	switch status {
-	case http.StatusConflict:
-		return grant{}, errRefused
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		return grant{}, errTurnedAway
-	}
-	var order struct {
+// A result is as much of a client.Result as is checked.
+type result struct {
+	Status int `json:"status"`
+	Order  struct {
 		ID        string        `json:"id"`
-		Satellite *int          `json:"satellite"`
+		Satellite int           `json:"satellite"`
 		Window    client.Window `json:"window"`
+	} `json:"order"`
+}
+
+func parseAnswer(status int, body []byte) (answers []grant, err error) {
+	var batch struct {
+		Results []result `json:"results"`
 	}
-	if status != http.StatusCreated || json.Unmarshal(body, &order) != nil || order.Satellite == nil {
-		return grant{}, fmt.Errorf("the answer is %d %s", status, body)
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return nil, errTurnedAway
+	case http.StatusOK:
+		err = json.Unmarshal(body, &batch)
+	default:
+		batch.Results = []result{{Status: status}}
+		err = json.Unmarshal(body, &batch.Results[0].Order)
 	}
-	return grant{ID: order.ID, Satellite: *order.Satellite, Start: order.Window.Start.Unix(), End: order.Window.End.Unix()}, nil
+	for _, r := range batch.Results {
+		g := grant{ID: r.Order.ID, Satellite: r.Order.Satellite}
+		if r.Status == http.StatusCreated {
+			g.Start, g.End = r.Order.Window.Start.Unix(), r.Order.Window.End.Unix()
+		} else if r.Status != http.StatusConflict {
+			return nil, fmt.Errorf("an answer is %d, in %.1000s", r.Status, body)
+		}
+		answers = append(answers, g)
+	}
+	return answers, err
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func reunionCommand() *cobra.Command {
-	var config reunion.Config
+	config := reunion.Config{Allowed: ourCores}
 	command := &cobra.Command{
 		Use:   "reunion",
 		Short: "Time a nation's return to a large Accord, after three hours",
@@ -31,8 +31,10 @@ func reunionCommand() *cobra.Command {
 			return reunion.Measure(cmd.Context(), config, cmd.OutOrStdout())
 		},
 	}
-	command.Flags().IntVar(&config.Cores, "cores", 2, "the `number` of cores for each replica, from the machine's first on")
+	command.Flags().IntVar(&config.Cores, "cores", 2, "the `number` of cores for each replica, from the first that this process may use")
 	command.Flags().IntVar(&config.Percent, "percent", 100, "the `share` of the three hours' orders and loans to catch up with")
+	command.Flags().IntVar(&config.Booked, "booked", 0, "a `number` of further open orders that the partners have, half of them one nation's")
+	command.Flags().BoolVar(&config.Restart, "restart", false, "afterwards kill the replicas, and time their restart")
 	command.Flags().StringVar(&config.Program, "program", "", "measure the boreal in this `file`, instead of building one")
 	return command
 }

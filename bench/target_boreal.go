@@ -17,12 +17,12 @@ import (
 const pinScript = `#!/bin/sh
 program=$(dirname "$0")/boreal
 for argument; do
-	[ "$previous" = --replica ] && first=$((argument * %[1]d))
+	[ "$previous" = --replica ] && cores=$(echo %s %s %s | cut -d " " -f $((argument + 1)))
 	previous=$argument
 done
-[ "$1" = node ] && [ -n "$first" ] || exec "$program" "$@"
+[ "$1" = node ] && [ -n "$cores" ] || exec "$program" "$@"
 unset GOMAXPROCS
-exec taskset -c "$first-$((first + %[1]d - 1))" "$program" "$@"
+exec taskset -c "$cores" "$program" "$@"
 `
 
 // startBoreal runs a whole one-nation Accord, so its leader also seals and
@@ -98,7 +98,8 @@ func buildPinned(ctx context.Context, folder string) (script string, err error) 
 		return "", err
 	}
 	script = filepath.Join(folder, "pinned")
-	return script, os.WriteFile(script, fmt.Appendf(nil, pinScript, replicaCores), 0o700)
+	of := func(replica int) string { return cores(replica*replicaCores, (replica+1)*replicaCores) }
+	return script, os.WriteFile(script, fmt.Appendf(nil, pinScript, of(0), of(1), of(2)), 0o700)
 }
 
 func savedByBoreal(ctx context.Context, accord *launch.Accord) ([]grant, error) {

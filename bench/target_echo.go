@@ -15,9 +15,6 @@ import (
 	"accord.example/boreal/client"
 )
 
-// replicaCores is what each of Boreal's replicas gets, and so what the echo gets.
-const replicaCores = 4
-
 // echoServerCommand is the least that a Go HTTP server can do with an order:
 // decode it and encode it again.
 func echoServerCommand() *cobra.Command {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -16,19 +15,20 @@ func startPostgres(ctx context.Context) (*target, error) {
 	if err != nil {
 		return nil, err
 	}
-	server, err := postgres.Start(ctx, cores(0, serverCores), fleet, 2)
+	server, err := postgres.Start(ctx, cores(0, serverCores()), fleet, 2)
 	if err != nil {
 		return nil, err
 	}
 	connect := func(ctx context.Context) (sender, error) {
 		session, err := server.Connect(ctx, nil)
-		return func(ctx context.Context, id string, satellite int) (grant, error) {
+		return func(ctx context.Context, orders []grant) ([]grant, error) {
+			id, satellite := orders[0].ID, orders[0].Satellite
 			order := &workload.Order{ID: id, DurationS: 1, EnergyJ: 1, StorageMB: 1, Acknowledge: workload.Now}
 			g, err := session.Book(ctx, order, []orbit.Opportunity{{Satellite: satellite, Start: missionStart.Unix(), End: notAfter.Unix()}})
 			if g == nil {
-				return grant{}, cmp.Or(err, errRefused)
+				return orders, err
 			}
-			return *g, nil
+			return []grant{*g}, nil
 		}, err
 	}
 	return &target{

@@ -13,7 +13,7 @@ type Role string
 
 const (
 	Read       Role = "read"       // see everything of the nation's, but for tokens and backups
-	Task       Role = "task"       // submit and cancel orders
+	Task       Role = "task"       // submit orders, and cancel its own
 	Administer Role = "administer" // lend, vote, make tokens and take backups
 )
 
@@ -21,15 +21,18 @@ const (
 type TokenRequest struct {
 	Name string `json:"name" doc:"Whom the audit trail will name. It is never used again, even after revocation"`
 	Role Role   `json:"role" enum:"read,task,administer"`
+
+	CancelAny bool `json:"cancel_any,omitzero" doc:"Lets a task token cancel what other tokens sent"`
 }
 
 // A Token lets its bearer act for one nation.
 type Token struct {
-	Name    string    `json:"name"`
-	Role    Role      `json:"role"`
-	Created time.Time `json:"created,omitzero"`
-	Revoked bool      `json:"revoked,omitzero"`
-	Secret  string    `json:"secret,omitempty" doc:"Shown once, when the token is made. The node keeps only its hash"`
+	Name      string    `json:"name"`
+	Role      Role      `json:"role"`
+	Created   time.Time `json:"created,omitzero"`
+	Revoked   bool      `json:"revoked,omitzero"`
+	CancelAny bool      `json:"cancel_any,omitzero" doc:"It may cancel what other tokens sent"`
+	Secret    string    `json:"secret,omitempty" doc:"Shown once, when the token is made. The node keeps only its hash"`
 }
 
 // An Act is one line of the audit trail.
@@ -43,9 +46,14 @@ type Act struct {
 // CreateToken makes a token, and returns it with its secret. A halted nation can't confirm a token, so then
 // both are returned with an error whose code is [CodeHalted]. That token works unless newer disks end the halt.
 func (c *Client) CreateToken(ctx context.Context, name string, role Role) (Token, error) {
-	token, err := fetch[Token](ctx, c, call{method: http.MethodPost, path: "/v1/tokens", body: TokenRequest{name, role}, once: true})
+	return c.CreateTokenWith(ctx, TokenRequest{Name: name, Role: role})
+}
+
+// CreateTokenWith is CreateToken with all that can be asked for.
+func (c *Client) CreateTokenWith(ctx context.Context, request TokenRequest) (Token, error) {
+	token, err := fetch[Token](ctx, c, call{method: http.MethodPost, path: "/v1/tokens", body: request, once: true})
 	if secret := provisionalSecret(err); secret != "" {
-		token = Token{Name: name, Role: role, Secret: secret}
+		token = Token{Name: request.Name, Role: request.Role, CancelAny: request.CancelAny, Secret: secret}
 	}
 	return token, err
 }
@@ -79,20 +87,20 @@ func (c *Client) Audit(ctx context.Context, paging Paging) (Page[Act], error) {
 
 // Backup copies a consistent snapshot of the nation's ledger to w.
 func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err error) {
-	body, err := c.stream(ctx, hasMajority, "/v1/backup")
+	response, err := c.stream(ctx, hasMajority, "/v1/backup")
 	for CodeOf(err) == CodeUnavailable && !c.config.NoRetry { // as until a nation that has started has heard its stations
 		select {
 		case <-time.After(4 * retryPause):
 		case <-ctx.Done():
 			return 0, gaveUp(ctx, err)
 		}
-		body, err = c.stream(ctx, hasMajority, "/v1/backup")
+		response, err = c.stream(ctx, hasMajority, "/v1/backup")
 	}
 	if err != nil {
 		return 0, err
 	}
-	defer body.Close()
-	return io.Copy(w, body)
+	defer response.Body.Close()
+	return io.Copy(w, response.Body)
 }
 
 // A TimeSetting says what the time really is.

@@ -115,6 +115,7 @@ type Search struct {
 	DurationS               int64     // default 4
 	EnergyJ, StorageMB      int64     // default: as for an order
 	ZeroEnergy, ZeroStorage bool      // as in a Request
+	Priority                Priority  // likewise
 	Image
 	Paging
 }
@@ -152,7 +153,7 @@ func (c *Client) Opportunities(ctx context.Context, search Search) (Page[Opportu
 	q := query{}.text("lon", strconv.FormatFloat(search.Target[0], 'f', -1, 64)).
 		text("lat", strconv.FormatFloat(search.Target[1], 'f', -1, 64)).span(search.From, search.To).
 		amount("duration_s", search.DurationS).text("sensor", string(search.Sensor)).text("prefer", string(search.Prefer)).
-		degrees("min_sun_deg", search.MinSunDeg).degrees("max_off_nadir_deg", search.MaxOffNadirDeg)
+		degrees("min_sun_deg", search.MinSunDeg).degrees("max_off_nadir_deg", search.MaxOffNadirDeg).text("priority", string(search.Priority))
 	for name, amount := range map[string]*int64{"energy_j": stated(search.EnergyJ, search.ZeroEnergy), "storage_mb": stated(search.StorageMB, search.ZeroStorage)} {
 		if amount != nil {
 			q = q.text(name, strconv.FormatInt(*amount, 10))

@@ -29,6 +29,9 @@ func (c *Client) roundTrip(ctx context.Context, to *replica, call call, payload 
 	if call.sets != "" {
 		request.Header.Set(SetsHeader, call.sets)
 	}
+	if position, resumes := ctx.Value(lastEvent{}).(string); resumes {
+		request.Header.Set(LastEventHeader, position)
+	}
 	if payload != nil {
 		request.Header["Content-Type"] = jsonContent
 	}

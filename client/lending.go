@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"net/http"
 	"strings"
@@ -38,6 +39,8 @@ type DeedID struct {
 // Its zero value matches all.
 type DeedFilter struct {
 	Giver, Receiver, Satellite *int
+	Between                    *[2]int   // from either of two nations to the other
+	From, To                   time.Time // the deed's hour touches this span
 	InTransit                  bool
 	Paging
 }
@@ -54,12 +57,14 @@ type Gift struct {
 	StorageMB int64     `json:"storage_mb,omitzero"`
 }
 
-// Policy limits what a nation lends when nobody is there to decide.
+// Policy limits what a nation lends when nobody is there to decide, and has its defaults.
 type Policy struct {
 	ReservePercent   int   `json:"reserve_percent" doc:"The part of its charter share that it never lends"`
 	BarredPartners   []int `json:"barred_partners" required:"false"`
 	BarredSatellites []int `json:"barred_satellites" required:"false"`
 	RetentionS       int64 `json:"retention_s,omitzero" minimum:"1" doc:"How long ended orders and deeds are kept, and so how long an id stays a retry: 1 to 3,650 days. Left out: unchanged"`
+
+	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"For orders that don't say. A new nation has now. Left out: unchanged"`
 
 	Revision uint64 `json:"revision,omitzero" minimum:"1" doc:"Rises with each change, from 1. If it is given, only that revision is replaced, and any other is a conflict"`
 }
@@ -67,7 +72,10 @@ type Policy struct {
 // Deeds returns one page of the deeds that the nation knows of, between any partners.
 func (c *Client) Deeds(ctx context.Context, filter DeedFilter) (Page[Deed], error) {
 	q := query{}.number("giver", filter.Giver).number("receiver", filter.Receiver).
-		number("satellite", filter.Satellite).flag("in_transit", filter.InTransit)
+		number("satellite", filter.Satellite).flag("in_transit", filter.InTransit).span(filter.From, filter.To)
+	if pair := filter.Between; pair != nil {
+		q.text("between", fmt.Sprintf("%d,%d", pair[0], pair[1]))
+	}
 	return page[Deed](ctx, c, "/v1/deeds", q, filter.Paging)
 }
 

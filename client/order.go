@@ -17,13 +17,16 @@ type Request struct {
 	Target      *Point      `json:"target,omitempty" doc:"[longitude, latitude] in degrees; the window is one in which the satellite sees it. Without a satellite, the node chooses an imager"`
 	NotBefore   time.Time   `json:"not_before,omitzero" doc:"The earliest start, in whole seconds of mission time. Left out: as soon as possible"`
 	NotAfter    time.Time   `json:"not_after,omitzero" doc:"The latest end. No window is granted beyond the charter's horizon, 72 hours by default. Left out: that far"`
-	DurationS   int64       `json:"duration_s" required:"false" doc:"Left out: 4"`
+	DurationS   int64       `json:"duration_s,omitzero" doc:"Left out: 4"`
 	EnergyJ     int64       `json:"energy_j" required:"false" doc:"Left out: 200 for each second on an imager, and 50 on a relay, or the satellite's least if that is more"`
 	StorageMB   int64       `json:"storage_mb" required:"false" doc:"Left out: 100 for each second on an imager, and 5 on a relay, or the satellite's least if that is more"`
-	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now"`
+	Acknowledge Acknowledge `json:"acknowledge,omitempty" enum:"now,in_turn" doc:"Left out: now, unless the nation's policy says in_turn"`
+	Priority    Priority    `json:"priority,omitempty" enum:"routine,urgent" doc:"An urgent order may go ahead of those that are acknowledged already, which keep their windows. It is also first in the queue. Left out: routine"`
 	IfShort     IfShort     `json:"if_short,omitempty" enum:"refuse,queue" doc:"What to do if quota can't be had, or a refusal would be retryable. Left out: refuse"`
 	Note        string      `json:"note,omitempty" doc:"Free text of at most 512 bytes, which never leaves the nation"`
+	Label       string      `json:"label,omitempty" doc:"Text of at most 128 bytes, by which orders that belong together are found. It never leaves the nation"`
 	Attempt     uint32      `json:"attempt,omitzero" doc:"To try a retryable refusal again, send the same order with a higher attempt. Any other order with the id is returned as it stands. Left out: 0"`
+	Replaces    []string    `json:"replaces,omitempty" doc:"The ids of up to 32 open orders, which are cancelled just if this one is granted, in the same commit. It can use what they free. A sealed one frees nothing, and may still run"`
 	Image
 
 	// An EnergyJ or StorageMB of 0 is left out, and so takes its default, unless these say that it is meant.
@@ -98,6 +101,8 @@ type Order struct {
 	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked. An executed order has none, unless its start was off_time or is time_unsure"`
 	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
 
+	Campaign string `json:"campaign,omitempty" doc:"The id of the campaign that made it"`
+
 	NextLight time.Time `json:"next_light,omitzero" doc:"For no_light: when an optical imager next sees the target lit or, beyond the horizon, when the sun is next high enough. Left out: never"`
 
 	Retryable   bool     `json:"retryable,omitzero" doc:"It was refused for want of an answer, and a higher attempt may be granted"`
@@ -113,8 +118,11 @@ type Order struct {
 	EnergyJ     int64       `json:"energy_j"`
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge Acknowledge `json:"acknowledge,omitempty"`
+	Priority    Priority    `json:"priority,omitempty" doc:"Left out: routine"`
 	IfShort     IfShort     `json:"if_short,omitempty"`
 	Note        string      `json:"note,omitempty"`
+	Label       string      `json:"label,omitempty"`
+	Desk        string      `json:"desk,omitempty" doc:"The name of the token that sent it"`
 	Image
 
 	Window     *Window   `json:"window,omitempty" doc:"Present if the order was ever granted"`
@@ -122,7 +130,7 @@ type Order struct {
 	View       *View     `json:"view,omitempty" doc:"Of its target, in the middle of its window. The angle is a forecast until the satellite has reported it"`
 	Ran        Ran       `json:"ran,omitempty" enum:"yes,no,partly,unknown" doc:"Whether it ran, once it has ended. Only after no is it sure that ordering again does nothing twice"`
 	Started    *Bounds   `json:"started,omitempty" doc:"When it really started, if the reason is off_time or time_unsure"`
-	LaneNumber uint64    `json:"lane_number,omitzero" doc:"Its place in the nation's lane on the satellite, once acknowledged"`
+	LaneNumber uint64    `json:"lane_number,omitzero" doc:"Its place in the nation's lane on the satellite, once acknowledged. It rises if an urgent order passes it"`
 	Mandate    uint32    `json:"mandate"`
 	Epochs     []Stretch `json:"epochs,omitempty" doc:"The epochs of the slew's and the window's seconds. Left out: 0 throughout"`
 	Borrowed   bool      `json:"borrowed,omitzero" doc:"The nation's charter share alone would not have covered it"`
@@ -130,6 +138,16 @@ type Order struct {
 	Spoiled    string    `json:"spoiled,omitempty" doc:"It is sealed but can no longer run, for a reason such as blackout, station_outage or new_orbit. It is being withdrawn, and expires with that reason unless it runs first"`
 	Overdue    bool      `json:"overdue,omitzero" doc:"Its window passed over two hours ago, and the satellite has not reported yet"`
 	History    []Event   `json:"history,omitempty" doc:"Given for a single order, and in lists that ask for it"`
+
+	ClosesLaneUntil time.Time `json:"closes_lane_until,omitzero" doc:"While it is acknowledged and open: the nation's routine orders on that satellite get no window before this"`
+	DelayedBy       *Delay    `json:"delayed_by,omitempty" doc:"The lane kept it from a window that is ten minutes or more earlier"`
+	WentAheadOf     int       `json:"went_ahead_of,omitzero" doc:"It is urgent, and so many orders were acknowledged again behind it"`
+	Passed          *Passed   `json:"passed,omitempty" doc:"It was acknowledged again, behind an urgent order"`
+
+	Replaces     []string `json:"replaces,omitempty"`
+	ReplacedBy   string   `json:"replaced_by,omitempty" doc:"The id of the order whose grant cancelled it, or asked its satellite to"`
+	AllOrNothing bool     `json:"all_or_nothing,omitzero" doc:"It came in such a batch, and can be sent again only with that"`
+	DryRun       bool     `json:"dry_run,omitzero" doc:"It is only what would happen, so it has no serial or lane number"`
 
 	AwaitsLoansFrom []int `json:"awaits_loans_from,omitempty" doc:"Lenders whose loans it was granted on, until all those are countersigned. It is not sent up before. Only an order that ledger 42 granted has any"`
 
@@ -159,7 +177,7 @@ type Event struct {
 	Pass  *PassRef  `json:"pass,omitempty"`
 	Turn  Turn      `json:"turn,omitzero" doc:"Of the grant, and of its ending"`
 
-	Acknowledged bool `json:"acknowledged,omitzero" doc:"The order got its lane number in this step"`
+	Acknowledged bool `json:"acknowledged,omitzero" doc:"The order got its lane number in this step, or a new one"`
 }
 
 // A Turn puts an event in order with all of its nation's grants and deeds, without a clock.
@@ -177,9 +195,10 @@ type PassRef struct {
 // MaxBatch is the most requests that a Batch may hold.
 const MaxBatch = 1000
 
-// A Batch is several requests. Each is decided by itself, in turn.
+// A Batch is several requests. They are decided in turn.
 type Batch struct {
-	Orders []Request `json:"orders"`
+	Orders       []Request `json:"orders"`
+	AllOrNothing bool      `json:"all_or_nothing,omitzero" doc:"Grant them all in one commit, or refuse them all. There may then be at most 100"`
 }
 
 // Results answers a Batch, in the same order.
@@ -198,10 +217,24 @@ type Result struct {
 type OrderFilter struct {
 	Satellite *int
 	States    []State
+	Campaign  string
+	Label     string
+	Note      string // any part of it, in any case
+	Desk      string
+	Box       *Box      // holds the target
 	From, To  time.Time // the window, or without one the range asked for, touches this span
 	Newest    bool      // newest first, instead of by rising serial
 	History   bool
 	Paging
+}
+
+func (f OrderFilter) query() query {
+	q := query{}.number("satellite", f.Satellite).states(f.States).span(f.From, f.To).flag("newest", f.Newest).
+		text("campaign", f.Campaign).text("label", f.Label).text("note", f.Note).text("desk", f.Desk)
+	if f.Box != nil {
+		q.text("box", f.Box.String())
+	}
+	return q
 }
 
 // Submit sends an order and returns its answer. A refusal is an answer, not an
@@ -213,7 +246,7 @@ func (c *Client) Submit(ctx context.Context, request Request) (Order, error) {
 
 // SubmitBatch sends several orders in one request.
 func (c *Client) SubmitBatch(ctx context.Context, requests []Request) ([]Result, error) {
-	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/batches", body: Batch{requests}, bulk: true, ownIDs: true})
+	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/batches", body: Batch{Orders: requests}, bulk: true, ownIDs: true})
 	return answer.Results, err
 }
 
@@ -230,9 +263,7 @@ func (c *Client) Cancel(ctx context.Context, id string) (Order, error) {
 
 // Orders returns one page of the nation's orders.
 func (c *Client) Orders(ctx context.Context, filter OrderFilter) (Page[Order], error) {
-	q := query{}.number("satellite", filter.Satellite).states(filter.States).span(filter.From, filter.To).
-		flag("newest", filter.Newest).flag("history", filter.History)
-	return page[Order](ctx, c, "/v1/orders", q, filter.Paging)
+	return page[Order](ctx, c, "/v1/orders", filter.query().flag("history", filter.History), filter.Paging)
 }
 
 // AllOrders goes through every page. It ends with [ErrIncomplete] if the ledger may lack some.

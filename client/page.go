@@ -27,8 +27,8 @@ type Paging struct {
 type Page[T any] struct {
 	Items []T    `json:"items"`
 	Next  string `json:"next,omitempty" doc:"The cursor of the next page, if there may be one"`
-	// Incomplete is set only on lists of orders, deeds, passes, rosters and stations.
-	Incomplete string `json:"incomplete,omitempty" doc:"Why the list may lack passes, or orders, deeds or changes of the roster that the nation had saved. Absent if it is whole"`
+	// Incomplete is set only on lists of orders, campaigns, deeds, passes, rosters and stations.
+	Incomplete string `json:"incomplete,omitempty" doc:"Why the list may lack passes, or orders, campaigns, deeds or changes of the roster that the nation had saved. Absent if it is whole"`
 }
 
 // ErrIncomplete follows the last item of a list that may lack some. An order that is absent from it may have been saved.

@@ -25,6 +25,7 @@ const (
 	CodeConflict     = "conflict"     // 409: well-formed, but the ledger's state does not allow it
 	CodeUnknown      = "unknown"      // 409: the order is not in the ledger, which may have lost it
 	CodeAlreadyDone  = "already_done" // 409: a request with this write id has taken effect, and its answer can't be given again
+	CodeGone         = "gone"         // 410: a watch can't be resumed from there
 	CodeTooLarge     = "too_large"    // 413
 	CodeInvalid      = "invalid"      // 422: a value is out of range
 	CodeIDReused     = "id_reused"    // 422: the id belongs to an order or a write with other contents

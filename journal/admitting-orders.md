@@ -41,3 +41,18 @@ On ten cores the last was 22 ms.
 - An order whose desk had given up counted as decided, so a backlog seemed to move.
 - We first turned loans away at an expected wait of half a second, and took one slow commit for overload. On a slow host with four cuts, `crisis-many` then got 756 429s, each of which cost a second.
   The bound is now 1.25 s, and 1.6 s more unless commits stay slow. The tables above are from before that.
+
+## A second try, which was not kept
+`overload --seed 3552 --ends 4200`, on ten cores of a full host, one run each.
+
+| | attempts over 2 s | 503s | orders never answered | violations |
+|---|---|---|---|---|
+| with [bug 356](bugs/bug-356-a-slow-disk-taken-for-overload.md) mended | 18% | 20,873 | 5,332 | 0 |
+| and [cheaper ticks and floors](work-follows-change.md) | 16% | 12,204 | 6,265 | 0 |
+| and an order counts in its token's backlog after its desk has given up (not kept) | 19% | 5,778 | 28,791 | 4 |
+
+The ten seconds held in all three, but barely: the killed replica was ready 12.5 and 10.3 s after its restart in the last two, and the auditor allows 13. The four violations were orders of the cut-off nation
+with no answer in 10 s. In that run the drill itself was 1.6 s late, and the Accord got 5.6 cores where it had got 7.1. So it doesn't show that the change does harm, but it shows no gain.
+
+**The target is still missed.** Most slow attempts are orders that wait for the leader, and get 503 after 5 s. The controller looks at each waiting order again every 200 ms, so we suspect that a long list slows itself.
+The Accord also made over 22,000 deeds in the first two runs, for fewer than 8,000 grants on loans. Borrowing ahead should probably stop while the leader is behind.

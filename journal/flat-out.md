@@ -73,3 +73,31 @@ that may run more than 12 hours ahead is not expected again, and the burst asks 
 Seven runs since had a p99 of 29 to 91 ms. Two had 1.5 s and 8.8 s, though every order was granted. Each of the two
 was the first run on a fresh machine, just after compiling, and the load generator fell behind in both. We suspected
 that the compiler's output was being flushed to the disk. [It was memory, and the client](a-backlog-waits-in-the-client.md).
+
+## Batches, and the roofline
+The targets are now 86,000 grants a second singly and 250,000 in batches, on 12 cores. **Neither is met.** The benchmark now takes `--batch`.
+These are single runs with only two cores for each replica, on a host that was otherwise full. All grants were read back.
+
+| | a second | p99 |
+|---|---|---|
+| singly, 2,048 connections, 6 s | 19,600 | 632 ms |
+| 12 batches of 500 at a time, 5 s, while profiling | 40,100 | 710 ms |
+
+Every replica applies every order on one thread. So more cores or replicas don't raise the roof, which is one over that thread's time for an order.
+
+| in that run of batches, for each order and replica | µs |
+|---|---|
+| placing and recording it | 7.9 |
+| sealing, mostly to read orders back from the store | 5.4 |
+| sorting and committing the writes | 3.0 |
+| the rest: decoding, ids, logs and receipts | 3.7 |
+| the applying thread in all | 20 |
+
+That is a roof of 50,000 a second on those cores. 86,000 needs 11.6 µs, and 250,000 needs 4, of which the commit alone takes 3. So the second target needs the ledger and its store split by satellite. We didn't build that.
+
+Three small changes were kept. None has been timed by itself.
+- Each answer asked for the time three times, under one lock, and each asking went through all 60 stations. That was 9% of the replicas' time. The time is now worked out once in a millisecond.
+- A batch's plain grants are written without reflection.
+- The buffer's writes no longer pass through the batch's index on their way to the commit.
+
+The next step is sealing. In both runs of batches some 9,000 orders were turned away. We suspect the throttle, which acts once ticks have left work undone for 3 s: a tick seals only 512 orders for each trip through the log.

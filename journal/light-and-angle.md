@@ -42,4 +42,4 @@ With its disks in memory `region` had 519 ms, and the hungry leader spent 8% of 
 | a batch of 1,000 for satellites; for places | 31; 203 to 367 |
 | a batch of 1,000 for one place, or of 1,000 best angles | **over 5,000, so 503** |
 
-The last row is open. Each order for one place passes all the sightings that the earlier ones filled, so the work is quadratic. The best angles use little processor time, and probably wait for loans, one part of the batch after another.
+The last row was [taken up later](searching-in-a-crisis.md). Each order for one place passes all the sightings that the earlier ones filled, so the work is quadratic. The best angles use little processor time, and probably wait for loans, one part of the batch after another.

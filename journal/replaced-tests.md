@@ -274,3 +274,17 @@ A second model, which wrote neither, read both changes and ran their seeds with 
 |---|---|---|
 | the auditor's `working_nations_grant` and `cut_off_keeps_granting` ([1060](bugs/bug-1060-a-contact-that-was-planned-later.md)) | They count on no contact that a replan gave the nation after the order was sent. | The old ones blamed a true refusal. **Looser in form, and as strict in 120 seeds:** no order lost its plain window. |
 | the simulator's witnesses ([1121](bugs/bug-1121-a-simulated-witness-knows-too-much.md)) | They open pleas and words with their ledger's edition. | The old ones did what no replica does. **As strict:** no check changed. |
+
+## With the desk's return
+[What changed with `567762f6`](replaced-tests-desk.md) has a file of its own. The console's tests now have a window of 1280 by 800, where it was 1400 by 900. None of these is a fault test:
+
+| test | change | what shows the same now |
+|---|---|---|
+| `TestTheDeskSaysOnlyWhatIsTrue` | A search no longer stops at 12 hours, so it wants "These are the first 40" and "as far as orders reach". | Its step for tomorrow wants "There are no more in those times". |
+| `TestShift` | It aims its click for the new map, and waits for the place to be picked. Its order by keyboard names the place, and then pans. | The same steps want the same answers. |
+| `TestFilesComeWithThePolicy` | It fetches `generated/coarse.json`, since `land.json` is gone. | The same. |
+
+## Drills on several machines strike processes too
+
+`TestAnAccordSpreadOverMachinesIsCutOnScheduleAndAudited` demands all that it did. Its workload has gained a history of 300 orders, a leader's death and a station's pause, which it must find in the record.
+Its clock starts after 55 s instead of 40, since the history is booked before that.

@@ -7,7 +7,7 @@ Ledger 43's fixture was made once more after its release, by the released progra
 ## After `a16cec8c`
 The desk, campaigns, the worldwide Accord and much speed work failed CI. They are kept as commit `567762f6`, and `bee0aa48` went back to the tree of `a16cec8c`.
 We took only fixes and tests from it: [bug 551](bugs/README.md) has the list. None of its field numbers or key prefixes (`4` and `%`) is used again.
-It called itself ledger 43 and wire 13, but was never released. Those numbers now mean other formats, so it needs new ones when it comes back.
+It called itself ledger 43 and wire 13, but was never released. Those numbers now mean other formats, and it came back as ledger 45, with those field numbers and prefixes.
 
 ## After `43124bd`
 Then came a large body of features and speed work, which did not pass CI. It is kept in the history as commit `ff3034a`, and none of

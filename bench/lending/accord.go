@@ -2,7 +2,6 @@ package main
 
 import (
 	"log"
-	"time"
 
 	"github.com/tidwall/btree"
 
@@ -10,7 +9,6 @@ import (
 	"accord.example/boreal/internal/lab/workload"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/control"
-	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
@@ -19,7 +17,7 @@ import (
 )
 
 // An accord is every nation's ledger, on a wall clock of its own. Of all faults it
-// knows only one cut at a time, and all nations share one mirror.
+// knows only cuts and slow links, and all nations share one mirror.
 type accord struct {
 	header  workload.Header
 	charter *charter.Charter
@@ -27,19 +25,24 @@ type accord struct {
 	sky     *orbit.Sky
 	mirror  *mirror.Mirror
 	nations []*nation
-	cut     map[int]bool
+	links
 
 	nowMs int64
 	due   btree.Map[int64, []func()]
 
-	outcomes map[workload.Key]reference.Outcome
-	replies  []reply
-	asks     []ask
-	deeds    int
+	outcomes  map[workload.Key]reference.Outcome
+	replies   []reply
+	asks      []ask
+	deeds     int
+	yardstick yardstick
 }
 
 func newAccord(h workload.Header) *accord {
-	c, keys, err := charter.Reference(h.Size())
+	size := h.Size()
+	if *nextSix {
+		size.RoundTrip = nil
+	}
+	c, keys, err := charter.Reference(size)
 	if err == nil {
 		err = keys.SignAll(c)
 	}
@@ -48,23 +51,21 @@ func newAccord(h workload.Header) *accord {
 	}
 	mirrored := store.NewMemory()
 	a := &accord{
-		header: h, charter: c, keys: keys, sky: c.NewSky(), cut: map[int]bool{},
+		header: h, charter: c, keys: keys, sky: c.NewSky(), links: links{usual: h.Link},
 		mirror:   mirror.New(c, mirrored, func(write func(store.Store)) { write(mirrored) }),
-		outcomes: map[workload.Key]reference.Outcome{},
+		outcomes: map[workload.Key]reference.Outcome{}, yardstick: yardstick{asked: map[[3]int64][]askedAt{}},
 	}
 	for index := range h.Nations {
 		a.nations = append(a.nations, newNation(a, index))
 	}
-	a.survey()
+	a.refresh()
 	return a
 }
 
 func (a *accord) now() int64 {
 	return a.charter.Start.Unix() + int64(float64(a.nowMs)*a.header.Speed/1000)
 }
-func (a *accord) wallMs(s float64) int64     { return int64(s * 1000 / a.header.Speed) }
-func (a *accord) oneWayMs() int64            { return int64(a.header.RTTMs / 2) }
-func (a *accord) linked(one, other int) bool { return a.cut[one] == a.cut[other] }
+func (a *accord) wallMs(s float64) int64 { return int64(s * 1000 / a.header.Speed) }
 
 func (a *accord) after(ms int64, do func()) {
 	others, _ := a.due.Get(a.nowMs + ms)
@@ -73,17 +74,13 @@ func (a *accord) after(ms int64, do func()) {
 
 func (a *accord) every(ms int64, do func()) { a.after(ms, func() { do(); a.every(ms, do) }) }
 
-// survey brings each nation the news and the stations that it can reach.
-func (a *accord) survey() {
+// refresh brings each nation the news and the stations that it can reach.
+func (a *accord) refresh() {
 	for _, n := range a.nations {
 		for _, partner := range a.nations {
-			n.partners[partner.index] = health.Partner{State: health.Down, Mirror: health.Down}
-			if a.linked(n.index, partner.index) {
-				n.partners[partner.index] = health.Partner{State: health.Up, Mirror: health.Up, RoundTrip: time.Duration(2*a.oneWayMs()) * time.Millisecond}
-			}
 			n.hear(partner)
 		}
-		tick := &ledger.Tick{NoticeS: int64(a.header.Speed), Surveyed: true}
+		tick := &ledger.Tick{NoticeS: int64(a.header.Speed), Probed: true}
 		for index, station := range a.charter.Stations {
 			if !a.linked(n.index, station.Nation) {
 				tick.Unreachable = append(tick.Unreachable, int32(index))
@@ -104,12 +101,8 @@ func (a *accord) play(w *workload.Workload) {
 			case e.Cancel != nil:
 				a.outcomes[e.Cancel.Key()] = reference.Outcome{Withdrawn: true}
 				a.nations[e.Cancel.Nation].apply(&ledger.Command{Does: &ledger.Command_Cancel{Cancel: e.Cancel.ID}})
-			case e.Fault != nil && e.Fault.Do == workload.Cut:
-				for _, nation := range e.Fault.Nations {
-					a.cut[nation] = true
-				}
-				a.survey()
-				a.after(a.wallMs(e.Fault.For), func() { clear(a.cut); a.survey() })
+			case e.Fault != nil && (e.Fault.Do == workload.Cut || e.Fault.Do == workload.Slow):
+				a.strike(e.Fault)
 			}
 		})
 	}
@@ -149,6 +142,7 @@ func (a *accord) order(o *workload.Order) {
 			class = "refused"
 		case answer.Borrowed:
 			class = "borrowed"
+			a.yardstick.noteGrant(o.Nation, answer, sentMs, a.nowMs)
 		}
 		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {

@@ -11,6 +11,7 @@ import (
 	"log"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,6 +21,8 @@ import (
 
 var (
 	why     = flag.Bool("why", false, "list what was refused that the reference served, and which orders took several trips")
+	nextSix = flag.Bool("next-six", false, "among regions, keep the default witnesses instead of naming the nearest")
+	ends    = flag.Float64("ends", 0, "send no order after this mission second")
 	profile = flag.String("cpuprofile", "", "write a profile to this file")
 )
 
@@ -34,6 +37,10 @@ func main() {
 	}
 	for _, name := range flag.Args() {
 		w := load(name)
+		if *ends > 0 {
+			w.Events = slices.DeleteFunc(w.Events, func(e workload.Event) bool { return e.At > *ends })
+			w.Header.Ends = min(w.Header.Ends, *ends+10*w.Header.Speed)
+		}
 		a := newAccord(w.Header)
 		a.play(w)
 		plan := must(reference.Schedule(a.charter, w, reference.Pooled))

@@ -28,8 +28,8 @@ type nation struct {
 	partners   []health.Partner
 	wakeAtMs   int64
 
-	claimsSent uint64
-	waiting    map[uint64]func(*ledger.Order) // by turn
+	claimsSent, noticesSent uint64
+	waiting                 map[uint64]func(*ledger.Order) // by turn
 }
 
 func newNation(a *accord, index int) *nation {
@@ -38,6 +38,7 @@ func newNation(a *accord, index int) *nation {
 		partners: make([]health.Partner, len(a.charter.Nations)), waiting: map[uint64]func(*ledger.Order){},
 	}
 	n.ledger = must(ledger.Load(a.charter, index, n.store))
+	n.watchPartners()
 	n.schedule()
 	a.after(int64(13*index), func() { a.every(50, n.publishClaims) })
 	return n
@@ -88,9 +89,10 @@ func (n *nation) step(event control.Event) {
 		case control.Sight:
 			n.after(0, func() { n.step(a.Find(n.charter, n.sky)) })
 		case control.Ask:
+			n.noteAsk(a)
 			n.asks = append(n.asks, ask{n, a.ID})
 			asked := control.Asked{Call: uint64(len(n.asks) - 1), Borrower: n.index, Ask: a.Ask}
-			n.call(a.Lender, a.ID, a.Timeout, n.oneWayMs(), func() { n.nations[a.Lender].step(asked) })
+			n.call(a.Lender, a.ID, a.Timeout, 0, func() { n.nations[a.Lender].step(asked) })
 		case control.Answer:
 			from := n.asks[a.Call]
 			answered := control.Answered{ID: from.id, Answer: a.Answer}
@@ -101,15 +103,15 @@ func (n *nation) step(event control.Event) {
 				signed := &msg.Signed{Body: deed.Body, Signature: make([]byte, ed25519.SignatureSize)}
 				answered.Promised = append(answered.Promised, must(n.ledger.Book().Parse(signed)))
 			}
-			n.after(n.oneWayMs(), func() { from.step(answered) })
+			n.after(n.oneWayMs(n.index, from.index), func() { from.step(answered) })
 		case control.Plead:
-			n.call(a.Witness, a.ID, a.Timeout, n.oneWayMs()+commitMs, func() { n.countersign(a) })
+			n.call(a.Witness, a.ID, a.Timeout, commitMs, func() { n.countersign(a) })
 		case control.Tell:
 			witness := n.nations[a.Word.Witness]
-			n.call(witness.index, a.ID, a.Timeout, n.oneWayMs()+commitMs, func() {
+			n.call(witness.index, a.ID, a.Timeout, commitMs, func() {
 				witness.apply(&ledger.Command{Does: &ledger.Command_Word{Word: a.Word}})
 				told := control.Told{ID: a.ID, Yeses: witness.ledger.Yeses(n.index)}
-				n.after(n.oneWayMs(), func() { n.step(told) })
+				n.after(n.oneWayMs(witness.index, n.index), func() { n.step(told) })
 			})
 		case control.Publish:
 			n.after(commitMs, func() { n.publish(a) })
@@ -120,16 +122,15 @@ func (n *nation) step(event control.Event) {
 // countersign has a witness sign all of a plea.
 func (n *nation) countersign(a control.Plead) {
 	pleaded := control.Pleaded{ID: a.ID, Signatures: slices.Repeat([][]byte{make([]byte, ed25519.SignatureSize)}, len(a.Plea.Deeds))}
-	n.after(n.oneWayMs(), func() {
-		n.step(pleaded)
-		n.deliver(a, pleaded.Signatures)
-	})
+	n.after(n.oneWayMs(a.Witness, n.index), func() { n.step(pleaded) })
+	n.deliver(a, pleaded.Signatures)
 }
 
 func (n *nation) deliver(a control.Plead, signatures [][]byte) {
 	for to, delivery := range control.Deliveries(len(n.nations), &msg.Signed{Body: msg.Encode(a.Plea)}, signatures) {
 		if delivery != nil && n.linked(a.Witness, to) {
-			n.nations[to].step(control.Delivered{Witness: a.Witness, Panel: a.Panel, Deeds: delivery.Deeds})
+			delivered := control.Delivered{Witness: a.Witness, Panel: a.Panel, Deeds: delivery.Deeds}
+			n.after(n.oneWayMs(a.Witness, to), func() { n.nations[to].step(delivered) })
 		}
 	}
 }
@@ -152,9 +153,9 @@ func (n *nation) wake(atMs int64) {
 	}
 }
 
-func (n *nation) call(partner int, id control.ID, timeout time.Duration, takesMs int64, arrive func()) {
+func (n *nation) call(partner int, id control.ID, timeout time.Duration, workMs int64, arrive func()) {
 	if n.linked(n.index, partner) {
-		n.after(takesMs, arrive)
+		n.after(n.oneWayMs(n.index, partner)+workMs, arrive)
 	} else {
 		n.after(timeout.Milliseconds(), func() { n.step(control.Failed{ID: id}) })
 	}
@@ -164,11 +165,24 @@ func (n *nation) publish(a control.Publish) {
 	key := func(ed25519.PublicKey) (ed25519.PrivateKey, error) { return n.keys.Nations[n.index], nil }
 	n.deeds += len(a.Deeds)
 	n.step(control.Committed{ID: a.ID, Results: n.apply(must(a.Sign(n.charter.Fingerprint(), key)))})
-	n.after(n.oneWayMs()+commitMs, func() {
+	log := chain.Log{Nation: n.index, Kind: msg.Log_AUTHORITY}
+	for end, _ := log.End(n.store); n.noticesSent < end; {
+		chunk := log.Publish(n.store, n.charter, n.keys.Nations[n.index], n.noticesSent, 0)
+		n.noticesSent = chunk.After + uint64(len(chunk.Entries))
 		for _, partner := range n.nations {
-			partner.hear(n)
+			n.after(n.oneWayMs(n.index, partner.index)+commitMs, func() { partner.take(log, chunk) })
 		}
-	})
+	}
+}
+
+// take passes over a chunk that a cut has stopped, or that the nation has already.
+func (n *nation) take(log chain.Log, chunk *msg.Chunk) {
+	if heard, _ := log.End(n.store); n.linked(n.index, log.Nation) && heard < chunk.After {
+		n.hear(n.nations[log.Nation])
+	} else if n.linked(n.index, log.Nation) && heard < chunk.After+uint64(len(chunk.Entries)) {
+		hear := &ledger.Hear{Nation: int32(log.Nation), Chunk: chunk, Checked: true}
+		must(0, n.apply(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}})[0].Err)
+	}
 }
 
 func (n *nation) hear(from *nation) {
@@ -178,8 +192,7 @@ func (n *nation) hear(from *nation) {
 		if heard >= end {
 			return
 		}
-		hear := &ledger.Hear{Nation: int32(from.index), Chunk: log.Publish(from.store, n.charter, n.keys.Nations[from.index], heard, 0), Checked: true}
-		must(0, n.apply(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}})[0].Err)
+		n.take(log, log.Publish(from.store, n.charter, n.keys.Nations[from.index], heard, 0))
 	}
 }
 
@@ -188,7 +201,7 @@ func (n *nation) publishClaims() {
 	if end, _ := log.End(n.store); end > n.claimsSent {
 		chunk := log.Publish(n.store, n.charter, n.keys.Nations[n.index], n.claimsSent, 0)
 		n.claimsSent = chunk.After + uint64(len(chunk.Entries))
-		n.after(n.oneWayMs(), func() {
+		n.after(n.usualOneWayMs(n.index), func() {
 			_, _, err := n.mirror.Accept(n.index, chunk)
 			must(0, err)
 		})

@@ -32,7 +32,7 @@ func (a *accord) waitsMs(class string) (waits []int64) {
 }
 
 // slowMs is longer than one round trip and its commits take.
-func (a *accord) slowMs() int64 { return 2*a.oneWayMs() + 10*commitMs }
+func (a *accord) slowMs() int64 { return 2*a.usualOneWayMs(0) + 10*commitMs }
 
 // summary gives the fill, and for each class the part that waited for a partner, the part that was slow, and the p99.
 func (a *accord) summary(plan *reference.Plan) string {
@@ -48,10 +48,25 @@ func (a *accord) summary(plan *reference.Plan) string {
 			within, _ := slices.BinarySearch(waits, ms+1)
 			return 100 * float64(len(waits)-within) / float64(len(waits))
 		}
-		line += fmt.Sprintf(" %s %.2f%% %.2f%% %d,", class, over(a.oneWayMs()), over(a.slowMs()), waits[(len(waits)*99-1)/100])
+		line += fmt.Sprintf(" %s %.2f%% %.2f%% %d,", class, over(a.usualOneWayMs(0)), over(a.slowMs()), waits[(len(waits)*99-1)/100])
 		longestMs = max(longestMs, slices.Max(waits))
 	}
-	return line + fmt.Sprintf(" longest %d ms", longestMs)
+	return line + fmt.Sprintf(" longest %d ms; %s; %v", longestMs, a.tail(), &a.yardstick)
+}
+
+// tail describes the waits of all orders together.
+func (a *accord) tail() string {
+	waits, sum := slices.Concat(a.waitsMs("own"), a.waitsMs("borrowed"), a.waitsMs("refused"), []int64{0}), int64(0)
+	slices.Sort(waits)
+	for _, ms := range waits {
+		sum += ms
+	}
+	over := func(ms int64) int {
+		within, _ := slices.BinarySearch(waits, ms+1)
+		return len(waits) - within
+	}
+	return fmt.Sprintf("mean %.1f, p99.9 %d, over 0.5 s %d, over 1 s %d, over 6 s %d, of %d",
+		float64(sum)/float64(len(waits)), waits[(len(waits)*999-1)/1000], over(500), over(1000), over(6100), len(waits)-1)
 }
 
 // explain counts the orders of each sort, those that were slow, and the seconds that only one side served.
@@ -65,7 +80,7 @@ func (a *accord) explain(plan *reference.Plan) {
 		}
 		sort := fmt.Sprintf("%-8s %-20s %-8s %-8s", r.class, strings.ToLower(strings.TrimPrefix(r.reason.String(), "NO_REASON")), on, r.Acknowledge)
 		t, got, want := sorts[sort], a.outcomes[r.Key()], plan.Outcomes[r.Key()]
-		if t.orders++; r.waitMs > a.oneWayMs() {
+		if t.orders++; r.waitMs > a.usualOneWayMs(0) {
 			t.waited++
 		}
 		if r.waitMs > a.slowMs() {

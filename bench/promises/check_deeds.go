@@ -176,7 +176,7 @@ func checkQuotaSum(f *Facts, v *Finding) {
 			slot := Slot{c.Quota.Satellite, h.Hour}
 			v.expect(f.fitsSatellite(slot, h.Nations), "%v: %v shows more than the satellite has", slot, c)
 			for _, n := range h.Nations {
-				if c.Tag == "deal" {
+				if c.Tag == "deal" && f.Terms.Shares == nil { // small_shares judges the others
 					fair := f.held(slot, n.Nation, nil)
 					v.expect(n.Held == fair && max(fair.Seconds-hour/int64(f.Nations), hour/int64(f.Nations)-fair.Seconds) <= 60, "%v: nation %d is dealt %+v", slot, n.Nation, n.Held)
 				}

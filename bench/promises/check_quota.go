@@ -133,7 +133,7 @@ func checkWithinQuota(f *Facts, v *Finding) {
 			for _, g := range grants {
 				last = max(last, g.From)
 			}
-			most := f.share(slot.Satellite)
+			most := f.share(slot, n)
 			for _, d := range deeds {
 				if d.Receiver == n && f.couldArrive(d, last) {
 					most = most.plus(d.Amounts, 1)
@@ -162,7 +162,7 @@ func (f *Facts) couldArrive(d *Deed, then float64) bool {
 func (f *Facts) turnedDown(do func(l *Life, t *Try, cutOff bool)) {
 	all := slices.DeleteFunc(f.whole(), func(l *Life) bool {
 		t := l.answer()
-		return t == nil || t.Order.State != "refused" && t.Order.State != "queued"
+		return t == nil || t.Order.State != "refused" && t.Order.State != "queued" || t.dueToOthers()
 	})
 	for i := 0; i < len(all); i += 1 + len(all)/4000 {
 		l, t := all[i], all[i].answer()
@@ -220,7 +220,7 @@ func checkShareKept(f *Facts, v *Finding) {
 		}
 		var share, used int64
 		for s := range f.imagers() {
-			share += f.share(s).Energy
+			share += f.share(Slot{s, Stamp(key[1])}, int(key[0])).Energy
 			for _, g := range slots[Slot{s, Stamp(key[1])}] {
 				if g.Nation == int(key[0]) {
 					used += g.Energy
@@ -246,11 +246,7 @@ func checkTrueRefusals(f *Facts, v *Finding) {
 		untrue := map[string]bool{"revoked": true, "lane_full": l.Request.Satellite != nil && len(f.OnSat[[2]int{l.Nation, *l.Request.Satellite}]) < 90_000,
 			"no_energy": room.Energy, "no_storage": room.Storage,
 			"no_pass": room.Contact && !f.overloaded(l.sent(), t.Call.Got), "behind_lane": room.NoLane}[reason]
-		for at := max(l.Request.NotBefore, f.mission(t.Call.Got+5)); (reason == "not_visible" || reason == "no_light") && at+60 < l.Request.NotAfter; at += 20 {
-			for s, o := range sky[:f.imagers()] {
-				untrue = untrue || f.retirement(s, t.Call.Got) == nil && l.Request.seenWell(f.Fleet[s], o, at, at+Stamp(l.Request.Duration))
-			}
-		}
+		untrue = untrue || (reason == "not_visible" || reason == "no_light") && f.inSight(sky, l.Request, t.Call.Got)
 		v.expect(!untrue, "%v was turned down by %v for a reason that is not so: "+reason, l, t.Call)
 	})
 	for _, l := range f.whole() {
@@ -260,6 +256,18 @@ func checkTrueRefusals(f *Facts, v *Finding) {
 			}
 		}
 	}
+}
+
+// inSight says whether some imager sees a request's place well, in what is left of its range five seconds after it was decided.
+func (f *Facts) inSight(sky []Orbit, req Request, decided float64) bool {
+	for at := max(req.NotBefore, f.mission(decided+5)); at+60 < req.NotAfter; at += 20 {
+		for s, o := range sky[:f.imagers()] {
+			if f.retirement(s, decided) == nil && req.seenWell(f.Fleet[s], o, at, at+Stamp(req.Duration)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkPlaces: an order for a place is not turned down while some imager sees it well, on seconds of the nation's own.

@@ -9,7 +9,7 @@ import (
 // The checks of turns in a lane, loans, floors and rooms.
 
 // checkTurns: unless it asks to wait its turn, an order is never held, and no order that is sent after its answer, or
-// stands behind it in a batch, gets an earlier window on that satellite while it is in force.
+// stands behind it in a batch, gets an earlier window on that satellite while it is in force. checkUrgent judges the urgent ones.
 func checkTurns(f *Facts, v *Finding) {
 	for _, l := range f.Lives {
 		if l.Unknown { // from STAPI, where we never ask
@@ -26,7 +26,7 @@ func checkTurns(f *Facts, v *Finding) {
 			first := a.Grants[0]
 			for _, b := range granted {
 				later := b.Grants[0]
-				if (b.sent() > first.From || behindInBatch(a, b)) && later.Mandate == first.Mandate && later.From < first.Until {
+				if (b.sent() > first.From || behindInBatch(a, b)) && later.Mandate == first.Mandate && later.From < first.Until && !b.urgent() {
 					v.expect(later.Window.Start > first.Window.Start, "%v did not ask to wait its turn, but the later %v got an earlier window", a, b)
 				}
 			}
@@ -81,7 +81,8 @@ func checkFloor(f *Facts, v *Finding) {
 		}
 		var share, granted int64
 		for s := range f.imagers() {
-			share += min(f.share(s).Energy/req.Energy, f.share(s).Storage/req.Storage) * req.Energy
+			dealt := f.share(Slot{s, req.NotBefore}, c.Nation)
+			share += min(dealt.Energy/req.Energy, dealt.Storage/req.Storage) * req.Energy
 			for _, g := range slots[Slot{s, req.NotBefore}] {
 				if g.Nation == c.Nation {
 					granted += g.Energy

@@ -86,6 +86,11 @@ func (f *Facts) heardOfNewLife(satellite, nation int) float64 {
 	return forever
 }
 
+// loss gives the time at which a nation's disks were lost.
+func (f *Facts) loss(nation int) float64 {
+	return f.fault(0, forever, about(nation, "old_ledger")).From
+}
+
 // uncleared says whether a nation's new life may have barred it from some hour of a request, in the span. That lasts until
 // the satellite has heard, and covers the rest of that hour and the next.
 func (f *Facts) uncleared(nation int, req Request, from, to float64) bool {
@@ -109,7 +114,7 @@ func checkNewLife(f *Facts, v *Finding) {
 		return
 	}
 	n, lost, saved, granted := x.Nations[0], 0, 0, float64(forever)
-	loss := f.fault(0, forever, about(n, "old_ledger")).From
+	loss := f.loss(n)
 	for _, l := range f.Lives {
 		switch {
 		case l.Nation != n || len(l.Seen) == 0:
@@ -138,6 +143,10 @@ func checkNewLife(f *Facts, v *Finding) {
 		}
 	}
 	v.expect(granted < forever, "no order of nation %d has run in its new life", n)
+	if f.Scenario == "last-second" {
+		former, _ := f.formerAndTaken()
+		v.expect(former != nil, "no partner got the window of an order from the last second")
+	}
 	v.Figure = fmt.Sprintf("%d orders came back, and %d were lost; the first grant that ran came %.1f s after the loss", saved, lost, granted-loss)
 }
 

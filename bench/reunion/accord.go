@@ -115,6 +115,10 @@ func (a *accord) backup(ctx context.Context) ([]byte, error) {
 
 // startNation runs each replica on cores of its own.
 func (a *accord) startNation(ctx context.Context) error {
+	cores := a.Allowed
+	if len(cores) < replicas*a.Cores {
+		return fmt.Errorf("%d replicas with %d cores each need more than the %d that this process may use", replicas, a.Cores, len(cores))
+	}
 	token := cryptorand.Text()
 	backup, err := a.backup(ctx)
 	err = errors.Join(err, os.WriteFile(a.path("token"), []byte(token), 0o600), charter.SaveKey(a.path("nation.key"), a.keys.Nations[self]),
@@ -128,7 +132,7 @@ func (a *accord) startNation(ctx context.Context) error {
 		if err = errors.Join(logErr, deskErr, os.CopyFS(data, os.DirFS(a.path("restored"))), charter.SaveKey(data+".key", a.keys.Replicas[self][i])); err != nil {
 			break
 		}
-		process := exec.Command("taskset", "--cpu-list", fmt.Sprintf("%d-%d", i*a.Cores, (i+1)*a.Cores-1),
+		process := exec.Command("taskset", "--cpu-list", strings.Join(cores[i*a.Cores:][:a.Cores], ","),
 			a.Program, "node", "--nation", strconv.Itoa(self), "--replica", strconv.Itoa(i), "--key", data+".key", "--nation-key", a.path("nation.key"),
 			"--admin-token-file", a.path("token"), "--charter", a.path("charter.yaml"), "--clock", a.path("clock"), "--data", data, "--proxy", a.network.Proxy(self))
 		// As on a machine of eight cores whose others are busy.

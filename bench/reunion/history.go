@@ -58,9 +58,29 @@ func writeClaims(s store.Store, c *charter.Charter, nation, percent int) {
 	log.AppendClaims(s, entry)
 }
 
+// writeBookings appends a partner's part of some open orders: a half for the first, then a sixth, a twelfth and so on.
+func writeBookings(s store.Store, c *charter.Charter, nation, booked int) {
+	const firstSerial, perEntry = 3*(routineGrants+hotGrants) + 1, 8
+	random, nations := rand.New(rand.NewPCG(uint64(nation), 0)), len(c.Nations)
+	for i := 0; i < booked*nations/(nations-1)/(nation*(nation+1)); i += perEntry {
+		entry := make([]*msg.Claim, perEntry)
+		for j := range entry {
+			entry[j] = &msg.Claim{
+				Order: uint64(firstSerial + i + j), Satellite: int32(random.IntN(len(c.Satellites))), Start: bookedStart(c, random),
+				DurationS: 2 + random.Int64N(7), EnergyJ: random.Int64N(1600), StorageMb: random.Int64N(800), State: msg.State_HELD,
+			}
+		}
+		chain.Log{Nation: nation, Kind: msg.Log_CLAIMS}.AppendClaims(s, entry)
+	}
+}
+
+func bookedStart(c *charter.Charter, random *rand.Rand) int64 {
+	return c.Start.Unix() + cutS + random.Int64N(c.HorizonS)
+}
+
 // draftNotices returns what each nation publishes as authority, with deeds unsigned. Partners
 // lend to the hungry, who give some back, so that deeds in one log rest on those in another.
-func draftNotices(c *charter.Charter, percent int) (notices [][]*msg.Notice, lastDeeds []uint64, err error) {
+func draftNotices(c *charter.Charter, percent, booked int) (notices [][]*msg.Notice, lastDeeds []uint64, err error) {
 	notices, lastDeeds = make([][]*msg.Notice, len(c.Nations)), make([]uint64, len(c.Nations))
 	book, random := escrow.NewBook(c, escrow.NewMandates(c)), rand.New(rand.NewPCG(1, 2))
 	give := func(giver, receiver int, slot escrow.Slot, gift escrow.Bundle) error {
@@ -76,6 +96,10 @@ func draftNotices(c *charter.Charter, percent int) (notices [][]*msg.Notice, las
 		}
 		_, err = book.Add(deed)
 		return err
+	}
+	for i := 0; i < booked/20 && err == nil; i++ {
+		slot := escrow.Slot{Satellite: random.IntN(len(c.Satellites)), Hour: bookedStart(c, random) / escrow.HourS}
+		err = give(hungry+1+random.IntN(len(c.Nations)-hungry-1), 1+random.IntN(hungry), slot, escrow.Bundle{Budget: charter.Budget{EnergyJ: 100, StorageMB: 50}})
 	}
 	for i := 0; i < loans*percent/100 && err == nil; i++ {
 		lender, borrower := hungry+1+random.IntN(len(c.Nations)-hungry-1), 1+random.IntN(hungry)

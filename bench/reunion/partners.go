@@ -45,7 +45,7 @@ func (a *accord) endpoint(nation, replica int) (*wire.Endpoint, error) {
 
 // startPartners writes their logs, and serves them until ctx ends.
 func (a *accord) startPartners(ctx context.Context) error {
-	notices, lastDeeds, err := draftNotices(a.charter, a.Percent)
+	notices, lastDeeds, err := draftNotices(a.charter, a.Percent, a.Booked)
 	if err != nil {
 		return err
 	}
@@ -66,6 +66,7 @@ func (a *accord) startPartner(ctx context.Context, p *partner, notices []*msg.No
 		}
 		chain.Log{Nation: p.nation, Kind: msg.Log_AUTHORITY}.Append(state, msg.Encode(notice))
 	}
+	writeBookings(state, a.charter, p.nation, a.Booked)
 	writeClaims(state, a.charter, p.nation, a.Percent)
 	p.claimsEnd, _ = chain.Log{Nation: p.nation, Kind: msg.Log_CLAIMS}.End(state)
 

@@ -23,10 +23,14 @@ import (
 
 // Config says what to measure.
 type Config struct {
-	Dir     string // an empty folder
-	Program string // boreal
-	Cores   int    // for each replica, counted from the first of the machine
-	Percent int    // of the orders and loans that a cut of three hours brings
+	Dir     string   // an empty folder
+	Program string   // boreal
+	Cores   int      // for each replica, counted from the first of Allowed
+	Allowed []string // the numbers of the cores that this process may use
+	Percent int      // of the orders and loans that a cut of three hours brings
+	// Booked is how many more orders the partners have open, all over the fleet and the horizon. One in 20 has a loan.
+	Booked  int
+	Restart bool // afterwards
 }
 
 // settle lets the leader schedule its contacts, as it would have long before.
@@ -85,7 +89,13 @@ func Measure(ctx context.Context, config Config, out io.Writer) error {
 	fmt.Fprintln(out, "from then until the deeds were:", sumUp(orders, began.Add(claimsAt), began.Add(deedsAt)))
 	fmt.Fprintf(out, "last call for a relay %.1f s, own claims sent %.1f s, deeds in %.1f s, claims in %.1f s\n",
 		float64(relayAt)/1000, readBack.Seconds(), deedsAt.Seconds(), claimsAt.Seconds())
-	return nil
+	fmt.Fprintln(out, "a replica has", a.memory())
+	if !a.Restart {
+		return nil
+	}
+	took, err := a.restart(ctx)
+	fmt.Fprintf(out, "killed and started again, the nation grants after %.1f s, and a replica has %s\n", took.Seconds(), a.memory())
+	return err
 }
 
 // A milestone is when a replica was first seen to have something, and what it had spent by then.

@@ -116,9 +116,8 @@ the third with an empty folder instead: it catches up by itself.
 
 The nation can't know what it did after the backup. So it starts halted, reads
 its copy back, and grants and sends nothing until "boreal recover".
-Its tokens are revoked, and so is the
-secret in --admin-token-file: put the one that is printed in its place.
-"A new life" in docs/runbook.md has the steps.`,
+Its tokens are revoked, and so is the secret in --admin-token-file: put the one
+that is printed in its place. "A new life" in docs/runbook.md has the steps.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var kept []byte

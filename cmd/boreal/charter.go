@@ -18,7 +18,7 @@ import (
 
 func init() {
 	root.AddCommand(commandGroup("charter", "Draft, sign and check an Accord's founding file",
-		charterNewCommand(), charterAddSatellitesCommand(), charterSignCommand(), charterCheckCommand()))
+		charterNewCommand(), charterAddSatellitesCommand(), charterWitnessesCommand(), charterSignCommand(), charterCheckCommand()))
 }
 
 func charterNewCommand() *cobra.Command {
@@ -50,6 +50,9 @@ func charterNewCommand() *cobra.Command {
 			}
 			if err := c.Save(args[0]); err != nil {
 				return err
+			}
+			if c.SmallShares == charter.Pieces {
+				cmd.Println(piecesNote)
 			}
 			cmd.Printf("Drafted %s. Fill in its addresses. Then each nation runs\n  boreal keys new DIR --charter %[1]s --nation NAME\n", args[0])
 			return nil
@@ -92,6 +95,8 @@ func draftCharter(size charter.Size, names []string) (*charter.Charter, error) {
 	return c, nil
 }
 
+const piecesNote = "Some shares are too small to use in every hour, so the charter has `small_shares: pieces`: they get larger pieces of fewer hours."
+
 // editCharter changes a charter's file. If the change voids the signatures it
 // drops them, and says so.
 func editCharter(cmd *cobra.Command, path string, change func(*charter.Charter) error) error {
@@ -99,11 +104,14 @@ func editCharter(cmd *cobra.Command, path string, change func(*charter.Charter) 
 	if err != nil {
 		return err
 	}
+	defaulted := c.DefaultToPieces() // its shares may have been edited since it was drafted
 	if err := change(c); err != nil {
 		return err
 	}
-	signed := slices.ContainsFunc(c.Signatures, func(signature []byte) bool { return len(signature) > 0 })
-	if signed && len(c.Unsigned()) == len(c.Nations) {
+	if defaulted {
+		cmd.Println(piecesNote)
+	}
+	if c.HasSignatures() && len(c.Unsigned()) == len(c.Nations) {
 		c.Signatures = nil
 		cmd.Println("The charter has changed, so every nation must sign it again.")
 	}

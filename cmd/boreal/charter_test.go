@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -42,19 +43,58 @@ func TestTwoNationsFoundAnAccordWithoutSharingKeys(t *testing.T) {
 		{"keys new south --charter a.yaml --satellites all", "Private keys in south: 1"},
 		{"charter check a.yaml --json", "error: a.yaml: the charter is not signed by North, South,"},
 	} {
-		// Fresh commands, because a command keeps its flags' values.
-		boreal := commandGroup("boreal", "",
-			commandGroup("keys", "", keysNewCommand(), keysShowCommand()),
-			commandGroup("charter", "", charterNewCommand(), charterAddSatellitesCommand(), charterSignCommand(), charterCheckCommand()))
-		var output strings.Builder
-		boreal.SetOut(&output)
-		boreal.SetArgs(strings.Fields(step.line))
-		boreal.SilenceErrors, boreal.SilenceUsage = true, true
-		if err := boreal.Execute(); err != nil {
-			output.WriteString("error: " + err.Error())
-		}
-		if !strings.Contains(output.String(), step.want) {
-			t.Fatalf("boreal %s\nwant %q, got:\n%s", step.line, step.want, &output)
+		expectOfCharter(t, step.line, step.want)
+	}
+}
+
+func TestADraftWhoseSharesAreEditedToBeSmallGetsPieces(t *testing.T) {
+	t.Chdir(t.TempDir())
+	expectOfCharter(t, "charter new small.yaml --shares 399,1 --stations 2 --satellites 1", "small_shares: pieces")
+	expectOfCharter(t, "charter new a.yaml --shares 2,1 --stations 2 --satellites 1", "Drafted")
+	text, _ := os.ReadFile("a.yaml")
+	if err := os.WriteFile("a.yaml", []byte(strings.Replace(string(text), "share: 2", "share: 399", 1)), 0o600); err != nil || strings.Contains(string(text), "small_shares") {
+		t.Fatalf("%v, with the draft:\n%s", err, text)
+	}
+	expectOfCharter(t, "keys new fleet --charter a.yaml --satellites all", "small_shares: pieces")
+	if text, _ = os.ReadFile("a.yaml"); !strings.Contains(string(text), "small_shares: pieces") {
+		t.Errorf("the draft has become:\n%s", text)
+	}
+}
+
+func expectOfCharter(t *testing.T, line, want string) {
+	t.Helper()
+	// Fresh commands, because a command keeps its flags' values.
+	boreal := commandGroup("boreal", "",
+		commandGroup("keys", "", keysNewCommand(), keysShowCommand()),
+		commandGroup("charter", "", charterNewCommand(), charterAddSatellitesCommand(), charterWitnessesCommand(), charterSignCommand(), charterCheckCommand()))
+	var output strings.Builder
+	boreal.SetOut(&output)
+	boreal.SetArgs(strings.Fields(line))
+	boreal.SilenceErrors, boreal.SilenceUsage = true, true
+	if err := boreal.Execute(); err != nil {
+		output.WriteString("error: " + err.Error())
+	}
+	if !strings.Contains(output.String(), want) {
+		t.Fatalf("boreal %s\nwant %q, got:\n%s", line, want, &output)
+	}
+}
+
+// The even nations are in one region, and the odd ones in another.
+func TestWitnessesAreSuggestedFromRoundTrips(t *testing.T) {
+	t.Chdir(t.TempDir())
+	var trips []byte
+	for a := range 14 {
+		for b := range a {
+			trips = fmt.Appendf(trips, "%d,%d,%d\n", a, b, 20+(a-b)%2*180)
 		}
 	}
+	if err := os.WriteFile("trips.csv", trips, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectOfCharter(t, "charter new a.yaml --names A,B,C,D,E,F,G,H,I,J,K,L,M,N --satellites 1", "Drafted")
+	expectOfCharter(t, "charter witnesses a.yaml trips.csv", "The charter is unchanged")
+	expectOfCharter(t, "charter witnesses a.yaml trips.csv --write", "A       20 ms          200 ms  C, E, G, I, K, M\n")
+	expectOfCharter(t, "charter witnesses a.yaml trips.csv", "A       20 ms          20 ms  C, E, G, I, K, M\n")
+	expectOfCharter(t, "charter new b.yaml --satellites 1", "Drafted")
+	expectOfCharter(t, "charter witnesses b.yaml trips.csv", "error: among 7 nations every partner is a witness")
 }

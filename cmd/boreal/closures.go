@@ -24,7 +24,7 @@ type subjectFlags struct{ satellite, station string }
 
 func (f *subjectFlags) addTo(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.satellite, "satellite", "", "a `satellite` that this nation pilots, by name or number")
-	cmd.Flags().StringVar(&f.station, "station", "", "or one of its `stations`")
+	cmd.Flags().StringVar(&f.station, "station", "", "a `station` of this nation's, by name or number")
 	cmd.MarkFlagsOneRequired("satellite", "station")
 	cmd.MarkFlagsMutuallyExclusive("satellite", "station")
 }
@@ -62,7 +62,7 @@ func closeCommand() *cobra.Command {
 	var span spanFlags
 	cmd := &cobra.Command{
 		Use: "close", Short: "Announce a satellite's blackout, or a station's outage",
-		Long: `Closes a satellite that this nation pilots, or one of its stations, for ten
+		Long: `Close a satellite that this nation pilots, or one of its stations, for ten
 minutes or more. No nation grants an order into that time once it has heard.
 Granted orders that can no longer run end as "blackout" or "station_outage",
 and stay so if it is opened early.
@@ -74,7 +74,7 @@ and stay so if it is opened early.
 	subject.addTo(cmd)
 	cmd.Flags().StringVar(&span.from, "from", "", "close it from this `time` (default now)")
 	cmd.Flags().StringVar(&span.to, "until", "", "up to this `time` (default until it is opened)")
-	length := cmd.Flags().Duration("for", 0, "or for so long")
+	length := cmd.Flags().Duration("for", 0, "close it for this long, in place of --until")
 	reason := cmd.Flags().String("reason", "", "why, for every nation to read")
 	cmd.MarkFlagsMutuallyExclusive("until", "for")
 	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {

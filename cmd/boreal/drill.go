@@ -156,7 +156,7 @@ func (f *drillFlags) run(cmd *cobra.Command, w *workload.Workload) (*drill.Resul
 		if err != nil {
 			return nil, err
 		}
-		return drill.Afar(cmd.Context(), w, spread, f.spread.start, f.options)
+		return drill.Afar(cmd.Context(), w, spread, f.options)
 	}
 	if f.profile == "" {
 		return drill.Fresh(cmd.Context(), w, f.options)

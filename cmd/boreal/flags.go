@@ -37,7 +37,7 @@ func (o *optionalNumber) Set(text string) error {
 var mayBeEmpty = []string{"note", "reason", "bar-partners", "bar-satellites"}
 
 // inSeconds names the flags that the API takes in whole seconds, and where 0 passes for left out.
-var inSeconds = []string{"duration", "retention"}
+var inSeconds = []string{"duration", "every", "retention"}
 
 // A strictValue takes its default only when its flag is left out. An empty one is most often a
 // script's unset variable, and would otherwise mean every satellite, or the profile's first nation.

@@ -92,6 +92,8 @@ func opportunitiesCommand() *cobra.Command {
 	duration := cmd.Flags().Duration("duration", client.DefaultDurationS*time.Second, "how long the order would run")
 	cmd.Flags().Int64Var(&search.EnergyJ, "energy", 0, "the `joules` that it would need (default 200 a second)")
 	cmd.Flags().Int64Var(&search.StorageMB, "storage", 0, "the `megabytes` that it would need (default 100 a second)")
+	cmd.Flags().StringVar((*string)(&search.Priority), "priority", "", "routine (the default) or urgent, as for an order")
+	offerWords(cmd, "priority", "routine", "urgent")
 	addImageFlags(cmd, &search.Image)
 	span.addTo(cmd)
 	limit.addTo(cmd)

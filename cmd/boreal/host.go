@@ -16,16 +16,13 @@ import (
 func init() { root.AddCommand(hostCommand()) }
 
 // spreadFlags must be the same for the drill and for every machine.
-type spreadFlags struct {
-	launch.Spread
-	start time.Time
-}
+type spreadFlags struct{ launch.Spread }
 
 func (f *spreadFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.Hosts, "hosts", nil, "the machines that each run \"boreal host\": their `NAMES`, with commas between")
 	flags.IntVar(&f.Port, "port", 7400, "the first of the ports that those machines use")
-	flags.TimeVar(&f.start, "start", time.Time{}, []string{time.RFC3339}, "the `TIME` at which their mission clock starts, such as 2027-01-04T12:00:00Z")
+	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "the `TIME` at which their mission clock starts, such as 2027-01-04T12:00:00Z")
 	cmd.MarkFlagsRequiredTogether("hosts", "start")
 }
 
@@ -47,7 +44,8 @@ func hostCommand() *cobra.Command {
 		Short: "Run this machine's part of a drill's Accord",
 		Long: `Run this machine's part of an Accord that is too large for one, until Ctrl-C.
 Give every machine, and "boreal drill", the same --hosts, --start and BOREAL_SECRET.
-Of the workload's file, only the header and the faults are needed here.`,
+Of the workload's file, only the header and the faults are needed here.
+After a power loss, the same command rejoins the drill.`,
 		Example: `  boreal host outline.jsonl --hosts a,b,c --self a --start 2027-01-04T12:00:00Z --data /var/tmp/trial
   boreal drill large --hosts a,b,c --start 2027-01-04T12:00:00Z --out trial`,
 		Args: cobra.ExactArgs(1),
@@ -63,12 +61,14 @@ Of the workload's file, only the header and the faults are needed here.`,
 			if err != nil {
 				return err
 			}
-			return drill.Host(cmd.Context(), w, spread, f.start, options)
+			return drill.Host(cmd.Context(), w, spread, options)
 		},
 	}
 	f.addTo(cmd)
 	cmd.Flags().StringVar(&f.Self, "self", "", "the `NAME` of this machine among the hosts")
 	cmd.Flags().StringVar(&options.DataDir, "data", "", "an empty `DIR` for the keys, disks and logs")
+	// drill.Options says what this gains, and why it is off.
+	cmd.Flags().DurationVar(&options.ElectionTimeout, "election-timeout", 0, "a longer election timeout for this machine's replicas, if it is very busy")
 	needFlags(cmd, "hosts", "self", "data")
 	return cmd
 }

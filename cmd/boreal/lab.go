@@ -57,7 +57,7 @@ func labCommand() *cobra.Command {
 	crisis.Flags().StringVarP((*string)(&request.Nation), "nation", "n", "", "the hungry `nation` (default the first)")
 	burn := control("burn", "Change a satellite's true speed, and tell nobody", cobra.NoArgs)
 	burn.Flags().StringVar((*string)(&request.Satellite), "satellite", "", "the `satellite`, by name or number")
-	burn.Flags().Float64Var(&request.MS, "m-s", 0, "by so many metres a second along its track")
+	burn.Flags().Float64Var(&request.MS, "m-s", 0, "the change, in metres a second along its track")
 
 	lab := commandGroup("lab", `Break and mend the Accord that "boreal up" is running`,
 		cut, slow, crisis, burn, labStatusCommand(), labElementsCommand(),

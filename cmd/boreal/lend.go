@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -74,6 +75,7 @@ func deedsCommand() *cobra.Command {
 	var (
 		filter    client.DeedFilter
 		satellite optionalNumber
+		span      spanFlags
 		limit     rowLimit
 	)
 	cmd := &cobra.Command{Use: "deeds", Short: "List who has lent what to whom"}
@@ -81,9 +83,17 @@ func deedsCommand() *cobra.Command {
 	receiver := cmd.Flags().String("receiver", "", "only to this `nation`")
 	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
 	cmd.Flags().BoolVar(&filter.InTransit, "in-transit", false, "only those that have not arrived yet")
+	between := cmd.Flags().StringSlice("between", nil, "only between these two `nations`, either way")
+	span.addTo(cmd)
 	limit.addTo(cmd)
 	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) (err error) {
 		filter.Satellite, filter.Paging = satellite.value, limit.paging()
+		if filter.From, filter.To, err = d.span(ctx, span); err != nil {
+			return err
+		}
+		if filter.Between, err = d.findPair(ctx, *between); err != nil {
+			return err
+		}
 		if filter.Giver, err = d.findNation(ctx, *giver); err != nil {
 			return err
 		}
@@ -101,10 +111,22 @@ func deedsCommand() *cobra.Command {
 	})
 }
 
+func (d *desk) findPair(ctx context.Context, names []string) (*[2]int, error) {
+	if names == nil {
+		return nil, nil
+	}
+	if len(names) != 2 {
+		return nil, errors.New("--between takes two nations, with a comma between them")
+	}
+	first, firstErr := d.needNation(ctx, names[0])
+	second, secondErr := d.needNation(ctx, names[1])
+	return &[2]int{first, second}, cmp.Or(firstErr, secondErr)
+}
+
 func policyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "policy",
-		Short:   "Show the lending policy, or change the parts that are given",
+		Short:   "Show the nation's policy, or change the parts that are given",
 		Example: "  boreal policy --reserve 40 --bar-partners 3 --bar-satellites 0-11\n  boreal policy --bar-partners ''",
 	}
 	flags := cmd.Flags()
@@ -112,10 +134,12 @@ func policyCommand() *cobra.Command {
 	partners := flags.StringSlice("bar-partners", nil, "lend nothing to these `partners`")
 	satellites := flags.String("bar-satellites", "", "lend nothing on these satellites, as a `list` such as 0-11,40")
 	retention := flags.Duration("retention", 0, "keep ended orders and deeds for this long")
+	acknowledge := flags.String("acknowledge", "", "now or in_turn, for orders that don't say")
+	offerWords(cmd, "acknowledge", "now", "in_turn")
 	// change sends the policy back with its revision, so that it undoes nobody else's change.
 	change := func(ctx context.Context, d *desk) (client.Policy, error) {
 		var fields []string
-		for flag, field := range map[string]string{"reserve": "reserve_percent", "bar-partners": "barred_partners", "bar-satellites": "barred_satellites", "retention": "retention_s"} {
+		for flag, field := range map[string]string{"reserve": "reserve_percent", "bar-partners": "barred_partners", "bar-satellites": "barred_satellites", "retention": "retention_s", "acknowledge": "acknowledge"} {
 			if flags.Changed(flag) {
 				fields = append(fields, field)
 			}
@@ -141,7 +165,7 @@ func policyCommand() *cobra.Command {
 				return policy, err
 			}
 		}
-		policy.RetentionS = int64(*retention / time.Second)
+		policy.RetentionS, policy.Acknowledge = int64(*retention/time.Second), client.Acknowledge(*acknowledge)
 		return d.SetPolicyFields(ctx, policy, fields...)
 	}
 	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
@@ -156,9 +180,9 @@ func policyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(d, "RESERVE|BARRED PARTNERS|BARRED SATELLITES|RETENTION", func(p client.Policy) []any {
+		return showRows(d, "RESERVE|BARRED PARTNERS|BARRED SATELLITES|RETENTION|ACKNOWLEDGE", func(p client.Policy) []any {
 			return []any{fmt.Sprintf("%d%%", p.ReservePercent), showNations(p.BarredPartners, names), showNumbers(p.BarredSatellites, ""),
-				time.Duration(p.RetentionS) * time.Second}
+				time.Duration(p.RetentionS) * time.Second, p.Acknowledge}
 		}, policy)
 	})
 }

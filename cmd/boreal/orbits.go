@@ -38,7 +38,7 @@ func listOrbits(ctx context.Context, d *desk, _ []string) error {
 func loadOrbitsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "load FILE", Short: "Load fresh elements from a file of TLEs or OMMs", Args: cobra.ExactArgs(1),
-		Long: `Loads fresh elements while the Accord runs. FILE, or - for standard input, has
+		Long: `Load fresh elements while the Accord runs. FILE, or - for standard input, has
 TLEs, or OMMs as JSON, XML, CSV or keyword = value. Entries are matched with the
 fleet by name, and the rest are passed over, so a whole catalogue will do.
 

@@ -13,7 +13,7 @@ import (
 
 func init() {
 	root.AddCommand(commandGroup("order", "Submit, follow and cancel the nation's orders",
-		orderSubmitCommand(), orderRetryCommand(), orderGetCommand(), orderListCommand(), orderWatchCommand(), orderCancelCommand(), orderHistoryCommand()))
+		orderSubmitCommand(), orderRetryCommand(), orderGetCommand(), orderListCommand(), orderExportCommand(), orderWatchCommand(), orderCancelCommand(), orderHistoryCommand()))
 }
 
 func orderGetCommand() *cobra.Command {
@@ -27,24 +27,20 @@ func orderGetCommand() *cobra.Command {
 	})
 }
 
-func orderCancelCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "cancel ID", Short: "Cancel an order; one that is already sealed may still run", Args: cobra.ExactArgs(1)}
-	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
-		d.findReplica(ctx)
-		order, err := d.Cancel(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		if err := d.showOrder(ctx, order); err != nil {
-			return err
-		}
-		if order.State == client.Executed {
-			return fmt.Errorf("too late: order %s has run", order.ID)
-		} else if order.Ran == client.RanPartly || order.Ran == client.RanUnknown {
-			return fmt.Errorf("too late: order %s has ended, and may have run", order.ID)
-		}
-		return nil
-	})
+func (d *desk) cancelOne(ctx context.Context, id string) error {
+	order, err := d.Cancel(ctx, id)
+	if err != nil {
+		return err
+	}
+	if err := d.showOrder(ctx, order); err != nil {
+		return err
+	}
+	if order.State == client.Executed {
+		return fmt.Errorf("too late: order %s has run", order.ID)
+	} else if order.Ran == client.RanPartly || order.Ran == client.RanUnknown {
+		return fmt.Errorf("too late: order %s has ended, and may have run", order.ID)
+	}
+	return nil
 }
 
 func orderHistoryCommand() *cobra.Command {
@@ -61,22 +57,17 @@ func orderHistoryCommand() *cobra.Command {
 }
 
 func orderListCommand() *cobra.Command {
-	var (
-		satellite optionalNumber
-		span      spanFlags
-		limit     rowLimit
-	)
+	var f filterFlags
+	var limit rowLimit
 	cmd := &cobra.Command{Use: "list", Short: "List orders, newest first"}
-	cmd.Flags().Var(&satellite, "satellite", "only on this satellite")
-	states := stateFlag(cmd)
-	span.addTo(cmd)
+	f.addTo(cmd)
 	limit.addTo(cmd)
 	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
-		from, to, err := d.span(ctx, span)
+		filter, err := f.build(ctx, d)
 		if err != nil {
 			return err
 		}
-		filter := client.OrderFilter{Satellite: satellite.value, States: states(), From: from, To: to, Newest: true, Paging: limit.paging()}
+		filter.Newest, filter.Paging = true, limit.paging()
 		return showList(d, "ID|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|LANE|RAN|STATE", func(o client.Order) []any {
 			return []any{o.ID, o.Serial, &optionalNumber{o.Satellite}, showStart(o), o.DurationS, o.EnergyJ, o.StorageMB,
 				wordIf(o.LaneNumber > 0, fmt.Sprint(o.LaneNumber)), o.Ran, describeState(o)}
@@ -174,7 +165,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 		return err
 	}
 	s := d.sheet()
-	s.row("order", fmt.Sprintf("%s (serial %d of %s)", o.ID, o.Serial, status.Name))
+	s.row("order", o.ID+wordIf(!o.DryRun, fmt.Sprintf(" (serial %d of %s)", o.Serial, status.Name)))
 	s.row("state", describeState(o))
 	if o.Ran != "" {
 		s.row("ran", o.Ran)
@@ -199,7 +190,27 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	}
 	s.row("needs", fmt.Sprintf("%d s%s, %d J, %d MB%s", o.DurationS, wordIf(o.SlewS > 0, fmt.Sprintf(" after %d s to slew", o.SlewS)), o.EnergyJ, o.StorageMB, wordIf(o.Borrowed, ", on borrowed quota")))
 	if o.LaneNumber > 0 {
-		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate))
+		s.row("lane", fmt.Sprintf("number %d, under mandate %d", o.LaneNumber, o.Mandate)+
+			wordIf(!o.ClosesLaneUntil.IsZero(), "; closed to routine orders until "+showTime(o.ClosesLaneUntil)))
+	}
+	if o.Priority == client.Urgent {
+		s.row("priority", "urgent"+wordIf(o.WentAheadOf > 0, fmt.Sprintf("; ahead of %d in the lane, whose windows stand", o.WentAheadOf)))
+	}
+	if delay := o.DelayedBy; delay != nil {
+		s.row("delayed", fmt.Sprintf("by order %s; with --priority urgent it could have started at %s", delay.Order, showTime(delay.CouldStart)))
+	}
+	if o.Passed != nil {
+		s.row("passed", "by the urgent order "+o.Passed.By+wordIf(o.Passed.Times > 1, fmt.Sprintf(", and %d times in all", o.Passed.Times)))
+	}
+	if o.Replaces != nil {
+		s.row("replaces", strings.Join(o.Replaces, ", ")+wordIf(o.Window == nil, "; nothing was cancelled"))
+	}
+	if o.ReplacedBy != "" {
+		s.row("replaced", "by "+o.ReplacedBy)
+	}
+	s.row("sent by", o.Desk)
+	if o.Label != "" {
+		s.row("label", o.Label)
 	}
 	if o.Note != "" {
 		s.row("note", o.Note)
@@ -209,7 +220,7 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 
 // describeState is the state with whatever qualifies it, as in "expired (revoked)".
 func describeState(o client.Order) string {
-	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Spoiled != "", " spoiled:"+o.Spoiled) + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent"))
+	remarks := strings.Fields(o.Reason + wordIf(o.Retryable, " retryable") + wordIf(o.Cancelling, " cancelling") + wordIf(o.Spoiled != "", " spoiled:"+o.Spoiled) + wordIf(o.Overdue, " overdue") + wordIf(o.SatelliteSilent, " satellite_silent") + wordIf(o.DryRun, " dry_run"))
 	return string(o.State) + wordIf(len(remarks) > 0, " ("+strings.Join(remarks, ", ")+")")
 }
 

@@ -17,7 +17,9 @@ func orderRetryCommand() *cobra.Command {
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
 		d.findReplica(ctx)
 		order, err := d.Order(ctx, args[0])
-		if err == nil && order.Retryable {
+		if err == nil && order.Retryable && order.AllOrNothing {
+			return fmt.Errorf("order %s is part of an all-or-nothing batch: send that file again, with attempt %d in each order", order.ID, order.Attempt+1)
+		} else if err == nil && order.Retryable {
 			order, err = d.Submit(ctx, order.NextAttempt())
 		}
 		if err != nil {

@@ -27,7 +27,7 @@ life, with a new key, once its partners have voted for that. A nation that
 is revoked on every satellite may ask too, as after a theft, and halts until then.
 
 This makes the key, unless the file is there, and prints the motion for a partner
-to put. It is safe to run again, and while the old site still runs.
+to propose. It is safe to run again, and while the old site still runs.
 See "A new life" in docs/runbook.md.`,
 	}, func(ctx context.Context, d *desk, args []string) error {
 		key, err := charter.LoadKey(args[0])

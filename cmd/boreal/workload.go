@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"accord.example/boreal/internal/lab/workload"
 )
@@ -21,7 +23,7 @@ func workloadCommand() *cobra.Command {
 	}
 	var seed uint64
 	var describe bool
-	scale := workload.Large
+	var scale workload.Scale
 	cmd := &cobra.Command{
 		Use:       "workload NAME",
 		Short:     "Write a built-in workload for a drill",
@@ -37,16 +39,7 @@ func workloadCommand() *cobra.Command {
 				}
 				return err
 			}
-			var w *workload.Workload
-			var err error
-			switch {
-			case scale == workload.Large:
-				w, err = workload.Generate(args[0], seed)
-			case args[0] == "large":
-				w, err = scale.Generate(seed)
-			default:
-				err = errors.New("only large can be given another size")
-			}
+			w, err := generateAt(args[0], seed, scale, cmd.Flags())
 			if err != nil {
 				return err
 			}
@@ -56,10 +49,37 @@ func workloadCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&seed, "seed", 1, "chooses the orders, and whom the faults strike")
 	flags.BoolVar(&describe, "describe", false, "say in one line what the workload is like, instead of writing it")
-	flags.IntVar(&scale.Nations, "nations", scale.Nations, "for large: how many nations")
-	flags.IntVar(&scale.Satellites, "satellites", scale.Satellites, "for large: how many satellites")
-	flags.IntVar(&scale.Stations, "stations", scale.Stations, "for large: how many stations")
-	flags.Float64Var(&scale.PerHour, "per-hour", scale.PerHour, "for large: orders an hour")
-	flags.Float64Var(&scale.Ends, "ends", scale.Ends, "for large: its length, in mission seconds")
+	flags.IntVar(&scale.Nations, "nations", 0, "how many nations (large, world and world-small only)")
+	flags.IntVar(&scale.Satellites, "satellites", 0, "how many satellites (large, world and world-small only)")
+	flags.IntVar(&scale.Stations, "stations", 0, "how many stations (large, world and world-small only)")
+	flags.Float64Var(&scale.PerHour, "per-hour", 0, "orders an hour at the peak (large, world and world-small only)")
+	flags.Float64Var(&scale.Ends, "ends", 0, "its length in mission seconds (large, world and world-small only)")
 	return cmd
+}
+
+// generateAt makes a built-in workload, with those parts of its size changed that flags have given.
+func generateAt(name string, seed uint64, given workload.Scale, flags *pflag.FlagSet) (*workload.Workload, error) {
+	world, isWorld := workload.Worlds[name]
+	size, resized := cmp.Or(world.Scale, workload.Large), false
+	for flag, take := range map[string]func(){
+		"nations":    func() { size.Nations = given.Nations },
+		"satellites": func() { size.Satellites = given.Satellites },
+		"stations":   func() { size.Stations = given.Stations },
+		"per-hour":   func() { size.PerHour = given.PerHour },
+		"ends":       func() { size.Ends = given.Ends },
+	} {
+		if flags.Changed(flag) {
+			resized = true
+			take()
+		}
+	}
+	switch world.Scale = size; {
+	case !resized:
+		return workload.Generate(name, seed)
+	case isWorld:
+		return world.Generate(seed)
+	case name == "large":
+		return size.Generate(seed)
+	}
+	return nil, errors.New("only large, world and world-small can be given another size")
 }

@@ -36,17 +36,17 @@ var layers = [][]string{
 	{"rules/control"},
 	{"rules/lending", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
-	{"rules/roster"},
+	{"rules/roster", "rules/campaign"},
 	{"rules/fleet"},
 	{"rules/pilot"},
 	{"rules/escrow", "rules/chain", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"},
-	{"rules/sequence", "world/truth"},
+	{"rules/sequence", "world/truth", "world/area"},
 	{"world/charter"},
 	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug", "platform/bubble", "world/release"},
 	{"client"},
 }
 
-var pure = []string{"rules/fleet", "rules/roster", "rules/pilot", "rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"}
+var pure = []string{"rules/campaign", "rules/fleet", "rules/roster", "rules/pilot", "rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"}
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.

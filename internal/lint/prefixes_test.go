@@ -10,7 +10,7 @@ var keyPrefix = regexp.MustCompile(`(\w+(?:Prefix|Key)) += (?:\[\]byte\{)?'(.)'`
 
 // Two kinds of record under one prefix compile, and then read each other's bytes.
 func TestTheLedgersKeyPrefixesAreDistinct(t *testing.T) {
-	names := map[string]string{"f": "package chain"}
+	names := map[string]string{"f": "package chain", "4": "package campaign"}
 	eachFile(t, []string{".go"}, func(file string, text []byte) {
 		if !strings.HasPrefix(file, "internal/rules/ledger/") {
 			return

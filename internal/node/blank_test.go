@@ -163,7 +163,7 @@ func TestANewLeaderKeepsAStationsLastContactUnlessThatIsOldNews(t *testing.T) {
 		n, apply := firstOfThreeNations(t)
 		n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start.Add(gap)})
 		named := []int64{0, n.charter.Start.Unix() + 2*escrow.HourS}
-		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, LastStarts: named}}})
+		apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, LastStarts: named}}})
 		c := newStations(n)
 		n.look(c.inherit)
 		if got := c.newTick().LastStarts; slices.Equal(got, named) != kept {

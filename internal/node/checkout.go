@@ -23,6 +23,11 @@ const (
 
 var errCheckingOut = errors.New("it is checking out the satellites, which must all be running")
 
+// beforeLaunch reports whether a trial's clock still stands at the charter's start.
+func (n *Node) beforeLaunch(now int64) bool {
+	return n.config.CheckOut && now <= n.charter.Start.Unix() && n.Speed() == 0
+}
+
 // checkOutFleet answers the boots of this replica's part of the fleet. It gives up at the charter's start.
 func (n *Node) checkOutFleet(ctx context.Context) {
 	defer n.checkedOut.Store(true)

@@ -11,12 +11,17 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/platform/threads"
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
+
+// While manyWaiting orders wait, the leader takes all its threads. With few, the workers that search the sky and check
+// signatures would keep the controller from its turn, and commits wait while that holds the ledger.
+const manyWaiting = 8
 
 // A driver runs the replica's controller. One goroutine passes it the events, and each action is carried out by a worker,
 // whose result is another event. It decides nothing itself.
@@ -51,6 +56,9 @@ func (d *driver) run(ctx context.Context) {
 		var actions []control.Action
 		rest = tickInterval // if a snapshot is replacing the ledger
 		d.node.look(func(l *ledger.Ledger) {
+			if d.term.Load() != 0 && l.Waitlist().Len() >= manyWaiting {
+				threads.Hurry()
+			}
 			now, view := time.Since(began), d.view(l)
 			for _, event := range append(d.events.take(), control.Tick{}) {
 				actions = append(actions, controller.Step(now, event, view)...)

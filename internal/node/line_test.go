@@ -86,7 +86,7 @@ func TestReceiptsThatTheLedgerPassedOverAreNotConfirmed(t *testing.T) {
 		}
 		n.duties = newProposer(func(_ context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
 			batch := &ledger.Batch{Commands: commands}
-			if c.firstPartTimed || l.Version() > 0 {
+			if c.firstPartTimed || l.Revision() > 0 {
 				batch.Now = n.charter.Start.Unix()
 			}
 			return l.Apply(saved, batch).Results, nil

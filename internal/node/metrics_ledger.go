@@ -76,6 +76,7 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	emit(unreachableStations, unreachable[true], "own")
 	emit(unreachableStations, unreachable[false], "partners")
 	n.collectFlight(emit)
+	n.collectCampaigns(emit)
 
 	var free, claimed amounts
 	var short, retired int64
@@ -86,7 +87,7 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 				retired++
 				return
 			}
-			left, share := l.Free(satellite, hour), n.Edition().Share(satellite, n.Nation())
+			left, share := l.Free(satellite, hour), n.Edition().DealtBudget(satellite, n.Nation(), hour)
 			free.add(left)
 			claimed.add(l.Claimed(satellite, hour))
 			if 100*left.Budget.EnergyJ < shortPercent*share.EnergyJ || 100*left.Budget.StorageMB < shortPercent*share.StorageMB {

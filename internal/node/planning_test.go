@@ -53,7 +53,7 @@ func TestNoOrderIsRefusedForWantOfAPassThatIsStillBeingPlanned(t *testing.T) {
 		for _, target := range []*msg.Point{nil, {LonDeg: 15, LatDeg: 80}} {
 			t.Run(fmt.Sprint(name, ", for a place: ", target != nil), func(t *testing.T) {
 				n, apply := withAnImager(t)
-				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: append(c.lost, 0)}}})
+				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: append(c.lost, 0)}}})
 				planUpTo(t, n, apply, c.plannedHours)
 				request := &ledger.Request{Id: "a", Target: target, DurationS: 1, NotAfter: n.charter.Start.Unix() + c.endsInHours*escrow.HourS}
 				if got := decide(t, n, apply, request); (got.Waits != 0) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_STATION_UNREACHABLE {
@@ -94,7 +94,7 @@ func TestNoOrderIsRefusedForWantOfQuotaWhileAnEarlierPassIsBeingPlanned(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, apply := withAnImager(t)
-			apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{0}}}})
+			apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: []int32{0}}}})
 			planUpTo(t, n, apply, c.plannedHours)
 			hearOfAContact(t, n, apply, 30)
 			start := n.charter.Start.Unix()
@@ -109,7 +109,7 @@ func TestNoOrderIsRefusedForWantOfQuotaWhileAnEarlierPassIsBeingPlanned(t *testi
 // The nation has all its plans, and no contact in them. A partner whose station is in reach has started later.
 func TestNoOrderIsRefusedForWantOfAPassThatAPartnerIsStillPlanning(t *testing.T) {
 	n, apply := withAnImager(t)
-	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Surveyed: true, Unreachable: []int32{0}}}})
+	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: []int32{0}}}})
 	planUpTo(t, n, apply, ledger.ScheduleHours+1)
 	first := decide(t, n, apply, &ledger.Request{Id: "a", DurationS: 1})
 	hearOfAContact(t, n, apply, 3)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,12 +36,46 @@ func TestEveryReplicaAnswersAtOnceWithAnyOneStationOfThreeDown(t *testing.T) {
 	})
 }
 
+// watchOrder begins a watch with the order that has an id.
+func watchOrder(ctx context.Context, n *Node, id string) (o *ledger.Order, changes <-chan ledger.News, err error) {
+	changes, err = n.Watch(ctx, false, func(saved ledger.Archive) error { o = saved.Find(id); return nil })
+	return o, changes, err
+}
+
+func TestWithoutMostStationsNoBatchIsAnswered(t *testing.T) {
+	for name, submit := range map[string]func(context.Context, *Node, []*ledger.Request) ([]*ledger.Order, error){
+		"in parts": func(ctx context.Context, n *Node, requests []*ledger.Request) ([]*ledger.Order, error) {
+			orders, errs := n.SubmitAll(ctx, requests, "")
+			return orders, errs[0]
+		},
+		"all or nothing": func(ctx context.Context, n *Node, requests []*ledger.Request) ([]*ledger.Order, error) {
+			return n.SubmitTogether(ctx, requests, "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFreezableNation(t, func(f *freezable) {
+				batch := func() []*ledger.Request { return []*ledger.Request{{Id: "a", DurationS: 1}, {Id: "b", DurationS: 1}} }
+				_, start := f.stopStation[0](), f.stopStation[2]()
+				orders, err := submit(f.Context(), f.nodes[0], batch())
+				if lack, ok := errors.AsType[*QuorumError](err); !ok || lack.TurnedAway || cmp.Or(orders...) != nil {
+					f.Errorf("it answered %v (%v)", orders, err)
+				}
+				start()
+				time.Sleep(2 * time.Second)
+				if orders, err := submit(f.Context(), f.nodes[0], batch()); err != nil || orders[0].Serial != 1 || orders[1].Serial != 2 {
+					f.Errorf("the retry got %v (%v)", orders, err)
+				}
+			})
+		})
+	}
+}
+
 func TestWithoutMostStationsNoOrderIsAnsweredOrWatchedAndItsRetrySettlesIt(t *testing.T) {
 	for asked := range 3 {
 		t.Run(fmt.Sprint(asked), func(t *testing.T) {
 			withFreezableNation(t, func(f *freezable) {
 				n := f.nodes[asked]
-				_, changes, err := n.Watch(f.Context(), "")
+				_, changes, err := watchOrder(f.Context(), n, "")
 				if err != nil {
 					f.Fatal(err)
 				}
@@ -53,7 +88,7 @@ func TestWithoutMostStationsNoOrderIsAnsweredOrWatchedAndItsRetrySettlesIt(t *te
 					f.Error("a watch showed", changed)
 				}
 				time.Sleep(time.Second)
-				if o, _, err := n.Watch(f.Context(), "unknown"); err == nil {
+				if o, _, err := watchOrder(f.Context(), n, "unknown"); err == nil {
 					f.Error("a new watch began with", o)
 				}
 				_, errs := n.SubmitAll(f.Context(), []*ledger.Request{{Id: "turned-away", DurationS: 5}}, "")
@@ -65,7 +100,7 @@ func TestWithoutMostStationsNoOrderIsAnsweredOrWatchedAndItsRetrySettlesIt(t *te
 				if o, err := f.order(n, "unknown"); o.GetSerial() != 1 {
 					f.Errorf("the retry got %v (%v)", o, err)
 				}
-				if o, _, err := n.Watch(f.Context(), "turned-away"); o != nil || err != nil {
+				if o, _, err := watchOrder(f.Context(), n, "turned-away"); o != nil || err != nil {
 					f.Errorf("the order that was turned away is %v (%v)", o, err)
 				}
 			})

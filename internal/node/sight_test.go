@@ -114,7 +114,7 @@ func TestNoPlaceIsSearchedForByAClockThatNoSiblingHasConfirmed(t *testing.T) {
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = n.Run(t.Context()) })
 	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 70}, DurationS: 4}
-	if _, err := n.prepare(t.Context(), request, false); !errors.Is(err, ErrUnavailable) {
+	if _, err := n.prepare(t.Context(), request, false, nil); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("an order's search went by this machine's clock: %v", err)
 	}
 	if now := n.Now(); now > c.Start.Unix() {

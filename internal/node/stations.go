@@ -187,7 +187,7 @@ func (s *stations) newTick() *ledger.Tick {
 		}
 	}
 	// A new leader has yet to call them all, and keeps its predecessor's view till then.
-	tick.Surveyed = len(tick.Doubted) == 0 || now > freshFor
+	tick.Probed = len(tick.Doubted) == 0 || now > freshFor
 	return tick
 }
 

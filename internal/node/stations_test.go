@@ -126,7 +126,7 @@ func (w termRig) tickFor(lasts, interval time.Duration, heard ...int) (last *led
 func watching(t *testing.T, last *ledger.Tick, gap time.Duration, test func(*testing.T, termRig)) {
 	n, apply := firstOfThreeNations(t)
 	n.config.Clock = clock.Fixed(clock.Setting{Mission: n.charter.Start.Add(gap)})
-	last.NoticeS, last.Surveyed = leastNoticeS, true
+	last.NoticeS, last.Probed = leastNoticeS, true
 	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: last}})
 	bubble.Test(t, func(t *testing.T) {
 		s := newStations(n)
@@ -138,7 +138,7 @@ func watching(t *testing.T, last *ledger.Tick, gap time.Duration, test func(*tes
 func TestAStationThatStaysSilentIsSoonNoLongerInDoubt(t *testing.T) {
 	watching(t, new(ledger.Tick), 0, func(t *testing.T, w termRig) {
 		w.tickFor(10*time.Second, tickInterval, 0, 1, 2)
-		if tick, _ := w.tickFor(health.DownAfter-tickInterval, tickInterval, 0, 2); !tick.Surveyed || !slices.Equal(tick.Unreachable, []int32{1}) || !slices.Equal(tick.Doubted, []int32{1}) {
+		if tick, _ := w.tickFor(health.DownAfter-tickInterval, tickInterval, 0, 2); !tick.Probed || !slices.Equal(tick.Unreachable, []int32{1}) || !slices.Equal(tick.Doubted, []int32{1}) {
 			t.Errorf("after a moment's silence, a tick is %v", tick)
 		}
 		if tick, unknown := w.tickFor(time.Minute, tickInterval, 0, 2); !slices.Equal(tick.Unreachable, []int32{1}) || unknown != [3]time.Duration{} {

@@ -46,6 +46,9 @@ type timekeeper struct {
 	mu     sync.Mutex
 	keeper *timekeeping.Keeper
 	clocks map[int32]int64 // by station
+	// told is the keeper's answer at toldAt. That is zeroed whenever it may have heard something.
+	told   timekeeping.Time
+	toldAt timekeeping.Moment
 }
 
 // A ledgerTime is a ledger's time and era, and how far it has planned, to be read without its lock.
@@ -64,6 +67,13 @@ func newTimekeeper(n *Node) *timekeeper {
 
 // with calls use with the locked keeper and the present moment.
 func (t *timekeeper) with(use func(*timekeeping.Keeper, timekeeping.Moment)) {
+	t.locked(func(k *timekeeping.Keeper, m timekeeping.Moment) {
+		t.toldAt = timekeeping.Moment{}
+		use(k, m)
+	})
+}
+
+func (t *timekeeper) locked(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	dated, steady := t.node.machine.dated.Load(), t.steady.Read()
@@ -77,8 +87,14 @@ func (t *timekeeper) with(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	}
 }
 
+// tell is called for every answer. The keeper goes through all the nation's stations, so it is asked only once in a millisecond.
 func (t *timekeeper) tell() (told timekeeping.Time) {
-	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { told = k.Tell(m) })
+	t.locked(func(k *timekeeping.Keeper, m timekeeping.Moment) {
+		if m != t.toldAt {
+			t.told, t.toldAt = k.Tell(m), m
+		}
+		told = t.told
+	})
 	return told
 }
 

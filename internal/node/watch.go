@@ -10,39 +10,37 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 )
 
-// Watch returns the order with an id, if this replica's copy has one, and all orders as they change
-// from exactly then on, for reading only. The channel closes when ctx ends, or as soon as a change
-// would be missed, or does not become safe in time.
-func (n *Node) Watch(ctx context.Context, id string) (*ledger.Order, <-chan []*ledger.Order, error) {
-	return n.watch(ctx, id, &n.machine.watchers)
-}
-
-// WatchData is Watch, and also has an ended order again whenever there is news of its data.
-func (n *Node) WatchData(ctx context.Context, id string) (*ledger.Order, <-chan []*ledger.Order, error) {
-	return n.watch(ctx, id, &n.machine.dataWatchers)
-}
-
-func (n *Node) watch(ctx context.Context, id string, among *watchers) (*ledger.Order, <-chan []*ledger.Order, error) {
+// Watch shows this replica's copy to a function, and returns all orders as they change from exactly then on, for reading only.
+// The function may only read: nothing of that may be told before Watch has returned, and nothing at all if the copy
+// has not become safe. With data, an ended order comes again whenever there is news of its data. The channel closes when ctx ends,
+// or as soon as a change would be missed, or does not become safe in time.
+func (n *Node) Watch(ctx context.Context, data bool, begin func(ledger.Archive) error) (changes <-chan ledger.News, _ error) {
 	awaitSafe := n.hold()
-	order, changes, err := n.machine.watch(ctx, id, among, awaitSafe)
-	if err == nil {
-		err = awaitSafe(ctx)
-	}
+	err := n.Confirm(ctx, func() (err error) {
+		changes, err = n.machine.watch(ctx, data, begin, awaitSafe)
+		return err
+	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return order, changes, nil
+	return changes, nil
 }
 
-func (m *machine) watch(ctx context.Context, id string, among *watchers, awaitSafe func(context.Context) error) (*ledger.Order, <-chan []*ledger.Order, error) {
+func (m *machine) watch(ctx context.Context, data bool, begin func(ledger.Archive) error, awaitSafe func(context.Context) error) (<-chan ledger.News, error) {
 	m.open.RLock()
 	defer m.open.RUnlock()
 	if m.db == nil {
-		return nil, nil, fmt.Errorf("%w: it is catching up", ErrUnavailable)
+		return nil, fmt.Errorf("%w: it is catching up", ErrUnavailable)
+	}
+	among := &m.watchers
+	if data {
+		among = &m.dataWatchers
 	}
 	m.untold.RLock()
-	defer m.untold.RUnlock()
-	return ledger.Archive{Reader: disk.Reader(m.db)}.Find(id), among.add(ctx, awaitSafe), nil
+	snapshot, changes := m.db.NewSnapshot(), among.add(ctx, awaitSafe)
+	m.untold.RUnlock()
+	defer snapshot.Close()
+	return changes, begin(ledger.Archive{Reader: disk.Reader(snapshot)})
 }
 
 // A watcher may fall behind by so many batches, and so many orders. All watchers share the same
@@ -55,15 +53,15 @@ type watchers struct {
 }
 
 type watcher struct {
-	backlog chan []*ledger.Order
+	backlog chan ledger.News
 	orders  atomic.Int64 // in the backlog
 	drop    context.CancelFunc
 }
 
 // add returns a channel that has no buffer, so that a reader who is dropped keeps none of the backlog.
-func (w *watchers) add(ctx context.Context, awaitSafe func(context.Context) error) <-chan []*ledger.Order {
+func (w *watchers) add(ctx context.Context, awaitSafe func(context.Context) error) <-chan ledger.News {
 	ctx, drop := context.WithCancel(ctx)
-	one, out := &watcher{backlog: make(chan []*ledger.Order, watchBacklog), drop: drop}, make(chan []*ledger.Order)
+	one, out := &watcher{backlog: make(chan ledger.News, watchBacklog), drop: drop}, make(chan ledger.News)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.all == nil {
@@ -80,7 +78,7 @@ func (w *watchers) add(ctx context.Context, awaitSafe func(context.Context) erro
 	return out
 }
 
-func (one *watcher) pass(ctx context.Context, out chan<- []*ledger.Order, awaitSafe func(context.Context) error) {
+func (one *watcher) pass(ctx context.Context, out chan<- ledger.News, awaitSafe func(context.Context) error) {
 	for safe := 0; ; safe-- { // batches
 		select {
 		case changed := <-one.backlog:
@@ -89,7 +87,7 @@ func (one *watcher) pass(ctx context.Context, out chan<- []*ledger.Order, awaitS
 					return
 				}
 			}
-			one.orders.Add(-int64(len(changed)))
+			one.orders.Add(-int64(len(changed.Orders)))
 			select {
 			case out <- changed:
 			case <-ctx.Done():
@@ -115,8 +113,8 @@ func (w *watchers) dropAll() {
 	}
 }
 
-func (w *watchers) tell(changed []*ledger.Order) {
-	if len(changed) == 0 {
+func (w *watchers) tell(changed ledger.News) {
+	if len(changed.Orders) == 0 {
 		return
 	}
 	w.mu.Lock()
@@ -126,7 +124,7 @@ func (w *watchers) tell(changed []*ledger.Order) {
 			w.drop(one)
 			continue
 		}
-		one.orders.Add(int64(len(changed)))
+		one.orders.Add(int64(len(changed.Orders)))
 		one.backlog <- changed
 	}
 }

@@ -16,14 +16,14 @@ func TestAWatcherThatFallsBehindIsEndedAndKeepsNoBacklog(t *testing.T) {
 			safe := func(context.Context) error { return nil }
 			slow, fast := w.add(t.Context(), safe), w.add(t.Context(), safe)
 			for range c.batches {
-				w.tell(make([]*ledger.Order, c.orders))
+				w.tell(ledger.News{Orders: make([]*ledger.Order, c.orders)})
 				if _, open := <-fast; !open {
 					t.Fatal("a watcher that keeps up was dropped")
 				}
 			}
 			synctest.Wait()
 			if changed, open := <-slow; open {
-				t.Errorf("after %d batches of %d, the slow watcher is still sent %d orders", c.batches, c.orders, len(changed))
+				t.Errorf("after %d batches of %d, the slow watcher is still sent %d orders", c.batches, c.orders, len(changed.Orders))
 			}
 		})
 	}

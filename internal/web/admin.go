@@ -47,7 +47,8 @@ func (s *server) setTime(ctx context.Context, in *struct{ Body client.TimeSettin
 }
 
 func viewToken(t *ledger.Token) client.Token {
-	return client.Token{Name: ledger.Shown(t.Name), Role: roles[t.Role], Created: moment(t.Created), Revoked: t.Revoked}
+	return client.Token{Name: ledger.Shown(t.Name), Role: roles[t.Role], Created: moment(t.Created), Revoked: t.Revoked,
+		CancelAny: t.Role >= ledger.Token_TASK && !t.CancelsOnlyOwn}
 }
 
 func (s *server) listTokens(ctx context.Context, _ *struct{}) (page client.Page[client.Token], err error) {
@@ -65,12 +66,15 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 	if wrong := checkName("name", name); wrong != nil {
 		return client.Token{}, wrong
 	}
+	if in.Body.CancelAny && in.Body.Role == client.Read {
+		return client.Token{}, invalid.about("cancel_any", "it needs the role task")
+	}
 	// The secret has 130 random bits, so a slow hash would add nothing.
 	secret := "boreal_" + rand.Text()
 	hash := sha256.Sum256([]byte(secret))
 	err := ledger.ErrConflict
 	if name != ledger.Bootstrap {
-		token := &ledger.Token{Name: name, Role: rank(in.Body.Role), Hash: hash[:]}
+		token := &ledger.Token{Name: name, Role: rank(in.Body.Role), Hash: hash[:], CancelsOnlyOwn: in.Body.Role == client.Task && !in.Body.CancelAny}
 		_, err = s.do(ctx, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: token}})
 	}
 	made := s.node.Token(secret) // nil if another copy of the request made the token, with another secret

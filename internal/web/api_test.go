@@ -28,6 +28,7 @@ func TestAPI(t *testing.T) {
 	t.Run("tokens", a.testTokens)
 	t.Run("read your writes", a.testReadYourWrites)
 	t.Run("partners", a.testPartners)
+	t.Run("balance", a.testBalance)
 }
 
 type accord struct{ *launch.Accord }
@@ -146,6 +147,9 @@ func (a accord) testBadInput(t *testing.T) {
 		{"GET /v1/opportunities?lon=NaN&lat=0", ``, "422 invalid"},
 		{"GET /v1/claims?nation=2", ``, "422 invalid nation"},
 		{"GET /v1/claims/-1/1", ``, "404 not_found"},
+		{"GET /v1/balance?from=2999-01-01T00:00:00Z", "", "422 invalid from"},
+		{"GET /v1/balance?satellite=-1", "", "422 invalid satellite"},
+		{"GET /v1/deeds?between=0,2", "", "422 invalid between"},
 		{"POST /v1/deeds", gift(`"receiver":0,"satellite":0,"seconds":1`), "422 invalid receiver"},
 		{"POST /v1/deeds", gift(`"receiver":4294967297,"satellite":0,"seconds":1`), "422 invalid receiver"},
 		{"POST /v1/deeds", gift(`"receiver":1,"satellite":0,"energy_j":-1`), "422 invalid amounts"},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -18,7 +17,7 @@ var (
 	urgentRoutes = []string{"revoke-token", "set-time", "change-replica"}
 	// haltRoutes are the writes that a halted ledger answers for itself. It takes a vote only for its own new life, which is of no use
 	// to other disks, and repeats a cancellation only if the copy bears that out.
-	haltRoutes = []string{"propose", "vote", "cancel-order"}
+	haltRoutes = []string{"propose", "vote", "cancel-order", "cancel-orders"}
 )
 
 // confirmed runs a handler, and returns once a quorum of the nation's stations has all that its answer may rest on.
@@ -26,11 +25,8 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 	switch {
 	case slices.Contains(unheldRoutes, to.id):
 		return handle()
-	case strings.HasPrefix(to.pattern, http.MethodGet): // a halt opens the gate
-		if err := s.awaitCopy(ctx); err != nil {
-			return err
-		}
-		return s.node.Confirm(ctx, handle)
+	case !to.writes():
+		return s.confirmRead(ctx, handle)
 	}
 	wasHalted := s.node.Halted()
 	err := s.confirmWrite(ctx, to, handle)
@@ -38,6 +34,13 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 		return unconfirmed(err)
 	}
 	return err
+}
+
+func (s *server) confirmRead(ctx context.Context, handle func() error) error {
+	if err := s.awaitCopy(ctx); err != nil { // a halt opens the gate
+		return err
+	}
+	return s.node.Confirm(ctx, handle)
 }
 
 func (s *server) confirmWrite(ctx context.Context, to route, handle func() error) error {

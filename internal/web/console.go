@@ -72,9 +72,7 @@ func (s *server) getLoans(ctx context.Context, _ *struct{}) (view client.Loans, 
 		loan := loans[[2]int{d.Giver, d.Receiver}]
 		loan.Giver, loan.Receiver = d.Giver, d.Receiver
 		loan.Deeds++
-		loan.Seconds += d.Seconds
-		loan.EnergyJ += d.EnergyJ
-		loan.StorageMB += d.StorageMB
+		addTo(&loan.Amounts, 1, client.Amounts{Seconds: d.Seconds, EnergyJ: d.EnergyJ, StorageMB: d.StorageMB})
 		if d.InTransit {
 			loan.InTransit++
 		}

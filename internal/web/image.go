@@ -37,14 +37,19 @@ func checkImage(in client.Image) (*ledger.Image, *problem) {
 	return &ledger.Image{Sensor: int32(sensor), MinSunDeg: in.MinSunDeg, MaxOffNadirDeg: in.MaxOffNadirDeg, BestAngle: in.Prefer == client.BestAngle}, nil
 }
 
+func viewImage(image *ledger.Image) (view client.Image) {
+	if image != nil {
+		view = client.Image{Sensor: client.Sensor(charter.Sensor(image.Sensor).Word()), MinSunDeg: image.MinSunDeg, MaxOffNadirDeg: image.MaxOffNadirDeg}
+	}
+	if image.GetBestAngle() {
+		view.Prefer = client.BestAngle
+	}
+	return view
+}
+
 // showImage adds an order's limits to its view, and the angle that its satellite has reported.
 func showImage(view *client.Order, o *ledger.Order) {
-	if image := o.Request.Image; image != nil {
-		view.Image = client.Image{Sensor: client.Sensor(charter.Sensor(image.Sensor).Word()), MinSunDeg: image.MinSunDeg, MaxOffNadirDeg: image.MaxOffNadirDeg}
-		if image.BestAngle {
-			view.Prefer = client.BestAngle
-		}
-	}
+	view.Image = viewImage(o.Request.Image)
 	if view.NextLight = moment(o.Advice.GetNextLight()); o.OffNadirDeg != nil && view.Target != nil {
 		view.View = new(viewAt(*view.Target, o.Start+view.DurationS/2, float64(*o.OffNadirDeg)))
 	}

@@ -157,7 +157,7 @@ func TestATokenKeepsOnlySoManyConnectionsOpen(t *testing.T) {
 		t.Fatal(err)
 	}
 	door := &http.Server{Handler: oneRequestForStrangers(handler), ConnContext: withVisit, ConnState: betweenRequests}
-	go door.Serve(visits{Listener: socket.Lobby(listener, 8)})
+	go door.Serve(visits{Listener: socket.LimitListener(listener, 8)})
 	defer door.Close()
 	kept := func(conn net.Conn) bool {
 		fmt.Fprintf(conn, "HEAD /v1/whoami HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n", testToken)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/roster"
@@ -64,7 +65,7 @@ func (s *server) peek(read func(*ledger.Ledger)) error {
 }
 
 // fieldNames has the API's name for each field that the ledger calls otherwise.
-var fieldNames = map[string]string{"to": "receiver", "time": "windows", "retention": "retention_s"}
+var fieldNames = map[string]string{"to": "receiver", "time": "windows", "retention": "retention_s", "in_turn": "acknowledge"}
 
 // explain turns any error into what the client should hear.
 func explain(err error) *problem {
@@ -77,26 +78,31 @@ func explain(err error) *problem {
 	if wrong, ok := errors.AsType[*roster.InvalidError](err); ok {
 		return invalid.about(wrong.Field, "%s", wrong.Why)
 	}
+	if wrong, ok := errors.AsType[*campaign.InvalidError](err); ok {
+		return invalid.about(wrong.Field, "%s", wrong.Why)
+	}
 	is := func(targets ...error) bool {
 		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 	}
 	switch {
 	case is(ledger.ErrTokenRevoked):
 		return errRevokedToken
+	case is(ledger.ErrAnotherDesks):
+		return forbidden.say("%v", err)
 	case is(ledger.ErrNotFound):
 		return notFound.say("%v", err)
+	case is(ledger.ErrNewsGone):
+		return gone.say("%v; watch afresh, and list the orders to catch up", err)
 	case is(ledger.ErrNoRoomForToken):
 		return overloaded.say("%v; send it with another token, or have the retention shortened", err)
 	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrStalled, ledger.ErrNoRoom, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrCannotSetTime, ledger.ErrPolicyChanged, escrow.ErrTooManyDeeds):
 		return conflict.say("%v", err)
-	case is(node.ErrRosterUnsafe, ledger.ErrNotOurs, ledger.ErrOldPartner, ledger.ErrWriteRefused, ledger.ErrWriteReused):
+	case is(node.ErrRosterUnsafe, ledger.ErrNotOurs, ledger.ErrOldPartner, ledger.ErrWriteRefused, ledger.ErrWriteReused, campaign.ErrTooMany):
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)
-	case is(node.ErrLagging, ledger.ErrBacklogged):
+	case is(node.ErrOverloaded, ledger.ErrBacklogged, ledger.ErrTooManyWaiting):
 		return overloaded.say("%v; try again in a second", err)
-	case is(node.ErrOverloaded, ledger.ErrTooManyWaiting):
-		return errOverloaded
 	case is(node.ErrUnavailable, ledger.ErrUndecided, ledger.ErrNotReady):
 		return unavailable.say("%v; send the same request again, to any replica", err)
 	case is(context.DeadlineExceeded, context.Canceled):

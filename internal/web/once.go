@@ -23,18 +23,24 @@ var writeIDParameter = &huma.Param{
 	Description: "A name for this write, of the same form as an order's id. Requests that share it and their token take effect once at most",
 }
 
-// readWriteID leaves a write's id in its context, for once to find.
+// withWriteID returns a context with a request's write id, if it has one, for once to find.
+func withWriteID(ctx context.Context, header http.Header) (context.Context, *problem) {
+	switch ids := header[client.WriteHeader]; len(ids) {
+	case 0:
+		return ctx, nil
+	case 1:
+		return context.WithValue(ctx, writeIDKey{}, ids[0]), checkName(client.WriteHeader, ids[0])
+	}
+	return nil, invalid.about(client.WriteHeader, "give it only once")
+}
+
+// readWriteID is withWriteID for huma.
 func readWriteID(ctx huma.Context, next func(huma.Context)) {
 	request, w := humago.Unwrap(ctx)
-	ids := request.Header[client.WriteHeader]
-	if ids == nil {
-		next(ctx)
-	} else if len(ids) > 1 {
-		writeProblem(w, invalid.about(client.WriteHeader, "give it only once"))
-	} else if wrong := checkName(client.WriteHeader, ids[0]); wrong != nil {
+	if marked, wrong := withWriteID(ctx.Context(), request.Header); wrong != nil {
 		writeProblem(w, wrong)
 	} else {
-		next(huma.WithValue(ctx, writeIDKey{}, ids[0]))
+		next(huma.WithContext(ctx, marked))
 	}
 }
 

@@ -19,16 +19,17 @@ type opportunityQuery struct {
 	Lon float64 `query:"lon" required:"true" minimum:"-180" maximum:"180"`
 	Lat float64 `query:"lat" required:"true" minimum:"-90" maximum:"90"`
 	SpanQuery
-	DurationS int64 `query:"duration_s" default:"4"`
-	EnergyJ   pick  `query:"energy_j" doc:"Left out: as for an order"`
-	StorageMB pick  `query:"storage_mb" doc:"Left out: as for an order"`
+	DurationS int64           `query:"duration_s" default:"4"`
+	EnergyJ   pick            `query:"energy_j" doc:"Left out: as for an order"`
+	StorageMB pick            `query:"storage_mb" doc:"Left out: as for an order"`
+	Priority  client.Priority `query:"priority" enum:"routine,urgent" doc:"As for an order"`
 	ImageQuery
 	PageQuery
 }
 
 func (s *server) listOpportunities(ctx context.Context, q *opportunityQuery) (client.Page[client.Opportunity], error) {
 	page, _, err := s.findOpportunities(ctx, client.Request{
-		Target: &client.Point{q.Lon, q.Lat}, DurationS: q.DurationS, Image: q.image(),
+		Target: &client.Point{q.Lon, q.Lat}, DurationS: q.DurationS, Image: q.image(), Priority: q.Priority,
 		EnergyJ: int64(q.EnergyJ.index), ZeroEnergy: q.EnergyJ.given, StorageMB: int64(q.StorageMB.index), ZeroStorage: q.StorageMB.given,
 	}, q.SpanQuery, q.PageQuery)
 	return page, err

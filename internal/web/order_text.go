@@ -23,8 +23,9 @@ func writeOrder(w http.ResponseWriter, status int, o client.Order) {
 }
 
 func isPlainGrant(o *client.Order) bool {
-	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Note == "" &&
+	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Note == "" && o.Campaign == "" &&
 		!o.Retryable && o.Missing == nil && o.Attempt == 0 && !o.OnSatellite && o.NextLight.IsZero() && o.View == nil && o.Image == (client.Image{}) &&
+		o.Priority == "" && o.DelayedBy == nil && o.WentAheadOf == 0 && o.Passed == nil && len(o.Replaces) == 0 && o.ReplacedBy == "" && !o.AllOrNothing && !o.DryRun &&
 		len(o.Epochs) == 0 && len(o.AwaitsLoansFrom) == 0 && len(o.History) == 0 && !o.Borrowed && !o.Cancelling && o.Spoiled == "" && !o.Overdue && !o.SatelliteSilent && isPlainData(o.Data) && o.Ran == "" && o.Started == nil
 }
 
@@ -50,6 +51,12 @@ func appendPlainGrant(b []byte, o *client.Order) []byte {
 	if o.IfShort != "" {
 		b = appendText(b, `,"if_short":`, o.IfShort)
 	}
+	if o.Label != "" {
+		b = appendText(b, `,"label":`, o.Label)
+	}
+	if o.Desk != "" {
+		b = appendText(b, `,"desk":`, o.Desk)
+	}
 	b = appendTime(b, `,"window":{"start":`, o.Window.Start)
 	b = append(appendTime(b, `,"end":`, o.Window.End), '}')
 	if o.SlewS != 0 {
@@ -58,7 +65,10 @@ func appendPlainGrant(b []byte, o *client.Order) []byte {
 	if o.LaneNumber != 0 {
 		b = strconv.AppendUint(append(b, `,"lane_number":`...), o.LaneNumber, 10)
 	}
-	return append(appendPlainData(appendNumber(b, `,"mandate":`, int64(o.Mandate)), o.Data), "}\n"...)
+	if b = appendNumber(b, `,"mandate":`, int64(o.Mandate)); !o.ClosesLaneUntil.IsZero() {
+		b = appendTime(b, `,"closes_lane_until":`, o.ClosesLaneUntil)
+	}
+	return append(appendPlainData(b, o.Data), "}\n"...)
 }
 
 func appendText[Text ~string](b []byte, lead string, text Text) []byte {

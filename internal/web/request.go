@@ -17,7 +17,7 @@ import (
 const endOfTime = 221_845_392_000
 
 var acknowledgments = map[client.Acknowledge]ledger.Request_Acknowledge{
-	"": ledger.Request_NOW, client.Now: ledger.Request_NOW, client.InTurn: ledger.Request_IN_TURN,
+	"": ledger.Request_UNSTATED, client.Now: ledger.Request_NOW, client.InTurn: ledger.Request_IN_TURN,
 }
 
 // checkRequest fills in an order's defaults, for every door, and refuses what is wrong with it whenever it is sent.
@@ -30,11 +30,14 @@ func checkRequest(c *charter.Charter, r *client.Request) (*ledger.Request, *prob
 	acknowledge, known := acknowledgments[r.Acknowledge]
 	request := &ledger.Request{
 		Id: r.ID, Attempt: r.Attempt, NotBefore: seconds(r.NotBefore), NotAfter: seconds(r.NotAfter),
-		DurationS: r.DurationS, Acknowledge: acknowledge, Queue: r.IfShort == client.Queue, Note: r.Note,
+		DurationS: r.DurationS, Acknowledge: acknowledge, Queue: r.IfShort == client.Queue, Note: r.Note, Label: r.Label,
+		Urgent: r.Priority == client.Urgent, Replaces: r.Replaces,
 	}
 	switch {
 	case !known:
 		return nil, invalid.about("acknowledge", "give now or in_turn, not %.40q", r.Acknowledge)
+	case r.Priority != "" && r.Priority != client.Routine && r.Priority != client.Urgent:
+		return nil, invalid.about("priority", "give routine or urgent, not %.40q", r.Priority)
 	case r.IfShort != "" && r.IfShort != client.Refuse && r.IfShort != client.Queue:
 		return nil, invalid.about("if_short", "give refuse or queue, not %.40q", r.IfShort)
 	case r.Satellite == nil && r.Target == nil:

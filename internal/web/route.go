@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -35,7 +36,11 @@ type route struct {
 	skipsTouchCheck bool
 	// namesVersion is set for a write whose body says which state it changes, so that a late copy does nothing. It needs no write id.
 	namesVersion bool
+	// onlyReads is set for a POST that changes nothing.
+	onlyReads bool
 }
+
+func (to route) writes() bool { return !to.onlyReads && !strings.HasPrefix(to.pattern, http.MethodGet) }
 
 // A router is where operations are served and described.
 type router struct {
@@ -43,7 +48,7 @@ type router struct {
 	api    huma.API
 	routes map[string]route // by pattern
 	admit  func(route, http.HandlerFunc) http.HandlerFunc
-	// run calls the handlers that serve has added, once their input is decoded.
+	// run calls the handlers that serve and serveLarge have added, once their input is decoded.
 	run func(ctx context.Context, to route, input any, handle func(context.Context) error) error
 }
 
@@ -65,7 +70,7 @@ func newRouter(admit func(route, http.HandlerFunc) http.HandlerFunc) *router {
 		OpenAPI: &huma.OpenAPI{
 			Info: &huma.Info{Title: "Boreal control node", Version: "1",
 				Description: "One nation's door to the fleet. Any replica answers. Times are mission time. Send a token as \"Authorization: Bearer ...\"."},
-			Tags: []*huma.Tag{{Name: "orders"}, {Name: "fleet"}, {Name: "partners"}, {Name: "lending"}, {Name: "mandates"}, {Name: "administration"}},
+			Tags: []*huma.Tag{{Name: "orders"}, {Name: "campaigns"}, {Name: "fleet"}, {Name: "partners"}, {Name: "lending"}, {Name: "mandates"}, {Name: "administration"}},
 			Components: &huma.Components{Schemas: schemas,
 				SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}},
 		},
@@ -148,6 +153,39 @@ func serve[In, Out any](r *router, to route, handle func(context.Context, *In) (
 			return nil, unwritable(err)
 		}
 		return &answer{body}, nil
+	})
+}
+
+// serveLarge is serve for a body that its handler checks, and that is too large to be decoded twice.
+func serveLarge[In, Out any](r *router, to route, meaning string, handle func(context.Context, *In) (Out, error)) {
+	to.hasOwnDeadline = true
+	status := cmp.Or(to.status, http.StatusOK)
+	form := shape{body: *new(In), answers: map[int]answer{status: {meaning: meaning, body: *new(Out)}}}
+	if to.writes() {
+		form.parameters = []*huma.Param{writeIDParameter}
+	}
+	r.serveRaw(to, form, func(w http.ResponseWriter, request *http.Request) {
+		var in In
+		var out Out
+		ctx, wrong := request.Context(), readJSON(w, request, to.maxBodyBytes, &in)
+		if wrong == nil && to.writes() {
+			ctx, wrong = withWriteID(ctx, request.Header)
+		}
+		if wrong != nil {
+			writeProblem(w, wrong)
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, answerWithin) // only now, since the body may have taken longer
+		defer cancel()
+		err := r.run(ctx, to, &in, func(ctx context.Context) (err error) {
+			out, err = handle(ctx, &in)
+			return err
+		})
+		if err != nil {
+			writeProblem(w, explain(err))
+			return
+		}
+		writeJSON(w, status, jsonHeader, out)
 	})
 }
 

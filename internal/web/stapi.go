@@ -35,6 +35,10 @@ type stapiCall struct {
 
 type stapiHandler func(stapiCall) (stapi.Document, error)
 
+func fixed(document func() stapi.Document) stapiHandler {
+	return func(stapiCall) (stapi.Document, error) { return document(), nil }
+}
+
 func (s *server) mountSTAPI(r *router) {
 	mount := func(method, path string, to route, mediaType string, handle stapiHandler, known ...string) {
 		if method == http.MethodGet {
@@ -44,7 +48,7 @@ func (s *server) mountSTAPI(r *router) {
 			if wrong := checkQuery(c.URL.RawQuery, known...); wrong != nil {
 				return nil, queryFault{wrong}
 			}
-			if to.role == client.Task { // an order waits by itself
+			if to.role == client.Task { // an order or a campaign waits by itself
 				return handle(c)
 			}
 			if to.role == client.Read {
@@ -56,9 +60,6 @@ func (s *server) mountSTAPI(r *router) {
 			return document, err
 		}
 		r.mux.HandleFunc(method+" "+path, s.admit(to, answerSTAPI(cmp.Or(to.status, http.StatusOK), mediaType, checked)))
-	}
-	fixed := func(document func() stapi.Document) stapiHandler {
-		return func(stapiCall) (stapi.Document, error) { return document(), nil }
 	}
 	read, list := route{role: client.Read}, route{role: client.Read, gate: s.listGate}
 	product := stapiPath + "/products/" + stapi.Product
@@ -89,24 +90,28 @@ func (s *server) mountSTAPI(r *router) {
 	mount("POST", product+"/orders", route{role: client.Task, gate: s.orderGate, status: http.StatusCreated}, stapi.GeoJSON, s.submitSTAPI)
 	mount("GET", product+"/orders", list, stapi.GeoJSON, s.listSTAPI)
 	mount("GET", stapiPath+"/orders", list, stapi.GeoJSON, s.listSTAPI)
-	mount("GET", stapiPath+"/orders/{id}", read, stapi.GeoJSON, func(c stapiCall) (stapi.Document, error) {
+	mount("GET", stapiPath+"/orders/{id}", read, stapi.GeoJSON, s.orCampaign(stapiCall.showCampaign, func(c stapiCall) (stapi.Document, error) {
 		order, err := s.findSTAPI(c)
 		if err != nil {
 			return nil, err
 		}
 		return c.site.Order(order, s.horizon()), nil
-	})
-	mount("GET", stapiPath+"/orders/{id}/statuses", read, stapi.JSON, func(c stapiCall) (stapi.Document, error) {
-		if id := c.URL.Query()["order_id"]; id != nil && id[0] != c.PathValue("id") {
-			return nil, invalid.about("order_id", "give the id that the path has, or leave it out")
-		}
+	}))
+	statuses := s.orCampaign(stapiCall.showCampaignStatuses, func(c stapiCall) (stapi.Document, error) {
 		page, wrong := c.page()
 		order, err := s.findSTAPI(c)
 		if err := cmp.Or(wrong, err); err != nil {
 			return nil, err
 		}
 		return c.site.Statuses(order, page.Cursor, page.Limit)
+	})
+	mount("GET", stapiPath+"/orders/{id}/statuses", read, stapi.JSON, func(c stapiCall) (stapi.Document, error) {
+		if id := c.URL.Query()["order_id"]; id != nil && id[0] != c.PathValue("id") {
+			return nil, invalid.about("order_id", "give the id that the path has, or leave it out")
+		}
+		return statuses(c)
 	}, "order_id")
+	s.mountSTAPICampaigns(mount)
 }
 
 // A queryFault is a problem with the query of a request, which may have a body too.
@@ -142,13 +147,13 @@ func answerSTAPI(status int, mediaType string, handle stapiHandler) http.Handler
 	}
 }
 
-func (c stapiCall) body() ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(c.Body, maxOrderBytes+1))
+func (c stapiCall) body(mostBytes int) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(c.Body, int64(mostBytes)+1))
 	switch {
 	case err != nil:
 		return nil, errBodyBroke
-	case len(body) > maxOrderBytes:
-		return nil, tooLarge.say("the body may have at most %d bytes", maxOrderBytes)
+	case len(body) > mostBytes:
+		return nil, tooLarge.say("the body may have at most %d bytes", mostBytes)
 	}
 	return body, nil
 }
@@ -166,7 +171,7 @@ func (c stapiCall) page() (PageQuery, error) {
 func (s *server) horizon() time.Duration { return time.Duration(s.charter.HorizonS) * time.Second }
 
 func (s *server) searchSTAPI(c stapiCall) (stapi.Document, error) {
-	body, err := c.body()
+	body, err := c.body(maxOrderBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -240,7 +245,7 @@ func (s *server) weighLink(ctx context.Context, search stapi.Search, trial *ledg
 
 // submitSTAPI answers 201 for a refusal too: it is saved, and STAPI calls it rejected.
 func (s *server) submitSTAPI(c stapiCall) (stapi.Document, error) {
-	body, err := c.body()
+	body, err := c.body(maxOrderBytes)
 	if err != nil {
 		return nil, err
 	}

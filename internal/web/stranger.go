@@ -21,10 +21,10 @@ const maxHeaderLines = 100
 var errTooManyLines = errors.New("the header has too many lines")
 
 // A visit is a client's connection. Until it has shown a live token it is a stranger's: it gets
-// one request, with a header of few lines, and the lobby may close it to make room.
+// one request, with a header of few lines, and the listener may close it to make room.
 type visit struct {
 	net.Conn          // in the clear
-	socket   net.Conn // the lobby's
+	socket   net.Conn // the listener's
 	known    atomic.Bool
 	leave    func()      // gives its token's place back
 	revoked  func() bool // of that token
@@ -45,7 +45,7 @@ func (v secureVisit) ConnectionState() tls.ConnectionState {
 	return v.Conn.(*tls.Conn).ConnectionState()
 }
 
-// visits is a lobby, with TLS if there is a config.
+// visits is a socket.LimitListener, with TLS if there is a config.
 type visits struct {
 	net.Listener
 	secure  *tls.Config

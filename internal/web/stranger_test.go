@@ -101,7 +101,7 @@ func TestAConnectionThatHasShownATokenMakesWayForNobody(t *testing.T) {
 	}
 	handler := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0).handler
 	door := &http.Server{Handler: oneRequestForStrangers(handler), ConnContext: withVisit}
-	go door.Serve(visits{Listener: socket.Lobby(listener, 2)})
+	go door.Serve(visits{Listener: socket.LimitListener(listener, 2)})
 	defer door.Close()
 	greet := func(who string, conn net.Conn) {
 		fmt.Fprintf(conn, "HEAD /v1/whoami HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\n\r\n", testToken)
@@ -117,7 +117,7 @@ func TestAConnectionThatHasShownATokenMakesWayForNobody(t *testing.T) {
 	greet("the first desk, on its old connection,", first)
 }
 
-// A lobby of eight places runs eight handshakes at full speed. The rest are all answered, but one at a time.
+// A listener of eight places runs eight handshakes at full speed. The rest are all answered, but one at a time.
 func TestAFloodOfHandshakesTakesOneProcessor(t *testing.T) {
 	const places = 8
 	for _, orClear := range []bool{false, true} {
@@ -136,7 +136,7 @@ func TestAFloodOfHandshakesTakesOneProcessor(t *testing.T) {
 			return nil, nil
 		}
 		door := &http.Server{Handler: http.NotFoundHandler()}
-		go door.Serve(visits{Listener: socket.Lobby(listener, places), secure: secure, orClear: orClear})
+		go door.Serve(visits{Listener: socket.LimitListener(listener, places), secure: secure, orClear: orClear})
 		defer door.Close()
 		call := func() {
 			conn := tls.Client(dialAPI(t, listener.Addr().String()), &tls.Config{InsecureSkipVerify: true})

@@ -27,9 +27,9 @@ func leastRole(method, path string) client.Role {
 	switch {
 	case strings.HasPrefix(path, "/v1/tokens") || path == "/v1/backup" || path == "/v1/roster/heard":
 		return client.Administer
-	case method == "GET":
+	case method == "GET" || path == "/v1/campaigns/preview" || path == "/v1/order-files": // those two save nothing
 		return client.Read
-	case strings.HasPrefix(path, "/v1/orders") || path == "/v1/batches":
+	case strings.HasPrefix(path, "/v1/orders") || strings.HasPrefix(path, "/v1/campaigns") || path == "/v1/batches" || path == "/v1/cancellations" || path == "/v1/dry-runs":
 		return client.Task
 	}
 	return client.Administer

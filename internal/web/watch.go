@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -21,10 +22,11 @@ const heartbeat = 500 * time.Millisecond
 
 func (s *server) mountWatch(r *router) {
 	r.serveRaw(route{pattern: "GET /v1/watch", id: "watch", role: client.Read, gate: s.watchGate, tag: "orders",
-		summary: "Follow orders as they change", details: "The stream ends rather than skip a change. Nothing is replayed."},
+		summary: "Follow orders as they change", details: "The stream ends rather than skip a change. Any replica can resume it."},
 		shape{
 			parameters: []*huma.Param{
 				{Name: "id", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "Only this order, starting with how it stands"},
+				{Name: client.LastEventHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeString}, Description: "Start with the orders that have changed since this event, within the last mission day, unless the nation has halted since"},
 				{Name: "satellite", In: "query", Schema: &huma.Schema{Type: huma.TypeInteger}},
 				{Name: "data", In: "query", Schema: &huma.Schema{Type: huma.TypeBoolean}, Description: "Send an ended order again whenever there is news of its data"},
 			},
@@ -87,72 +89,167 @@ func (s *server) parseWatchFilter(ctx context.Context, query url.Values) (f watc
 }
 
 func (s *server) watch(w http.ResponseWriter, r *http.Request) {
-	filter, err := s.parseWatchFilter(r.Context(), r.URL.Query())
+	watch, err := s.newWatch(r)
 	if err != nil {
 		writeProblem(w, explain(err))
 		return
 	}
-	orders, changes, err := s.watchFrom(r.Context(), filter)
-	if err != nil {
-		writeProblem(w, explain(err))
-		return
+	for err = errMoreToReplay; errors.Is(err, errMoreToReplay); {
+		err = watch.follow(r.Context(), w)
 	}
-	w.Header().Set("Content-Type", "text/event-stream")
-	w.Header().Set("Cache-Control", "no-store")
-	out := stream{w}
-	beat := time.NewTicker(heartbeat)
-	defer beat.Stop()
-	var followed *ledger.Order // the last that a watch of one order has sent
-	var told derivedState
-	view := func(o *ledger.Order) client.Order { return s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())) }
-	for open := true; open; {
-		for _, o := range orders {
-			if !filter.matches(o, followed) {
-				continue
-			}
-			shown := view(o)
-			if filter.id != "" {
-				followed, told = o, filter.derivedState(shown)
-			}
-			data, _ := json.Marshal(shown, leniently)
-			fmt.Fprintf(out, "event: order\ndata: %s\n\n", data)
-		}
-		if http.NewResponseController(w).Flush() != nil {
-			return
-		}
-		select {
-		case orders, open = <-changes:
-		case <-beat.C:
-			if orders = nil; followed != nil && filter.derivedState(view(followed)) != told {
-				orders = []*ledger.Order{followed}
-			}
-			fmt.Fprint(out, ": alive\n\n")
-		}
-		// A replica that has lost touch or fallen behind would show a nation in which nothing happens, and no token is revoked.
-		open = open && s.node.CheckCurrent(r.Context()) == nil && s.stillLive(r.Context()) == nil
+	if !watch.opened {
+		writeProblem(w, explain(err))
 	}
 }
 
-// watchFrom returns what a stream starts with, and the changes since.
-func (s *server) watchFrom(ctx context.Context, filter watchFilter) ([]*ledger.Order, <-chan []*ledger.Order, error) {
-	soon, cancel := context.WithTimeout(ctx, answerWithin)
+// An eventID says how far a stream has come. A new life starts from other disks, so it gives the same positions to other changes.
+type eventID struct {
+	life uint32
+	ledger.NewsPosition
+}
+
+const eventIDFormat = "%d-%d-%d"
+
+func (id eventID) String() string {
+	return fmt.Sprintf(eventIDFormat, id.life, id.Revision, id.Changes)
+}
+
+func parseEventID(text string) (id eventID, ok bool) {
+	fmt.Sscanf(text, eventIDFormat, &id.life, &id.Revision, &id.Changes)
+	return id, id.String() == text && id.Changes >= 0
+}
+
+// replayPage bounds the orders that a watch holds while it catches up.
+const replayPage = 2048
+
+var errMoreToReplay = errors.New("there is more to replay")
+
+// A watch is one stream.
+type watch struct {
+	*server
+	watchFilter
+	sent            eventID // up to which all has been sent
+	resumes, opened bool
+	// hasHalted ends the stream's ids for good, since newer disks may take the place of a halted ledger's.
+	hasHalted bool
+	followed  *ledger.Order // the last that a watch of one order has sent
+	told      derivedState  // of that order
+}
+
+func (s *server) newWatch(r *http.Request) (*watch, error) {
+	filter, err := s.parseWatchFilter(r.Context(), r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	watch := &watch{server: s, watchFilter: filter}
+	if last := r.Header.Get(client.LastEventHeader); last != "" && filter.id == "" {
+		if watch.sent, watch.resumes = parseEventID(last); !watch.resumes {
+			return nil, invalid.about(client.LastEventHeader, "give the id of an event, as the stream had it")
+		}
+	}
+	soon, cancel := context.WithTimeout(r.Context(), answerWithin)
 	defer cancel()
-	if err := s.node.Barrier(soon); err != nil {
-		return nil, nil, err
+	if err := s.catchUp(soon); err != nil {
+		return nil, err
 	}
-	if err := s.awaitCopy(soon); err != nil {
-		return nil, nil, err
+	return watch, s.awaitCopy(soon)
+}
+
+// follow sends a page of what the stream has missed. If that is all, it goes on with the changes as they come, until the stream must end.
+func (s *watch) follow(ctx context.Context, w http.ResponseWriter) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var missed []ledger.News
+	var more bool
+	var order *ledger.Order
+	changes, err := s.node.Watch(ctx, s.data, func(archive ledger.Archive) (err error) {
+		var life uint32
+		if err := s.peek(func(l *ledger.Ledger) { life, s.hasHalted = l.Life().Mandate, l.Halted() != "" }); err != nil {
+			return err
+		}
+		switch {
+		case !s.resumes:
+			s.sent, order = eventID{life, archive.EndOfNews()}, archive.Find(s.id)
+		case s.hasHalted || life != s.sent.life:
+			err = gone.say("the nation has halted since that event; watch afresh, and list the orders to catch up")
+		default:
+			missed, more, err = archive.NewsAfter(s.sent.NewsPosition, s.data, replayPage)
+		}
+		return err
+	})
+	if err = cmp.Or(s.stillLive(ctx), err); err != nil {
+		return err
+	} else if s.id != "" && order == nil {
+		return s.noSuch(ctx, "order", s.id)
 	}
-	watch := s.node.Watch
-	if filter.data {
-		watch = s.node.WatchData
+	if !s.opened {
+		w.Header().Set("Content-Type", "text/event-stream")
+		w.Header().Set("Cache-Control", "no-store")
+		s.opened = true
+		s.send(w, order)
 	}
-	order, changes, err := watch(ctx, filter.id)
-	switch err = cmp.Or(err, s.stillLive(ctx)); {
-	case err != nil || filter.id == "":
-		return nil, changes, err
-	case order == nil:
-		return nil, nil, s.noSuchOrder(ctx, filter.id)
+	for _, news := range missed {
+		s.tell(w, news)
 	}
-	return []*ledger.Order{order}, changes, nil
+	if s.beat(w); more {
+		return cmp.Or(http.NewResponseController(w).Flush(), errMoreToReplay)
+	}
+	s.relay(ctx, w, changes)
+	return nil
+}
+
+func (s *watch) relay(ctx context.Context, w http.ResponseWriter, changes <-chan ledger.News) {
+	beat := time.NewTicker(heartbeat)
+	defer beat.Stop()
+	for http.NewResponseController(w).Flush() == nil {
+		news, open, quiet := ledger.News{}, true, false
+		select {
+		case news, open = <-changes:
+		case <-beat.C:
+			quiet = true
+		}
+		// A replica that has lost touch or fallen behind would show a nation in which nothing happens, and no token is revoked.
+		if !open || s.node.CheckCurrent(ctx) != nil || s.stillLive(ctx) != nil {
+			return
+		}
+		if s.tell(w, news); quiet {
+			if s.followed != nil && s.derivedState(s.view(s.followed)) != s.told {
+				s.send(w, s.followed)
+			}
+			s.beat(w)
+		}
+	}
+}
+
+func (s *watch) tell(w http.ResponseWriter, news ledger.News) {
+	for i, o := range news.Orders {
+		s.sent.NewsPosition = news.Position(i + 1)
+		s.send(w, o)
+	}
+}
+
+func (s *watch) view(o *ledger.Order) client.Order {
+	return s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now()))
+}
+
+func (s *watch) send(w http.ResponseWriter, o *ledger.Order) {
+	if o == nil || !s.matches(o, s.followed) {
+		return
+	}
+	view := s.view(o)
+	if s.id != "" {
+		s.followed, s.told = o, s.derivedState(view)
+	}
+	data, _ := json.Marshal(view, leniently)
+	fmt.Fprintf(stream{w}, "%sevent: order\ndata: %s\n\n", s.idLine(), data)
+}
+
+// beat has an id, so that a stream can be resumed even if it has had no event for long, or none at all.
+func (s *watch) beat(w http.ResponseWriter) { fmt.Fprintf(stream{w}, ": alive\n%s\n", s.idLine()) }
+
+func (s *watch) idLine() string {
+	if s.hasHalted = s.hasHalted || s.node.Halted(); s.hasHalted {
+		return ""
+	}
+	return "id: " + s.sent.String() + "\n"
 }

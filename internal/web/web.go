@@ -9,8 +9,9 @@
 // handles it, request.go checks its fields, and order_view.go words the answer.
 //
 // To add an operation, give it a route in one of the mount methods that newHandler calls. Use
-// serve, or serveRaw if it streams or must be fast; both put it behind admit. What needs no
-// token can go straight on the router's mux. Only serve makes a write take effect once (once.go).
+// serve or serveLarge, which call its handler through run. With serveRaw, for what streams or must
+// be fast, it must wait for the stations by itself. All put it behind admit. What needs no token
+// can go straight on the router's mux.
 package web
 
 import (
@@ -77,7 +78,7 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	callers := visits{Listener: socket.Lobby(listener, maxConnections), secure: n.Endpoint().APITLS(), orClear: s.loopback}
+	callers := visits{Listener: socket.LimitListener(listener, maxConnections), secure: n.Endpoint().APITLS(), orClear: s.loopback}
 	if !s.loopback {
 		secure, fingerprint, err := console.ForBrowsers(callers.secure)
 		if err != nil {
@@ -106,17 +107,22 @@ func newServer(n *node.Node, config Config, loopback bool) *server {
 	}
 }
 
+// run calls a handler so that its answer waits for the stations, its write takes effect once, and its input is judged by the current fleet.
+func (s *server) run(ctx context.Context, to route, input any, handle func(context.Context) error) error {
+	return s.confirmed(ctx, to, func() error {
+		return s.once(ctx, to, input, func(ctx context.Context) error {
+			return s.onCurrentFleet(ctx, func() error { return handle(ctx) })
+		})
+	})
+}
+
 func (s *server) newHandler() (http.Handler, error) {
 	r := newRouter(s.admit)
-	r.run = func(ctx context.Context, to route, input any, handle func(context.Context) error) error {
-		return s.confirmed(ctx, to, func() error {
-			return s.once(ctx, to, input, func(ctx context.Context) error {
-				return s.onCurrentFleet(ctx, func() error { return handle(ctx) })
-			})
-		})
-	}
+	r.run = s.run
 	s.mountOrders(r)
 	s.mountWatch(r)
+	s.mountBulk(r)
+	s.mountCampaigns(r)
 	s.mountFleet(r)
 	s.mountOrbits(r)
 	s.mountClosures(r)

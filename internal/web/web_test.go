@@ -212,6 +212,7 @@ func FuzzAPI(f *testing.F) {
 		{"GET", "/v1/satellites/1/quota?from=8000-01-01T00:00:00Z&hours=3", ""},
 		{"GET", "/v1/opportunities?lon=20&lat=70&energy_j=999999&cursor=1798761600.1798761600.3", ""},
 		{"GET", "/v1/deeds?cursor=1.2.3&in_transit=true", ""},
+		{"GET", "/v1/balance?satellite=1&from=1999-01-01T00:00:00Z&to=8000-01-01T00:00:00Z", ""},
 		{"GET", "/v1/audit?cursor=3.3", ""},
 		{"POST", "/v1/deeds", `{"id":"g","receiver":0,"satellite":1,"hour":"2027-01-01T03:00:00Z","windows":[{"start":"2027-01-01T03:00:00Z","end":"2027-01-01T03:00:09Z"}]}`},
 		{"PUT", "/v1/policy", `{"reserve_percent":5,"barred_satellites":[3,1],"retention_s":86400}`},

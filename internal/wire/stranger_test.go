@@ -103,7 +103,7 @@ func TestMembersGetInWhenStrangersHaveUsedUpTheirHandshakes(t *testing.T) {
 	}
 }
 
-// A ticket can be overheard, and is held to no rate. A lobby of eight places runs eight handshakes at full speed.
+// A ticket can be overheard, and is held to no rate. A listener of eight places runs eight handshakes at full speed.
 func TestAFloodOfHandshakesWithATicketTakesOneProcessor(t *testing.T) {
 	const places = 8
 	e := newTestAccord(t).endpoint(server, "")
@@ -121,7 +121,7 @@ func TestAFloodOfHandshakesWithATicketTakesOneProcessor(t *testing.T) {
 		busy.Add(-1)
 		return &e.certificate, nil
 	}})
-	go s.Serve(socket.Lobby(listener, places))
+	go s.Serve(socket.LimitListener(listener, places))
 	t.Cleanup(s.Stop)
 	call := func() {
 		if conn, err := tls.Dial("tcp", listener.Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}}); err == nil {

@@ -1,7 +1,7 @@
 # Known bugs
 
 Every bug that was known in commit a16cec8c, or has been found since. Models found them all. Each number links to the bug's story and its tests.
-[The journal's index](../README.md#bugs) has the bugs that were fixed earlier. [Bug 551](bug-551-what-the-held-back-work-showed.md) stood for several, which are listed by their own numbers.
+[The index](index.md) has the bugs that were fixed earlier. [Bug 551](bug-551-what-the-held-back-work-showed.md) stood for several, which are listed by their own numbers.
 
 What each fix costs is in its file, and [what they cost together](../what-the-fixes-cost.md) has its own. [Leads](leads.md) has what testers saw once, or had no time for.
 
@@ -79,6 +79,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [381](bug-381-a-late-timetable-in-the-simulator.md) | The simulator gave a station a timetable that had been replanned |
 | [382](bug-382-safe-mode-without-a-restart.md) | New mandates put a satellite back into safe mode |
 | [400](bug-400-a-late-mirror-counted-as-current.md) | A late mirror counted as current |
+| [410](bug-410-lane-numbers-that-the-copy-lacked.md) | The copy lacked the new lane number of a sealed order that an urgent one had passed |
 | [420](bug-420-one-token-filled-the-waitlist.md) | One token's flood could fill the waitlist for all |
 | [421](bug-421-a-ruling-took-no-room.md) | The auditor gave a ruling no room on the uplink |
 | [501](bug-501-a-killed-ledger-opens-in-no-release.md) | A ledger that was killed opened in no later release |
@@ -314,7 +315,6 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
-| [410](bug-551-what-the-held-back-work-showed.md#bug-410) | The copy lacked lane numbers that only unreleased work changes |
 | [660](bug-551-what-the-held-back-work-showed.md#bug-660) | A list of deeds drops `pending` before the giver has published the deed |
 | [747](bug-747-a-retirement-and-a-running-order.md) | A retirement doesn't stop a running order |
 | [870](bug-870-after-a-new-life-or-a-removal.md) | A new life drops open votes |

@@ -34,7 +34,7 @@ they were sent one by one. If that takes over 5 s it gets 503, and goes on from 
 - **Cause.** The ledger held such an order if it was over six hours off, so that it would not close its lane by accident. STAPI and the console held every order.
 - **Fix.** The rule is gone. Left out, `acknowledge` is `now` in the API, the command line, STAPI and the console. The API fills it in, so a retry may spell it out.
   The auditor and the outside check now reject any `held` order that didn't ask for `in_turn`.
-- **Tests.** `TestALaterOrderRunsFirstOnlyIfTheDeskAskedForThat`, `TestOrdersAreAcknowledgedNowUnlessTheySayOtherwise` and the tour's order `far`.
+- **Tests.** `TestALaterOrderRunsFirstOnlyIfTheDeskAskedForThat`, `TestOrdersAreAcknowledgedByTheNationsDefaultUnlessTheySayOtherwise` and the tour's order `far`.
   Tests that relied on the old default to get a held order now ask for `in_turn`, and expect what they did before.
 - **Cost.** An order for days ahead closes its nation's lane on that satellite until then, unless it says `in_turn`. The refusal `behind_lane` names that order and says so.
 - **Review.** The tests that now ask for `in_turn` send what the old default made of them, and expect the same. The tour, the auditor and the outside check became stricter.

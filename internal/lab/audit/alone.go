@@ -87,15 +87,15 @@ func (s *story) firstAnswer() *record.Exchange {
 	return nil
 }
 
-// plainlyFits finds such a window for an order that an answer refuses, queues or rejects.
-func (e *evidence) plainlyFits(s *story, answer *record.Exchange, lanes laneUses) (start int64, fits bool) {
+// fitsAlone finds such a window for an order that an answer refuses, queues or rejects.
+func (e *evidence) fitsAlone(s *story, answer *record.Exchange, lanes laneUses) (start int64, fits bool) {
 	r, o := answer.Request, answer.Order
 	switch {
 	case r.Satellite == nil || r.Target != nil || *r.Satellite < 0 || *r.Satellite >= len(e.grants) || r.EnergyJ < 0 || r.StorageMB < 0:
 		return 0, false
 	case o == nil && s.last != nil: // its id may have been taken
 		return 0, false
-	case o != nil && (o.Granted() || o.State == record.Cancelled), e.putOffInAStall(s, answer):
+	case o != nil && (o.Granted() || o.State == record.Cancelled || o.Reason == "not_replaceable"), e.putOffInAStall(s, answer): // changesAreWhole judges not_replaceable
 		return 0, false
 	case o != nil && o.Reason == "no_key": // so the nation knew that its mandate was live
 		if e.keyAway(s.nation, s.sent, answer.Answered) {
@@ -195,7 +195,7 @@ func (e *evidence) plainRoom(lane *laneUse, sent time.Duration, answer *record.E
 				}
 			}
 		}
-		if !lent && !e.closed(g, answer.Answered) && !exceeds(need, e.Charter.Share(lane.satellite, lane.nation)) && e.uplinkHasRoom(lane, g.Start, sent, answer.Answered) {
+		if !lent && !e.closed(g, answer.Answered) && !exceeds(need, e.Charter.DealtBudget(lane.satellite, lane.nation, g.Start/3600)) && e.uplinkHasRoom(lane, g.Start, sent, answer.Answered) {
 			return g.Start, true
 		}
 	}

@@ -81,7 +81,7 @@ type Verdict struct {
 	Findings   []Finding
 	Violations int
 	Figures    Figures
-	Fates      []Fate // of each order that was sent, by when it was due
+	Fates      []Fate // of each order that was sent during the run, by when it was due
 }
 
 // Audit judges a record, and leaves it as it is. It returns an error only for

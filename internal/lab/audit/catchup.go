@@ -2,7 +2,6 @@ package audit
 
 import (
 	"iter"
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -123,7 +122,7 @@ func (e *evidence) catchUp(fates []Fate) CatchUp {
 		}
 	}
 	return CatchUp{
-		CatchUpS:    math.Round((slowest.to-slowest.from).Seconds()*1e3) / 1e3,
+		CatchUpS:    inSeconds(slowest.to - slowest.from),
 		BeforeP99Ms: SumUp(before).P99, BeforeN: len(before),
 		DuringP99Ms: SumUp(during).P99, DuringN: len(during), LaggardMs: SumUp(laggard),
 	}

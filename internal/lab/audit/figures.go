@@ -36,10 +36,12 @@ type Fate struct {
 	// with what it turned out to be, or with Own if it was never saved.
 	Class     Class
 	Grant     record.Grant
-	Served    bool // it ran, or is granted and was still ahead at the end
-	Withdrawn bool // it was cancelled or revoked
-	Needless  bool // it was turned down though quota was free; see the type of that name
+	Served    bool  // it ran, or is granted and was still ahead at the end
+	Withdrawn bool  // it was cancelled or revoked
+	Needless  bool  // it was turned down though quota was free; see the type of that name
+	Lenders   []int // that its grant waited for
 
+	held   bool // its grant was wholly on quota that its nation held when it was sent
 	story  *story
 	answer *record.Exchange // the first; nil if there was none
 }
@@ -84,6 +86,8 @@ type Figures struct {
 	Unanswered    int `json:"unanswered"`
 	AllOrders     int `json:"all_orders"`
 	AllUnanswered int `json:"all_unanswered"`
+	// Booked counts the grants of the workload's history, which no other figure of orders includes.
+	Booked int `json:"booked,omitempty"`
 
 	WaitMs ClassWaits `json:"wait_ms"`
 	// BorrowedInRoundTrip is the part of borrowed grants that took less than one.
@@ -113,6 +117,7 @@ type Figures struct {
 	HeldBackMs Waits `json:"held_back_ms"`
 
 	CatchUp
+	Recoveries
 	PeakReplicaMiB float64 `json:"peak_replica_mib"`
 	Cores          float64 `json:"cores"`
 }
@@ -121,7 +126,7 @@ func (e *evidence) fates() []Fate {
 	borrowed := e.borrowed()
 	fates := make([]Fate, 0, len(e.stories))
 	for _, s := range e.stories {
-		if s.request == nil {
+		if s.request == nil || s.due < 0 {
 			continue
 		}
 		fate := Fate{
@@ -158,16 +163,16 @@ func (e *evidence) fates() []Fate {
 func (e *evidence) borrowed() map[*story]bool {
 	borrowed := map[*story]bool{}
 	for _, grants := range e.grants {
-		for _, s := range grants {
-			for block := range e.Charter.Deal(s.last.Satellite, e.claimed(s.last.Grant).start, s.last.End()) {
-				if block.Nation != s.nation {
-					borrowed[s] = true
+		for key, charged := range byLiveHour(grants) {
+			for _, s := range charged {
+				for block := range e.Charter.Deal(s.last.Satellite, e.claimed(s.last.Grant).start, s.last.End()) {
+					if block.Nation != s.nation {
+						borrowed[s] = true
+					}
 				}
 			}
-		}
-		for key, charged := range byHour(grants) {
 			for nation, own := range e.byNation(charged) {
-				share := e.Charter.Share(key.satellite, nation)
+				share := e.Charter.DealtBudget(key.satellite, nation, key.hour)
 				for s, used := range claiming(own) {
 					if exceeds(usedBy(s, used), share) {
 						borrowed[s] = true
@@ -177,6 +182,17 @@ func (e *evidence) borrowed() map[*story]bool {
 		}
 	}
 	return borrowed
+}
+
+// byLiveHour is byHour, without the hours that have only grants of the history. No figure is about those.
+func byLiveHour(grants []*story) iter.Seq2[satelliteHour, []*story] {
+	return func(yield func(satelliteHour, []*story) bool) {
+		for key, charged := range byHour(grants) {
+			if slices.ContainsFunc(charged, func(s *story) bool { return s.due >= 0 }) && !yield(key, charged) {
+				return
+			}
+		}
+	}
 }
 
 // usedBy leaves out a resource of which an order uses none, since it takes nobody past a limit on that.
@@ -227,6 +243,10 @@ func (e *evidence) measure(fates []Fate) Figures {
 	f.WaitMs, f.BorrowedInRoundTrip, f.Ran = w, part(quick, w.Borrowed.N), part(ran, due)
 	h := e.newHoldings()
 	f.Waited, f.Local, f.Needless = float64(waited)/float64(max(1, f.Orders)), h.local(fates), h.needless(fates)
+	f.Recoveries = e.recoveries(fates)
+	for _, s := range e.stories {
+		f.Booked += count(s.due < 0 && s.granted())
+	}
 	for at, asks := range Asks(e.Pulses) {
 		if e.Run.ScoreFrom <= at && at <= e.Run.ScoreTo+time.Second/2 { // a pulse tells of the time before it
 			f.Asks += asks

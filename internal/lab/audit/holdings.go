@@ -186,7 +186,7 @@ func (h *holdings) replaySlot(key satelliteHour) *slot {
 	slices.SortStableFunc(s.changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 
 	for nation := range h.Charter.Nations {
-		share := account{held: h.Charter.Share(key.satellite, nation)}
+		share := account{held: h.Charter.DealtBudget(key.satellite, nation, key.hour)}
 		for block := range h.Charter.Dealt(key.satellite, nation, key.hour*3600, (key.hour+1)*3600) {
 			share.runs = append(share.runs, run{block.Start, block.End})
 		}

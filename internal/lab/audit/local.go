@@ -15,10 +15,11 @@ type Local struct {
 	LocalByNation []Waits `json:"local_ms_by_nation"`
 }
 
+// local also marks each grant's fate as held, or with its lenders.
 func (h *holdings) local(fates []Fate) Local {
 	local := map[*story]bool{}
 	for _, grants := range h.grants {
-		for key, charged := range byHour(grants) {
+		for key, charged := range byLiveHour(grants) {
 			for nation, own := range h.byNation(charged) {
 				for s, used := range claiming(own) {
 					local[s] = !exceeds(usedBy(s, used), h.slot(key).accounts[nation].at(s.sent).held)
@@ -27,9 +28,9 @@ func (h *holdings) local(fates []Fate) Local {
 		}
 	}
 	waits := make([][]time.Duration, len(h.Charter.Nations))
-	for _, fate := range fates {
-		s := fate.story
-		if !fate.Scored || !s.granted() || fate.Class > Borrowed || h.lostLedger[s.nation] {
+	for i := range fates {
+		fate, s := &fates[i], fates[i].story
+		if !s.granted() || fate.Class > Borrowed || h.lostLedger[s.nation] {
 			continue
 		}
 		withinBudget, counted := local[s]
@@ -37,7 +38,9 @@ func (h *holdings) local(fates []Fate) Local {
 			a := h.slot(satelliteHour{s.last.Satellite, s.last.Start / 3600}).accounts[s.nation].at(s.sent - 1)
 			withinBudget = !exceeds(budgetOf(s.last.Grant), a.unclaimed())
 		}
-		if withinBudget && h.heldSeconds(s.nation, s.last.Grant, s.sent) {
+		if fate.held = withinBudget && h.heldSeconds(s.nation, s.last.Grant, s.sent); !fate.held {
+			fate.Lenders = h.lenders(fate, !withinBudget)
+		} else if fate.Scored {
 			waits[s.nation] = append(waits[s.nation], fate.Wait)
 		}
 	}

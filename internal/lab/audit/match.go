@@ -10,6 +10,7 @@ import (
 // grantsMatchRequests wants each order to come from a request that may have
 // taken effect, and each answer to fit the request that it answers.
 func grantsMatchRequests(e *evidence, f *Finding) {
+	changesAreWhole(e, f)
 	for _, s := range e.stories {
 		if s.last == nil || e.lostLedger[s.nation] || s.request == nil && e.Run.Shared {
 			continue

@@ -26,7 +26,7 @@ func refusalsNameTheMissing(e *evidence, f *Finding) {
 			return e.lastSeenInSafeMode(s.nation, satellite, s.sent, x.Answered) || e.putOffInAStall(s, x) && e.lastSeenInSafeMode(s.nation, satellite, 0, x.Answered)
 		}) {
 			f.violate("%v blames a safe mode that had not begun, or whose end its nation must have heard of", e.tell(s))
-		} else if partner, held := e.heldByTheSilent(s, x, lanes); held {
+		} else if partner, held := e.heldByTheSilent(s, x, lanes); held && !s.tied() {
 			f.violate("%v is final, though nation %d held its seconds and could not be asked", e.tell(s), partner)
 		} else if from := s.sent - promised; from > 0 && !e.Run.Shared && !stalls.touch(from, x.Answered) {
 			if wrong := e.blamesTheBlameless(s, x, from); wrong != "" {
@@ -148,7 +148,7 @@ func (e *evidence) heldByTheSilent(s *story, x *record.Exchange, lanes laneUses)
 			_, usedBefore := lanes.of(e, partner, lane.satellite).spent[hour-1]
 			if block.Start+e.slewS(lane.satellite)+r.DurationS <= min(block.End, (hour+1)*3600) && !used && !usedBefore && e.hours[satelliteHour{lane.satellite, hour}] == nil &&
 				!e.closed(record.Grant{Satellite: lane.satellite, Start: block.Start, DurationS: block.End - block.Start}, x.Answered) &&
-				!exceeds(need, e.Charter.Share(lane.satellite, s.nation)) && e.uplinkHasRoom(lane, block.Start, s.sent, x.Answered) {
+				!exceeds(need, e.Charter.DealtBudget(lane.satellite, s.nation, hour)) && e.uplinkHasRoom(lane, block.Start, s.sent, x.Answered) {
 				return partner, true
 			}
 		}

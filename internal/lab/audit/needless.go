@@ -99,7 +99,7 @@ func (h *holdings) newWindowSearch(fate *Fate) *windowSearch {
 	if !fate.Scored || x == nil || x.Order != nil && x.Order.State != record.Refused && x.Order.State != record.Queued {
 		return nil
 	}
-	if r := x.Request; h.lostLedger[fate.Nation] || r.DurationS <= 0 || r.EnergyJ < 0 || r.StorageMB < 0 {
+	if r := x.Request; h.lostLedger[fate.Nation] || fate.story.tied() || r.DurationS <= 0 || r.EnergyJ < 0 || r.StorageMB < 0 {
 		return nil
 	}
 	return &windowSearch{h, x.Request, fate.Nation, fate.story.sent, span{fate.story.sent - settled, x.Answered}}
@@ -125,7 +125,9 @@ func (q *windowSearch) search() *chance {
 // searchOn looks at the part of a range that the nation's lane and contacts allowed.
 func (q *windowSearch) searchOn(satellite int, within run) *chance {
 	for _, end := range q.laneEnds(satellite)[q.nation].during(q.span) {
-		within.start = max(within.start, end.value)
+		if q.Priority != "urgent" {
+			within.start = max(within.start, end.value)
+		}
 	}
 	if within.end-within.start < q.DurationS || !q.suits(q.Request, satellite) || q.revoked(q.nation, satellite) || q.astray(q.nation, satellite, span{-never, q.to}) {
 		return nil

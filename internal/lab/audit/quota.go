@@ -54,7 +54,7 @@ func (e *evidence) withinBudget(key satelliteHour, nation int, grants []*story, 
 	if h := e.hours[key]; h != nil && len(grants) > 0 {
 		deeds = slices.DeleteFunc(slices.Clone(h.deeds), func(d *deed) bool { return d.Giver != nation && d.Receiver != nation })
 	}
-	share := e.Charter.Share(key.satellite, nation)
+	share := e.Charter.DealtBudget(key.satellite, nation, key.hour)
 	// most is the most that the nation can have held at a moment, or that a grant can then have counted on.
 	most := func(at time.Duration, s *story) charter.Budget {
 		held := share

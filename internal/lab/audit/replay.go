@@ -188,7 +188,7 @@ func (e *evidence) dealtHour(key satelliteHour) *hour {
 		}
 	}
 	for nation := range e.Charter.Nations {
-		h.balance = append(h.balance, e.Charter.Share(key.satellite, nation))
+		h.balance = append(h.balance, e.Charter.DealtBudget(key.satellite, nation, key.hour))
 	}
 	return h
 }

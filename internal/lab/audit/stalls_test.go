@@ -61,7 +61,7 @@ func TestAStallOfTheHostExplainsOnlyLateness(t *testing.T) {
 }
 
 func allPlanted() []violation {
-	return slices.Concat(planted, againstPhysics, plantedMissing, plantedTimings, plantedData, plantedRetirements, plantedClosures, nearAnExcuse)
+	return slices.Concat(planted, againstPhysics, plantedMissing, plantedTimings, plantedData, plantedRetirements, plantedClosures, plantedPassings, plantedChanges, nearAnExcuse)
 }
 
 func TestAStallExplainsADoubtOnlyIfItHeldUpTheReport(t *testing.T) {

@@ -25,6 +25,9 @@ type story struct {
 	ran  *onboard.Entry
 	done *onboard.Entry // its satellite's word that it ran to its end
 
+	replaced []*story // those that its request names; nil for one that nobody sent
+	batch    []*story // all of its all-or-nothing batch, if it is in one
+
 	request      *record.Request // the first that was sent
 	due, sent    time.Duration   // of that request; never for an order that nobody sent
 	late         time.Duration   // how far behind the load generator was with it
@@ -86,6 +89,7 @@ func (e *evidence) gatherStories() {
 			e.bySerial[serial{s.nation, s.last.Serial}] = s
 		}
 	}
+	e.gatherTies(func(nation int, id string) *story { return byID[key{nation, id}] })
 	for i := range e.SatelliteLog {
 		entry := &e.SatelliteLog[i]
 		if s := e.commanded(entry); s != nil {
@@ -97,15 +101,32 @@ func (e *evidence) gatherStories() {
 			}
 		}
 	}
-	slices.SortStableFunc(e.stories, func(a, b *story) int { return cmp.Compare(a.due, b.due) })
+	sortByDue(e.stories)
 	for _, s := range e.stories {
 		if s.granted() && !e.lostLedger[s.nation] {
 			s.freedAfter = e.earliestRelease(s)
 			e.grants[s.last.Satellite] = append(e.grants[s.last.Satellite], s)
 		}
 	}
-	for _, grants := range e.grants {
-		slices.SortStableFunc(grants, func(a, b *story) int { return cmp.Compare(a.last.Start, b.last.Start) })
+	inParallel(len(e.grants), func(satellite int) {
+		slices.SortStableFunc(e.grants[satellite], func(a, b *story) int { return cmp.Compare(a.last.Start, b.last.Start) })
+	})
+}
+
+// sortByDue is stable. It sorts copies of the keys, since following millions of pointers again and again is slow.
+func sortByDue(stories []*story) {
+	type keyed struct {
+		due   time.Duration
+		place int
+		story *story
+	}
+	all := make([]keyed, len(stories))
+	for i, s := range stories {
+		all[i] = keyed{s.due, i, s}
+	}
+	slices.SortFunc(all, func(a, b keyed) int { return cmp.Or(cmp.Compare(a.due, b.due), a.place-b.place) })
+	for i := range all {
+		stories[i] = all[i].story
 	}
 }
 

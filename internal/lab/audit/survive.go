@@ -42,7 +42,7 @@ func (e *evidence) takenBack(s *story) (look, string) {
 			return l, "its serial changed"
 		case l.Granted() && (l.Grant != last.Grant || l.Mandate != last.Mandate):
 			return l, "its grant changed"
-		case l.LaneNumber != 0 && l.LaneNumber != last.LaneNumber:
+		case l.LaneNumber != 0 && l.LaneNumber != last.LaneNumber && (last.PassedBy == "" || last.LaneNumber < l.LaneNumber):
 			return l, "its lane number changed"
 		case l.State.Ended() && l.State != last.State && !(corrected && last.State.Ended()):
 			return l, "its ending changed"

@@ -175,7 +175,7 @@ func (s *estate) move(d *deed, sign int64) {
 // bounds are the least and the most that a nation can have held when the
 // holdings were read. They differ only by its own deeds that were late or in transit.
 func (e *evidence) bounds(key satelliteHour, h *hour, nation int) (least, most estate) {
-	least.Budget = e.Charter.Share(key.satellite, nation)
+	least.Budget = e.Charter.DealtBudget(key.satellite, nation, key.hour)
 	for block := range e.Charter.Dealt(key.satellite, nation, key.hour*3600, (key.hour+1)*3600) {
 		for t := block.Start; t < block.End; t++ {
 			least.seconds[t%3600] = true

@@ -98,7 +98,7 @@ func (e *evidence) budgetInTurn(key satelliteHour, nation int, grants []*story, 
 		return cmp.Or(cmp.Compare(a.Deeds, b.Deeds), cmp.Compare(a.Grants, b.Grants), a.ends-b.ends)
 	})
 	var taken charter.Budget
-	share := e.Charter.Share(key.satellite, nation)
+	share := e.Charter.DealtBudget(key.satellite, nation, key.hour)
 	for _, s := range steps {
 		taken.EnergyJ, taken.StorageMB = taken.EnergyJ+s.takes.EnergyJ, taken.StorageMB+s.takes.StorageMB
 		if s.ends > 0 || !exceeds(taken, share) {

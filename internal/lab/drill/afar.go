@@ -24,7 +24,7 @@ import (
 
 // Afar plays a workload against the Accord that Host runs on each machine of a
 // spread, and then gathers the machines' logs into options.LogDir.
-func Afar(ctx context.Context, w *workload.Workload, spread launch.Spread, start time.Time, options Options) (*Result, error) {
+func Afar(ctx context.Context, w *workload.Workload, spread launch.Spread, options Options) (*Result, error) {
 	if options.LogDir == "" {
 		return nil, errors.New("the machines' logs need somewhere to go: give --out")
 	}
@@ -32,7 +32,7 @@ func Afar(ctx context.Context, w *workload.Workload, spread launch.Spread, start
 	if err != nil {
 		return nil, err
 	}
-	c, profile, err := launch.Survey(config)
+	c, profile, err := launch.Preview(config)
 	if err != nil {
 		return nil, err
 	}
@@ -42,14 +42,30 @@ func Afar(ctx context.Context, w *workload.Workload, spread launch.Spread, start
 	}
 	defer d.close()
 	d.breaker = scheduledBreaker{}
-	d.begin(start, c.Start.Unix())
+	d.begin(spread.Start, c.Start.Unix())
 	if err := d.awaitReady(ctx); err != nil {
 		return nil, err
 	}
 	d.say("every replica is ready")
-	d.sleepUntil(ctx, 0)
-	r, err := d.play(ctx)
-	if err != nil {
+	// The machines start the clock whether or not the history is in.
+	var r *record.Record
+	both, playing := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		_, err := d.load(playing, func(cut workload.Event, _ []int) error {
+			d.sleepUntil(playing, historyWall(cut.At))
+			return playing.Err()
+		})
+		if len(w.History()) > 0 && d.now() > 0 {
+			d.mishap("the history was still being booked; choose a later --start")
+		}
+		return err
+	})
+	both.Go(func() (err error) {
+		d.sleepUntil(playing, 0)
+		r, err = d.play(playing)
+		return err
+	})
+	if err := both.Wait(); err != nil {
 		return nil, err
 	}
 	d.say("gathering the machines' logs")
@@ -83,7 +99,7 @@ func (d *drill) awaitReady(ctx context.Context) error {
 	return asking.Wait()
 }
 
-// scheduledBreaker leaves the cuts to the machines, which know when they are due.
+// scheduledBreaker leaves the faults to the machines, which know when they are due.
 type scheduledBreaker struct{}
 
 func (scheduledBreaker) prepare(context.Context, *workload.Fault) (strike, error) {
@@ -124,7 +140,8 @@ func (d *drill) gather(ctx context.Context, spread launch.Spread, r *record.Reco
 		r.Run.PeakReplicaMiB = max(r.Run.PeakReplicaMiB, math.Round(a.PeakReplicaMiB))
 		total.Add(a.Cost)
 	}
-	r.Run.Cost, r.Run.ClockSlack = total, clockSlack
+	r.Run.Cost, r.Run.Cores, r.Run.ClockSlack = total, total.Cores(r.Run.Ended), clockSlack
+	d.noteInjected(r, accounts)
 	return nil
 }
 

@@ -83,12 +83,14 @@ func (d *drill) observe(ctx context.Context, k *desk, replica int, a client.Atte
 func recordedOrder(o *client.Order) record.Order {
 	order := record.Order{
 		Nation: o.Nation, ID: o.ID, Serial: o.Serial, State: record.State(o.State), Reason: o.Reason, Spoiled: o.Spoiled,
-		Mandate: o.Mandate, LaneNumber: o.LaneNumber,
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber, ReplacedBy: o.ReplacedBy,
 	}
 	if order.Ran = string(o.Ran); o.Started != nil {
 		order.Started = [2]int64{o.Started.Earliest.Unix(), o.Started.Latest.Unix()}
 	}
-	order.AwaitsLoansFrom = o.AwaitsLoansFrom
+	if order.AwaitsLoansFrom = o.AwaitsLoansFrom; o.Passed != nil {
+		order.PassedBy = o.Passed.By
+	}
 	if d := o.Data; d != nil && o.State.Ended() {
 		if order.Data = (record.Data{State: string(d.State), Reason: d.Reason}); d.Came != nil {
 			order.Data.Station, order.Data.At = d.Came.Station, d.Came.At.Unix()
@@ -147,13 +149,13 @@ func (d *drill) insist(ctx context.Context, k *desk, begun record.Exchange, call
 	}
 }
 
-// linesFor is how many requests a nation may have unanswered before others wait
+// inFlightFor is how many requests a nation may have unanswered before others wait
 // their turn: as many as it is sent in its busiest wall second. Without a limit,
 // an Accord that falls behind is buried under connections and never recovers.
-func (d *drill) linesFor(nation int) int {
+func (d *drill) inFlightFor(nation int) int {
 	const least, most = 256, 4096
 	busiest, sent, second := least, 0, time.Duration(0)
-	for _, event := range d.workload.Events {
+	for _, event := range d.live() {
 		if event.Order == nil || event.Order.Nation != nation {
 			continue
 		}

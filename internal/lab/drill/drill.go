@@ -35,8 +35,8 @@ type drill struct {
 	desks    []*desk // by nation
 	breaker  breaker
 	progress io.Writer
-	// processorS is how much the Accord has used so far. It is nil if the Accord runs elsewhere.
-	processorS func() float64
+	// meter starts to count what the Accord uses. It is nil if the Accord runs elsewhere.
+	meter func() func() record.Cost
 	// patience is how much longer the drill's end waits after a stall, in time that the machine is given.
 	// What comes in it was late. What doesn't is lost, and the audit lets no stall explain that.
 	patience time.Duration
@@ -113,7 +113,10 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	}
 	scoring, stopScoring := context.WithCancel(ctx)
 	defer stopScoring()
-	watchers.Go(func() { d.measureCores(scoring) })
+	if d.meter != nil {
+		watchers.Go(func() { d.measureCores(scoring) })
+		watchers.Go(func() { d.measureCost(scoring) })
+	}
 
 	breaking, heal := context.WithCancel(ctx)
 	defer heal()
@@ -176,14 +179,25 @@ func (d *drill) measureCores(ctx context.Context) {
 	if score := d.workload.Header.Score; score != nil {
 		from, to = score[0], score[1]
 	}
-	if d.processorS == nil || !d.sleepUntil(ctx, d.wall(from)) {
+	if !d.sleepUntil(ctx, d.wall(from)) {
 		return
 	}
-	began, usedS := d.now(), d.processorS()
+	began, used := d.now(), d.meter()
 	d.sleepUntil(ctx, d.wall(to))
-	cores := (d.processorS() - usedS) / (d.now() - began).Seconds()
-	d.note(func(r *record.Record) { r.Run.Cores = math.Round(100*cores) / 100 })
+	cores := used().Cores(d.now() - began)
+	d.note(func(r *record.Record) { r.Run.Cores = cores })
 }
+
+// measureCost records all that the Accord uses until ctx ends.
+func (d *drill) measureCost(ctx context.Context) {
+	used := d.meter()
+	<-ctx.Done()
+	cost := used()
+	d.note(func(r *record.Record) { r.Run.Cost = &cost })
+}
+
+// live returns the events from time 0 on.
+func (d *drill) live() []workload.Event { return d.workload.Events[len(d.workload.History()):] }
 
 func (d *drill) played(event workload.Event) bool {
 	return d.workload.Header.Ends == 0 || event.At <= d.workload.Header.Ends

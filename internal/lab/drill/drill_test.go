@@ -155,3 +155,21 @@ func TestARunningAccordWithItsLogsSuppliedAfterwards(t *testing.T) {
 		t.Errorf("%d granted with a fill of %v; want 2 and 1", report.Granted, report.Fill.Overall)
 	}
 }
+
+func TestAnUrgentOrderOfAWorkloadPassesThoseOfItsHistory(t *testing.T) {
+	const wants = `"nation": 0, "satellite": 1, "duration_s": 4, "energy_j": 800, "storage_mb": 400`
+	w := readWorkload(t, `{"accord": {"nations": 2, "replicas": 1, "satellites": 6, "stations": 2, "speed": 60, "rtt_ms": 0, "mbit_s": 100, "ends": 60}}
+{"at": -60, "order": {"id": "booked", "not_before": 40000, "not_after": 50000, `+wants+`}}
+{"at": 1, "order": {"id": "routine", "not_before": 20000, "not_after": 30000, `+wants+`}}
+{"at": 2, "order": {"id": "urgent", "not_before": 20000, "not_after": 30000, "priority": "urgent", `+wants+`}}
+`)
+	result, err := Fresh(t.Context(), w, Options{Binary: launchtest.Binary(t), DataDir: t.TempDir(), Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := requireHeld(t, result)
+	passed := slices.ContainsFunc(result.Record.Orders, func(o record.Order) bool { return o.ID == "booked" && o.PassedBy == "urgent" })
+	if !passed || report.Booked != 1 || report.Granted != 1 || report.Fill.Overall != 1 || report.NeedlessOrders != 0 {
+		t.Errorf("the orders came to %+v", result.Record.Orders)
+	}
+}

@@ -45,7 +45,9 @@ func (d *drill) suffer(ctx, breaking context.Context, at float64, f *workload.Fa
 	if !d.sleepUntil(breaking, d.wall(at)) {
 		return
 	}
-	noted.From = d.now()
+	if at >= 0 { // a cut of the history is in force already
+		noted.From = d.now()
+	}
 	leader, undo, err := hit(ctx)
 	if err != nil {
 		d.mishap("could not inject %s: %v", name, err)

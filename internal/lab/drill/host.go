@@ -1,18 +1,16 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/record"
@@ -26,9 +24,10 @@ const clockSlack = 100 * time.Millisecond
 
 // An account is what a machine tells the drill of its part, once the run has ended.
 type account struct {
-	Cost           record.Cost    `json:"cost"`
-	PeakReplicaMiB float64        `json:"peak_replica_mib"`
-	Crashes        []launch.Crash `json:"crashes"`
+	Cost           record.Cost     `json:"cost"`
+	PeakReplicaMiB float64         `json:"peak_replica_mib"`
+	Crashes        []launch.Crash  `json:"crashes"`
+	Struck         []injectedFault `json:"struck"`
 }
 
 // spreadConfig is the same on every machine, and where the drill runs.
@@ -36,24 +35,20 @@ func spreadConfig(w *workload.Workload, spread launch.Spread, dir, binary string
 	if w.Header.Ends == 0 {
 		return launch.Config{}, errors.New("a workload for several machines must say when it ends")
 	}
-	for _, e := range w.Events {
-		if f := e.Fault; f != nil && f.Do != workload.Cut && f.Do != workload.CutLink && f.Do != workload.Slow && f.Do != workload.Revoke && !f.OfFlight() {
-			return launch.Config{}, fmt.Errorf("the workload has a %s, and the faults of an Accord on several machines are cut, cut_link, slow, revoke, blackout, outage and burn", f.Do)
-		}
-	}
 	config := launchConfig(w, dir, binary)
 	config.Spread = &spread
 	return config, nil
 }
 
 // Host runs one machine's part of a workload's Accord until ctx ends. It takes
-// no commands: it starts the clock at the given time, makes the workload's cuts
-// when they are due, and shows its logs and its account to Afar.
-func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, start time.Time, options Options) (err error) {
+// no commands: it starts the clock at the spread's time, does its part of the workload's faults
+// when they are due, and shows its logs and its account to Afar. After a power loss it can be called again.
+func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, options Options) (err error) {
 	config, err := spreadConfig(w, spread, options.DataDir, options.Binary)
 	if err != nil {
 		return err
 	}
+	config.ElectionTimeout = options.ElectionTimeout
 	listener, err := net.Listen("tcp", net.JoinHostPort(spread.Self, strconv.Itoa(spread.Port)))
 	if err != nil {
 		return err
@@ -64,27 +59,24 @@ func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, start
 		return err
 	}
 	defer func() { err = errors.Join(err, accord.Stop()) }()
-	d := &drill{workload: w, began: start, run: record.Run{Speed: w.Header.Speed}, progress: cmp.Or(options.Progress, io.Discard)}
-	const notice = 2 * time.Second // for every process to hear of the start
-	if d.now() > -notice {
-		return errors.New("this machine's processes were not up in time; choose a later --start")
-	}
-	d.say("%d processes are up", len(accord.Processes()))
-	if !d.sleepUntil(ctx, -notice) {
-		return nil
-	}
-	if _, err := accord.RunAt(start); err != nil {
+	_, profile, err := launch.Preview(config)
+	if err != nil {
 		return err
 	}
-	meter := accord.Meter()
-	if err := d.keepSchedule(ctx, accord); err != nil || ctx.Err() != nil {
+	d, err := newDrill(w, accord.Charter, profile, options)
+	if err != nil {
 		return err
 	}
-	cost := meter()
+	defer d.close()
+	d.began = spread.Start
+	struck, cost, err := d.keepSchedule(ctx, accord)
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
 
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /account", func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(account{cost, accord.PeakReplicaMiB(), accord.Crashes()})
+		_ = json.NewEncoder(w).Encode(account{cost, accord.PeakReplicaMiB(), accord.Crashes(), struck})
 	})
 	routes.HandleFunc("GET /logs", func(w http.ResponseWriter, _ *http.Request) {
 		if err := pack(w, accord.LogDir()); err != nil {
@@ -107,33 +99,47 @@ func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, start
 	return nil
 }
 
-// keepSchedule makes and heals the cuts, and returns when the workload ends.
-func (d *drill) keepSchedule(ctx context.Context, accord *launch.Accord) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	ends := d.workload.Header.Ends
-	var cuts sync.WaitGroup
-	errs := make([]error, len(d.workload.Events))
-	for i, e := range d.workload.Events {
-		if e.Fault == nil || e.Fault.Do == workload.Revoke || e.Fault.OfFlight() || !d.played(e) {
-			continue
-		}
-		cuts.Go(func() {
-			if !d.sleepUntil(ctx, d.wall(e.At)+clockSlack) {
-				return
-			}
-			fault, err := labBreaker{accord}.inject(ctx, e.Fault, launch.Target{}, nil)
-			if err == nil {
-				d.sleepUntil(ctx, d.wall(min(e.At+e.Fault.For, ends)))
-				err = fault.Undo()
-			}
-			if errs[i] = err; err != nil {
-				fail(err)
-			}
-		})
+// keepSchedule starts the clock, injects and undoes this machine's part of each fault, and returns when the workload ends.
+func (d *drill) keepSchedule(ctx context.Context, accord *launch.Accord) (struck []injectedFault, cost record.Cost, _ error) {
+	const notice = 2 * time.Second // for every process to hear of the start
+	if d.now() > -notice && !accord.Resumed {
+		return nil, cost, errors.New("this machine's processes were not up in time; choose a later --start")
 	}
+	d.say("%d processes are up", len(accord.Processes()))
+	tasks, ctx := errgroup.WithContext(ctx)
+	for number, e := range d.hostFaults() {
+		for _, part := range partsHere(accord, e.Fault) {
+			tasks.Go(func() error {
+				noted, err := d.injectHere(ctx, accord, e, part)
+				if noted != nil && strikesProcesses(part) {
+					d.mu.Lock()
+					defer d.mu.Unlock()
+					struck = append(struck, injectedFault{number, *noted})
+				}
+				return err
+			})
+		}
+	}
+	tasks.Go(func() (err error) {
+		d.reportUse(ctx, accord, -notice)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if _, err = accord.RunAt(d.began); err == nil {
+			used := accord.Meter()
+			d.reportUse(ctx, accord, d.wall(d.workload.Header.Ends))
+			cost = used()
+		}
+		return err
+	})
+	err := tasks.Wait()
+	return struck, cost, err
+}
+
+// reportUse says now and then what this machine's processes use, until a time.
+func (d *drill) reportUse(ctx context.Context, accord *launch.Accord, until time.Duration) {
 	const sayEvery = 20 * time.Second
-	for d.now()+sayEvery < d.wall(ends) && ctx.Err() == nil {
+	for d.now()+sayEvery < until && ctx.Err() == nil {
 		meter := accord.Meter()
 		clock.Pause(ctx, sayEvery)
 		c, s := meter(), sayEvery.Seconds()
@@ -141,7 +147,5 @@ func (d *drill) keepSchedule(ctx context.Context, accord *launch.Accord) error {
 			c.ReplicasS/s, c.BusiestReplicaS/s, c.StationsS/s, c.SatellitesS/s, c.LinksS/s,
 			float64(c.PartnerBytes)/1000/s, float64(c.StationBytes)/1000/s, accord.PeakReplicaMiB())
 	}
-	d.sleepUntil(ctx, d.wall(ends))
-	cuts.Wait()
-	return errors.Join(errs...)
+	d.sleepUntil(ctx, until)
 }

@@ -55,11 +55,15 @@ type Report struct {
 	Name       string `json:"name"`
 	Violations int    `json:"violations"`
 	audit.Figures
-	Fill       reference.Fill `json:"fill"`
-	NationFill []float64      `json:"nation_fill"`
-	LaterS     float64        `json:"later_s"`
-	HotOrders  int            `json:"hot_orders"`
-	Cost       *record.Cost   `json:"cost,omitempty"`
+	Fill       reference.Fill    `json:"fill"`
+	NationFill []float64         `json:"nation_fill"`
+	LaterS     float64           `json:"later_s"`
+	Alone      []reference.Alone `json:"alone,omitempty"`
+	Loans      Loans             `json:"loans"`
+	HotOrders  int               `json:"hot_orders"`
+	Cost       *record.Cost      `json:"cost,omitempty"`
+	// NationMsPerOrder is the processor time of one nation's replicas, on average, for each order sent to any nation.
+	NationMsPerOrder float64 `json:"nation_ms_per_order,omitempty"`
 	// GeneratorBehind means that the drill itself sent orders late, which the waits include.
 	GeneratorBehind bool            `json:"generator_behind"`
 	StalledS        float64         `json:"stalled_s,omitempty"` // in all, by the machine's host
@@ -92,7 +96,7 @@ func (r *Result) Judge() (*Report, error) {
 
 	keys := map[workload.Key]workload.Key{}
 	for _, event := range r.Workload.Events {
-		if o := event.Order; o != nil {
+		if o := event.Order; o != nil && event.At >= 0 {
 			keys[workload.Key{Nation: o.Nation, ID: apiID(run.IDPrefix, o.ID)}] = o.Key()
 		}
 	}
@@ -107,7 +111,12 @@ func (r *Result) Judge() (*Report, error) {
 	for _, stall := range run.Stalls {
 		stalledS += (stall.To - stall.From).Seconds()
 	}
+	var nationMs float64
+	if orders := verdict.Figures.AllOrders; run.Cost != nil && orders > 0 {
+		nationMs = 1000 * run.Cost.ReplicasS / float64(orders*len(c.Nations))
+	}
 	return &Report{
+		Alone: score.Alone, Loans: measureLoans(r.Workload.Header, c, verdict.Fates), NationMsPerOrder: nationMs,
 		Name: run.Name, Violations: verdict.Violations, Figures: verdict.Figures, Checks: verdict.Findings,
 		Fill: score.Fill, NationFill: score.Nations, LaterS: score.LaterS, HotOrders: plan.HotOrders, Cost: run.Cost,
 		GeneratorBehind: verdict.Figures.SentLateMs.P99 > behindMs, StalledS: stalledS,

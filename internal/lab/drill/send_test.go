@@ -84,8 +84,8 @@ func TestOrdersDoNotWaitForEarlierAnswers(t *testing.T) {
 }
 
 func TestOrdersHeldBackAreReportedAndTheirWaitsCount(t *testing.T) {
-	// 200 a second give the fewest lines, 256. The last order is due at 1.5 s.
-	const orders, lines = 300, 256
+	// 200 a second give the fewest in flight, 256. The last order is due at 1.5 s.
+	const orders, inFlight = 300, 256
 	var first sync.Once
 	answer := make(chan struct{})
 	report := playAgainstStandIn(t, orders, 200, func() {
@@ -96,8 +96,8 @@ func TestOrdersHeldBackAreReportedAndTheirWaitsCount(t *testing.T) {
 	if err := report.WriteText(&text); err != nil {
 		t.Fatal(err)
 	}
-	if held := report.HeldBackMs; held.N != orders-lines || !strings.Contains(text.String(), "44 orders queued in the drill") {
-		t.Errorf("held back %+v, want %d; the report says:\n%s", held, orders-lines, &text)
+	if held := report.HeldBackMs; held.N != orders-inFlight || !strings.Contains(text.String(), "44 orders queued in the drill") {
+		t.Errorf("held back %+v, want %d; the report says:\n%s", held, orders-inFlight, &text)
 	}
 	if quickest := slices.MinFunc(report.fates, func(a, b audit.Fate) int { return cmp.Compare(a.Wait, b.Wait) }); quickest.Wait < time.Second {
 		t.Errorf("order %s is said to have waited %v, though none was answered within a second", quickest.ID, quickest.Wait)

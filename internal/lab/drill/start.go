@@ -40,6 +40,11 @@ type Options struct {
 	// Turn it on to measure a burst. See journal/a-backlog-waits-in-the-client.md.
 	PinCores int
 
+	// For Host. ElectionTimeout, if set, replaces the replicas' own. It keeps them from one election after another
+	// on machines that the Accord's start fills. It is off because a frozen leader is then replaced later than
+	// in service. Set it if "the leader changed" fills their logs. See journal/the-worldwide-accord.md.
+	ElectionTimeout time.Duration
+
 	// For Running.
 	FaultCommand string // a shell command that injects and undoes faults
 }
@@ -73,11 +78,16 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 		return nil, err
 	}
 	defer d.close()
+	releaseCuts, err := d.loadInLab(ctx, accord)
+	if err != nil {
+		return nil, err
+	}
 	setting, err := accord.Run()
 	if err != nil {
 		return nil, err
 	}
 	d.begin(setting.Wall, setting.Mission.Unix())
+	defer time.AfterFunc(time.Second, releaseCuts).Stop()
 	r, err := d.playInLab(ctx, accord)
 	if err != nil {
 		return nil, err
@@ -92,7 +102,7 @@ func newLabDrill(w *workload.Workload, accord *launch.Accord, options Options) (
 	}
 	d, err := newDrill(w, accord.Charter, profile, options)
 	if err == nil {
-		d.breaker, d.processorS = labBreaker{accord}, accord.ProcessorSeconds
+		d.breaker, d.meter = labBreaker{accord}, accord.Meter
 	}
 	return d, err
 }
@@ -167,6 +177,9 @@ func Running(ctx context.Context, w *workload.Workload, c *charter.Charter, prof
 		return nil, fmt.Errorf("the workload is for %d nations, %d satellites and %d stations, but the charter has %d, %d and %d",
 			h.Nations, h.Satellites, h.Stations, len(c.Nations), len(c.Satellites), len(c.Stations))
 	}
+	if len(w.History()) > 0 {
+		return nil, errors.New("the workload has events before 0, and the drill can load those only into an Accord whose clock it starts")
+	}
 	if w.Truth(0).Burns != nil {
 		return nil, errors.New("the workload has a burn, and the drill can't move satellites that it did not start")
 	}
@@ -208,10 +221,10 @@ func Running(ctx context.Context, w *workload.Workload, c *charter.Charter, prof
 func newDrill(w *workload.Workload, c *charter.Charter, profile client.Profile, options Options) (*drill, error) {
 	d := &drill{
 		workload: w, charter: c, progress: cmp.Or(options.Progress, io.Discard), revoking: make([]revocation, len(c.Nations)),
-		run:      record.Run{Name: options.Name, Speed: w.Header.Speed, RoundTrip: roundTrip(w.Header)},
+		run:      record.Run{Name: options.Name, Speed: w.Header.Speed, RoundTrip: roundTrip(w.Header), SlowNations: slowNations(w.Header)},
 		patience: 4 * recovery,
 		// With room for retries and reads, so that growing it stalls no order.
-		record: &record.Record{Charter: c, Exchanges: make([]record.Exchange, 0, len(w.Events)*3/2)},
+		record: &record.Record{Charter: c, Exchanges: make([]record.Exchange, 0, (3*len(w.Events)-len(w.History()))/2)},
 	}
 	for nation := range c.Nations {
 		i := slices.IndexFunc(profile.Nations, func(a client.Access) bool { return a.Nation == nation })
@@ -230,7 +243,7 @@ func newDrill(w *workload.Workload, c *charter.Charter, profile client.Profile, 
 // begin fixes the workload's time 0 on both clocks.
 func (d *drill) begin(wall time.Time, mission int64) {
 	for _, k := range d.desks {
-		k.limiter.free = d.linesFor(k.nation)
+		k.limiter.free = d.inFlightFor(k.nation)
 	}
 	now := time.Now()
 	d.began = now.Add(wall.Sub(now)) // with a monotonic reading

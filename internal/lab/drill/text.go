@@ -70,6 +70,16 @@ func (r *Report) lines() []line {
 	if r.WaitMs.Borrowed.N > 0 {
 		lines = append(lines, line{"borrowed", fmt.Sprintf("%.1f%% answered within a round trip", 100*r.BorrowedInRoundTrip)})
 	}
+	if r.Loans.All.WaitMs.N > 0 {
+		lines = append(lines, line{"awaited loans", r.Loans.All.String()})
+	}
+	if r.Loans.WithoutSlow.WaitMs.N > 0 {
+		lines = append(lines, line{"slow ones aside", r.Loans.WithoutSlow.String()})
+	}
+	if r.Booked > 0 {
+		lines = append(lines, line{"history", fmt.Sprintf("%d grants were booked beforehand", r.Booked)})
+	}
+	lines = append(lines, r.faultLines()...)
 	if r.CatchUpS > 0 {
 		lines = append(lines, line{"catch-up", fmt.Sprintf("%.1f s; p99 was %s of %d orders before, %s of %d meanwhile, and %s of the %d at the slowest nation",
 			r.CatchUpS, milliseconds(r.BeforeP99Ms), r.BeforeN, milliseconds(r.DuringP99Ms), r.DuringN, milliseconds(r.LaggardMs.P99), r.LaggardMs.N)})
@@ -81,8 +91,8 @@ func (r *Report) lines() []line {
 		lines = append(lines, line{"processors", fmt.Sprintf("%.2f cores in all the Accord's processes", r.Cores)})
 	}
 	if c, orders := r.Cost, float64(r.AllOrders); c != nil && orders > 0 {
-		lines = append(lines, line{"an order cost", fmt.Sprintf("%.2f ms in replicas, %.2f in stations and %.2f in satellites; %.0f bytes between nodes and %.0f with partners' stations",
-			1000*c.ReplicasS/orders, 1000*c.StationsS/orders, 1000*c.SatellitesS/orders, float64(c.PartnerBytes)/orders, float64(c.StationBytes)/orders)})
+		lines = append(lines, line{"an order cost", fmt.Sprintf("%.2f ms in replicas (%.2f in one nation's), %.2f in stations and %.2f in satellites; %.0f bytes between nodes and %.0f with partners' stations",
+			1000*c.ReplicasS/orders, r.NationMsPerOrder, 1000*c.StationsS/orders, 1000*c.SatellitesS/orders, float64(c.PartnerBytes)/orders, float64(c.StationBytes)/orders)})
 	}
 	if r.StalledS > 0 {
 		lines = append(lines, line{"stalled", fmt.Sprintf("for %.1f s this machine's host withheld a fifth or more of the processor time that it asked for", r.StalledS)})
@@ -93,6 +103,29 @@ func (r *Report) lines() []line {
 	if held := r.HeldBackMs; held.N > 0 {
 		lines = append(lines, line{"warning", fmt.Sprintf("%d orders queued in the drill behind unanswered calls, for up to %s; the waits include that, but the Accord was spared some load",
 			held.N, milliseconds(held.Max))})
+	}
+	return lines
+}
+
+func (r *Report) faultLines() (lines []line) {
+	for _, a := range r.Alone {
+		lines = append(lines, line{"alone", fmt.Sprintf("nation %d, with a share of %.2f%%, served %.1f%% of its %d orders' seconds; fill %.1f%%", a.Nation, 100*a.Share, 100*a.Served, a.Orders, 100*a.Fill)})
+	}
+	for _, back := range r.Returns {
+		text := fmt.Sprintf("%v at %.0f s: caught up in %.1f s", back.Nations, back.AtS, back.CatchUpS)
+		if back.SlowCatchUpS > 0 {
+			text += fmt.Sprintf(" (slow links %.1f)", back.SlowCatchUpS)
+		}
+		if back.FirstLoanS > 0 {
+			text += fmt.Sprintf(", first loan %.1f s", back.FirstLoanS)
+		}
+		lines = append(lines, line{"return", fmt.Sprintf("%s; others' p99 %s, then %s", text, milliseconds(back.OthersBeforeMs.P99), milliseconds(back.OthersDuringMs.P99))})
+	}
+	if r.FailoverMs.N > 0 {
+		lines = append(lines, line{"failover", fmt.Sprintf("up to %s, for %d grants on quota already held", milliseconds(r.FailoverMs.Max), r.FailoverMs.N)})
+	}
+	if r.RestartS > 0 {
+		lines = append(lines, line{"restart", fmt.Sprintf("a replica was ready again within %.1f s", r.RestartS)})
 	}
 	return lines
 }

@@ -104,7 +104,6 @@ type Accord struct {
 	stop      func() error
 
 	peakReplicaKiB atomic.Int64
-	endedUsedMs    atomic.Int64 // the processor time of processes that were killed or stopped
 
 	mu         sync.Mutex              // guards all below, and the folder's memo
 	crashes    []Crash                 // the last maxCrashes

@@ -37,9 +37,10 @@ const memoVersion = release.LabFolder
 // A memo is what the launcher remembers from one run to the next.
 type memo struct {
 	Version int           `json:"version"`
-	Founded bool          `json:"founded"` // every process has had its first start
-	Hosts   [][]int       `json:"hosts"`   // the satellites of each process
-	Clock   clock.Setting `json:"clock"`   // running only while the Accord is up, or if its launcher was killed
+	Founded bool          `json:"founded"`        // every process has had its first start
+	Hosts   [][]int       `json:"hosts"`          // the satellites of each process
+	Clock   clock.Setting `json:"clock"`          // running only while the Accord is up, or if its launcher was killed
+	Start   time.Time     `json:"start,omitzero"` // the Spread's, if there is one
 }
 
 type folder struct {
@@ -89,7 +90,7 @@ func openFolder(ctx context.Context, config Config) (*folder, error) {
 	switch {
 	case err != nil:
 	case f.Founded && config.Spread != nil:
-		err = fmt.Errorf("%s holds an earlier Accord, and one that is spread over machines can't be resumed; choose an empty folder", f.dir)
+		err = f.rejoin(config)
 	case f.Founded:
 		err = f.resume(config)
 	default:

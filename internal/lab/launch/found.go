@@ -45,6 +45,9 @@ func (f *folder) found(config Config) error {
 		Hosts:   groupSatellites(len(c.Satellites), max(1, config.SatellitesPerProcess), config.Alone),
 		Clock:   clock.Setting{Mission: c.Start},
 	}
+	if config.Spread != nil {
+		f.Start = config.Spread.Start
+	}
 	return f.save()
 }
 

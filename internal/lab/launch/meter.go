@@ -7,22 +7,20 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-// Meter reads what the processes that are running here have used, and returns a
-// function that tells how much more they have used since.
+// Meter reads what the processes here have used, and returns a function that tells how much more they have used since.
 func (a *Accord) Meter() func() record.Cost {
-	before := map[int]float64{os.Getpid(): processorSeconds(os.Getpid())}
-	for _, p := range a.Processes() {
-		before[p.PID] = processorSeconds(p.PID)
+	launcherS, before := processorSeconds(os.Getpid()), make([]float64, len(a.processes))
+	for i, p := range a.processes {
+		before[i] = p.usedS()
 	}
-	since := func(pid int) float64 { return processorSeconds(pid) - before[pid] }
 	partnerBytes, stationBytes := a.network.Carried()
 	return func() record.Cost {
-		cost := record.Cost{LinksS: since(os.Getpid())}
+		cost := record.Cost{LinksS: processorSeconds(os.Getpid()) - launcherS}
 		cost.PartnerBytes, cost.StationBytes = a.network.Carried()
 		cost.PartnerBytes -= partnerBytes
 		cost.StationBytes -= stationBytes
-		for _, p := range a.Processes() {
-			switch used := since(p.PID); p.Process.Role {
+		for i, p := range a.processes {
+			switch used := max(0, p.usedS()-before[i]); p.id().Role {
 			case wire.Replica:
 				cost.ReplicasS += used
 				cost.BusiestReplicaS = max(cost.BusiestReplicaS, used)
@@ -36,13 +34,14 @@ func (a *Accord) Meter() func() record.Cost {
 	}
 }
 
-// ProcessorSeconds is what the Accord's processes have used, counting those since killed or stopped.
-func (a *Accord) ProcessorSeconds() float64 {
-	seconds := float64(a.endedUsedMs.Load()) / 1000
-	for _, p := range a.Processes() {
-		seconds += processorSeconds(p.PID)
+// usedS is a process's processor time, in all its lives but those that ended in a crash.
+func (p *process) usedS() float64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.child == nil {
+		return p.endedS
 	}
-	return seconds
+	return p.endedS + processorSeconds(p.child.Pid)
 }
 
 // PeakReplicaMiB returns the most memory that any replica has had resident,

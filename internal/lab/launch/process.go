@@ -44,8 +44,9 @@ type process struct {
 	listed        []string   // its addresses in the charter or a roster
 	kills, pauses int
 	skewS         float64
-	unfounded     bool // its next start is its first ever
-	removed       bool // by a roster, or for lack of the key that one lists
+	unfounded     bool    // its next start is its first ever
+	removed       bool    // by a roster, or for lack of the key that one lists
+	endedS        float64 // the processor time of children that were killed or stopped
 	retired       bool
 }
 
@@ -256,7 +257,7 @@ func (p *process) end(grace time.Duration) {
 	}
 	p.child = nil
 	p.accord.notePeak(p.id(), c.Pid)
-	p.accord.endedUsedMs.Add(int64(1000 * processorSeconds(c.Pid)))
+	p.endedS += processorSeconds(c.Pid)
 	if grace > 0 && !c.paused {
 		_ = c.Signal(syscall.SIGTERM)
 		select {

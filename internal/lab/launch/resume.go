@@ -62,6 +62,22 @@ func (f *folder) checkLedgers() error {
 	return checks.Wait()
 }
 
+// rejoin resumes one machine's part of an Accord. The other machines have kept its clock running.
+func (f *folder) rejoin(config Config) error {
+	c, _, _, err := draw(config)
+	if err != nil {
+		return err
+	}
+	if f.charter, err = charter.Load(f.path(charterFile)); err != nil {
+		return err
+	}
+	if start := config.Spread.Start; !f.Start.Equal(start) || time.Now().Before(start) || f.charter.Fingerprint() != c.Fingerprint() {
+		return fmt.Errorf("%s holds part of an Accord, but not of one that is running with this workload, secret and start; choose an empty folder", f.dir)
+	}
+	f.Clock = clock.Setting{Mission: c.Start, Wall: f.Start, Speed: config.Speed}
+	return nil
+}
+
 // differs says how a charter isn't of the size asked for, if it isn't.
 func differs(c *charter.Charter, size charter.Size) string {
 	for _, count := range []struct {

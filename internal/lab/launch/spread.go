@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"time"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/world/charter"
@@ -16,10 +17,11 @@ import (
 // charter, keys and addresses from it, so nothing has to be copied between them.
 // Each also has its own links, which delay what its replicas dial.
 type Spread struct {
-	Hosts  []string // names or addresses, by which they reach each other
-	Self   string   // the one that is this machine
-	Port   int      // each machine keeps this one for its launcher, and uses those after it
-	Secret string   // whoever knows it holds every key of the Accord
+	Hosts  []string  // names or addresses, by which they reach each other
+	Self   string    // the one that is this machine
+	Port   int       // each machine keeps this one for its launcher, and uses those after it
+	Secret string    // whoever knows it holds every key of the Accord
+	Start  time.Time // of the mission clock. From then on a machine may stop, and rejoin with its folder
 }
 
 // place deals the processes to the machines in turn. With three machines or
@@ -61,9 +63,9 @@ func token(secret, purpose string) string {
 	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
-// Survey returns the charter that Start would found on each machine of a
+// Preview returns the charter that Start would found on each machine of a
 // Spread, and the way in to every nation. It starts nothing.
-func Survey(config Config) (*charter.Charter, client.Profile, error) {
+func Preview(config Config) (*charter.Charter, client.Profile, error) {
 	var profile client.Profile
 	c, _, tokens, err := draw(config)
 	if err != nil {

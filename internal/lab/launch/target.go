@@ -42,6 +42,9 @@ func (t Target) Identity() wire.Identity {
 	return wire.Identity{Role: t.role, Nation: t.nation, Index: t.index}
 }
 
+// Runs reports whether a process is one of this machine's.
+func (a *Accord) Runs(t Target) bool { return a.hosts[t.Identity()] != nil }
+
 // Resolve returns the processes that a target picks now.
 func (a *Accord) Resolve(ctx context.Context, t Target) ([]Target, error) {
 	host, ok := a.hosts[t.Identity()]

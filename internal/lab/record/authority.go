@@ -1,6 +1,9 @@
 package record
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Deed is one as some nation listed it. A record should have each deed from
 // its giver's list and from its receiver's, and with it all that it rests on.
@@ -38,7 +41,7 @@ func (d *Deed) Date(run *Run, second int64) {
 	switch {
 	case second <= 0:
 	case d.ListedBy == d.Giver:
-		d.Taken = run.Wall(second)
+		d.Taken = cmp.Or(run.Wall(second), -1) // since 0 is no date
 	default:
 		d.Taken = run.Wall(second + 1)
 	}

@@ -7,7 +7,7 @@ type Exchange struct {
 	Verb    Verb     `json:"verb"`
 	Nation  int      `json:"nation"`
 	ID      string   `json:"id"`
-	Replica int      `json:"replica"`           // -1 for a client's giving up on them all
+	Replica int      `json:"replica"`           // -1 for a client's giving up on them all, and for a batch of the history
 	Request *Request `json:"request,omitempty"` // for Submit
 
 	Due      time.Duration `json:"due_ns"`                 // the same for every attempt at one event
@@ -55,7 +55,10 @@ type Request struct {
 	EnergyJ     int64       `json:"energy_j"`
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge string      `json:"acknowledge,omitempty"`
+	Priority    string      `json:"priority,omitempty"`
 	IfShort     string      `json:"if_short,omitempty"`
+	Replaces    []string    `json:"replaces,omitempty"`
+	Batch       uint64      `json:"batch,omitempty"` // the same for all of an all-or-nothing batch
 	Image
 }
 
@@ -85,6 +88,8 @@ type Order struct {
 	Grant      `json:"grant,omitzero"`
 	Mandate    uint32 `json:"mandate,omitempty"`
 	LaneNumber uint64 `json:"lane_number,omitempty"`
+	PassedBy   string `json:"passed_by,omitempty"` // the urgent order behind which it got that number, if any
+	ReplacedBy string `json:"replaced_by,omitempty"`
 
 	Started [2]int64 `json:"started,omitzero"` // the earliest and the latest, if it is not known to have run on time
 
@@ -120,7 +125,7 @@ func (d *Dates) Note(at int64, state State, acknowledged bool) {
 	if d.Granted == 0 && (state == Held || state == Accepted) {
 		d.Granted = at
 	}
-	if acknowledged {
+	if d.Acknowledged == 0 && acknowledged {
 		d.Acknowledged = at
 	}
 	if d.Ended == 0 && state.Ended() {

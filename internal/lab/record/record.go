@@ -8,6 +8,7 @@
 package record
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -99,7 +100,8 @@ type Run struct {
 	PeakReplicaMiB float64 `json:"peak_replica_mib,omitempty"`
 	Cores          float64 `json:"cores,omitempty"`          // in use by the Accord's processes, on average, while scored orders were due
 	UnreadNations  []int   `json:"unread_nations,omitempty"` // these gave no final reading
-	Cost           *Cost   `json:"cost,omitempty"`           // only of an Accord that was spread over machines
+	Cost           *Cost   `json:"cost,omitempty"`           // unless it was shared
+	SlowNations    []int   `json:"slow_nations,omitempty"`   // all of whose links are slow throughout
 	Stalls         []Stall `json:"stalls,omitempty"`
 	// StillAnswering means that the wait for the last answers ran out after a stall, and that more came after it.
 	StillAnswering bool `json:"still_answering,omitempty"`
@@ -141,6 +143,11 @@ type Cost struct {
 	// Across borders, with TLS but without TCP's headers.
 	PartnerBytes int64 `json:"partner_bytes"`
 	StationBytes int64 `json:"station_bytes"`
+}
+
+// Cores is how many the Accord's processes used on average, if this is their cost over so long.
+func (c Cost) Cores(over time.Duration) float64 {
+	return math.Round(100*(c.ReplicasS+c.StationsS+c.SatellitesS)/over.Seconds()) / 100
 }
 
 // Add counts in what another machine used.

@@ -38,13 +38,16 @@ func (c *calendar) after(t int64) int {
 	return sort.Search(len(c.bookings), func(i int) bool { return c.bookings[i].end > t })
 }
 
-// earliest finds the first start in [from, to) that is behind the owner's lane,
-// free, and within a side's quota. Each obstacle says how far to skip.
+// earliest finds the first start in [from, to) that is free, within a side's quota and, unless
+// the order is urgent, behind the owner's lane. Each obstacle says how far to skip.
 func (c *calendar) earliest(order *workload.Order, quota side, from, to int64) int64 {
 	if !c.suits(order) {
 		return never
 	}
-	start := max(from, c.laneEnds[order.Nation])
+	start := from
+	if order.Priority != workload.Urgent {
+		start = max(from, c.laneEnds[order.Nation])
+	}
 	for start <= to-order.DurationS {
 		nextHour := (start/3600 + 1) * 3600
 		if !c.affords(order, quota, start/3600) {
@@ -91,7 +94,7 @@ func (c *calendar) affords(order *workload.Order, quota side, hour int64) bool {
 	var ours, all charter.Budget
 	spent := c.spent[hour]
 	for nation, member := range quota {
-		left := c.charter.Share(c.satellite, nation)
+		left := c.charter.DealtBudget(c.satellite, nation, hour)
 		if spent != nil {
 			left = plus(left, spent[nation], -1)
 		}

@@ -27,8 +27,8 @@ func (s *scheduler) advance(at float64) {
 	s.setClock(at)
 }
 
-// setClock rounds down, so that a cutoff is ahead exactly if it is after s.now.
-func (s *scheduler) setClock(at float64) { s.now = s.charter.Start.Unix() + int64(at) }
+// setClock rounds down, so that a cutoff is ahead exactly if it is after s.now. It stands still during a history.
+func (s *scheduler) setClock(at float64) { s.now = s.charter.Start.Unix() + int64(max(0, at)) }
 
 func (s *scheduler) begin(at float64, f *workload.Fault) {
 	if f.Do == workload.Blackout || f.Do == workload.Outage {

@@ -34,12 +34,23 @@ type Score struct {
 	Fill    Fill
 	Nations []float64 // each nation's fill
 	LaterS  float64   // the median of how much later an order starts than in the reference
+	Alone   []Alone
+}
+
+// Alone is about the orders that one nation was sent while it could reach no partner.
+type Alone struct {
+	Nation int     `json:"nation"`
+	Share  float64 `json:"share"`
+	Orders int64   `json:"orders"`
+	Served float64 `json:"served"` // the part of the seconds asked for
+	Fill   float64 `json:"fill"`
 }
 
 // tally counts satellite-seconds on both sides, and the reference's grants.
-type tally struct{ servedS, referenceS, referenceGrants int64 }
+type tally struct{ orders, askedS, servedS, referenceS, referenceGrants int64 }
 
 func (t *tally) add(durationS int64, served, referenceServed bool) {
+	t.orders, t.askedS = t.orders+1, t.askedS+durationS
 	if served {
 		t.servedS += durationS
 	}
@@ -61,7 +72,7 @@ func (t tally) ratio() float64 {
 // are compared over the same orders.
 func (p *Plan) Score(outcomes map[workload.Key]Outcome) Score {
 	var overall, hot tally
-	nations := make([]tally, p.header.Nations)
+	nations, alone := make([]tally, p.header.Nations), make([]tally, p.header.Nations)
 	var later []int64
 	for _, first := range p.orders {
 		order := first.Order
@@ -71,12 +82,20 @@ func (p *Plan) Score(outcomes map[workload.Key]Outcome) Score {
 		}
 		overall.add(order.DurationS, got.Served, want.Served)
 		nations[order.Nation].add(order.DurationS, got.Served, want.Served)
+		if p.alone[order.Key()] {
+			alone[order.Nation].add(order.DurationS, got.Served, want.Served)
+		}
 		hot.add(order.DurationS, got.Served && p.Hot[got.Satellite], want.Served && p.Hot[want.Satellite])
 		if got.Served && want.Served {
 			later = append(later, got.Start-want.Start)
 		}
 	}
 	score := Score{Fill: Fill{Overall: overall.ratio(), Hot: hot.ratio()}, LaterS: median(later)}
+	for nation, t := range alone {
+		if t.orders > 0 {
+			score.Alone = append(score.Alone, Alone{nation, p.header.SharePart(nation), t.orders, float64(t.servedS) / float64(t.askedS), t.ratio()})
+		}
+	}
 	var judged []float64
 	for _, nation := range nations {
 		score.Nations = append(score.Nations, nation.ratio())

@@ -35,7 +35,8 @@ type Plan struct {
 	HotOrders int    // scored orders for those satellites, retries aside
 
 	header workload.Header
-	orders []workload.Event // the first sending of each
+	orders []workload.Event      // the first sending of each
+	alone  map[workload.Key]bool // the scored orders whose nation could reach no partner
 }
 
 // Schedule plays a workload whose time 0 is the charter's start. Events after
@@ -94,7 +95,7 @@ type waiter struct {
 func newScheduler(c *charter.Charter, h workload.Header, mode Mode) *scheduler {
 	s := &scheduler{
 		charter: c, mode: mode, sky: c.NewSky(), contacts: newContacts(c),
-		plan:   &Plan{header: h, Outcomes: map[workload.Key]Outcome{}},
+		plan:   &Plan{header: h, Outcomes: map[workload.Key]Outcome{}, alone: map[workload.Key]bool{}},
 		sides:  divide(h.Nations, nil),
 		queues: make([][]waiter, h.Satellites+1),
 	}
@@ -114,6 +115,9 @@ func (s *scheduler) submit(event workload.Event) {
 		return
 	}
 	s.plan.orders = append(s.plan.orders, event)
+	if len(s.faults) > 0 && s.plan.header.Scored(event.At) && slices.Equal(s.sides[order.Nation], s.alone[order.Nation]) {
+		s.plan.alone[order.Key()] = true
+	}
 	revoked := s.revoked(order.Nation)
 	s.plan.Outcomes[order.Key()] = Outcome{Withdrawn: revoked}
 	if !revoked && !s.grant(order) && order.IfShort == workload.Queue {
@@ -196,13 +200,15 @@ func (s *scheduler) pastLastCutoff(satellite, nation int, start int64) bool {
 	return s.contacts.soonestEnd(satellite, s.sides[nation], s.now, start) > start-s.satellites[satellite].slewS()
 }
 
-// serveQueues gives the waiters of queues [from, to) another try, in the order of their arrival.
+// serveQueues gives the waiters of queues [from, to) another try: the urgent ones first, and then in the order of their arrival.
 func (s *scheduler) serveQueues(from, to int) {
 	waiters := slices.Concat(s.queues[from:to]...)
 	slices.SortFunc(waiters, func(a, b waiter) int { return cmp.Compare(a.turn, b.turn) })
-	for _, w := range waiters {
-		if !s.plan.Outcomes[w.order.Key()].Withdrawn {
-			s.grant(w.order)
+	for _, urgent := range []bool{true, false} {
+		for _, w := range waiters {
+			if (w.order.Priority == workload.Urgent) == urgent && !s.plan.Outcomes[w.order.Key()].Withdrawn {
+				s.grant(w.order)
+			}
 		}
 	}
 	for queue := from; queue < to; queue++ {

@@ -64,7 +64,7 @@ func (tw *twin) fits(o *twinOrder, satellite int, start int64) bool {
 		if !other.Served || other.Outcome.Satellite != satellite {
 			continue
 		}
-		behind := other.Nation == o.Nation && other.acknowledged
+		behind := other.Nation == o.Nation && other.acknowledged && o.Priority != workload.Urgent
 		if start-slewS < other.Start+other.DurationS && (behind || other.Start-slewS < start+o.DurationS) {
 			return false
 		}
@@ -73,7 +73,7 @@ func (tw *twin) fits(o *twinOrder, satellite int, start int64) bool {
 		}
 	}
 	for nation := range tw.c.Nations {
-		share := tw.c.Share(satellite, nation)
+		share := tw.c.DealtBudget(satellite, nation, start/3600)
 		count(nation, share.EnergyJ, share.StorageMB)
 	}
 	for block := range tw.c.Deal(satellite, start-slewS, start+o.DurationS) {
@@ -96,13 +96,32 @@ func (tw *twin) grant(o *twinOrder) {
 		for _, chance := range chances {
 			if chance.Start <= start && start+o.DurationS <= chance.End && tw.fits(o, chance.Satellite, start) {
 				o.Outcome = Outcome{Served: true, Satellite: chance.Satellite, Start: start}
-				if o.Acknowledge == workload.Now {
+				if o.Acknowledge == workload.Now || tw.passes(o) {
 					tw.acknowledge(o)
 				}
 				return
 			}
 		}
 	}
+}
+
+func (tw *twin) passes(o *twinOrder) bool {
+	return slices.ContainsFunc(tw.orders, func(other *twinOrder) bool {
+		return other.Served && other.acknowledged && other.Nation == o.Nation && other.Outcome.Satellite == o.Outcome.Satellite && other.Start > o.Start
+	})
+}
+
+// queue returns the orders that wait, the urgent ones first.
+func (tw *twin) queue() []*twinOrder {
+	var urgent, routine []*twinOrder
+	for _, o := range tw.orders {
+		if o.queued() && o.Priority == workload.Urgent {
+			urgent = append(urgent, o)
+		} else if o.queued() {
+			routine = append(routine, o)
+		}
+	}
+	return append(urgent, routine...)
 }
 
 func (tw *twin) acknowledge(o *twinOrder) {
@@ -127,10 +146,8 @@ func (tw *twin) advance(at float64) {
 	for len(tw.faults) > 0 && tw.faults[0].until <= at {
 		tw.tick(tw.faults[0].until)
 		tw.faults = tw.faults[1:]
-		for _, o := range tw.orders {
-			if o.queued() {
-				tw.grant(o)
-			}
+		for _, o := range tw.queue() {
+			tw.grant(o)
 		}
 	}
 	tw.tick(at)
@@ -160,8 +177,8 @@ func (tw *twin) play(event workload.Event) {
 			return
 		}
 		o.Outcome = Outcome{Withdrawn: true}
-		for _, other := range tw.orders {
-			if was.Served && other.queued() && other.Target == nil && *other.Order.Satellite == was.Satellite {
+		for _, other := range tw.queue() {
+			if was.Served && other.Target == nil && *other.Order.Satellite == was.Satellite {
 				tw.grant(other)
 			}
 		}
@@ -212,12 +229,23 @@ func jumble(seed uint64) *workload.Workload {
 	return w
 }
 
-func TestScheduleAgreesWithItsNaiveTwin(t *testing.T) {
-	t.Run("with no slew", func(t *testing.T) { compareWithTwin(t, 0) })
-	t.Run("with slew", func(t *testing.T) { compareWithTwin(t, 3) })
+func urgentJumble(seed uint64) *workload.Workload {
+	w := jumble(seed)
+	for i, event := range w.Events {
+		if event.Order != nil && i%4 == 0 {
+			event.Order.Priority = workload.Urgent
+		}
+	}
+	return w
 }
 
-func compareWithTwin(t *testing.T, slewS int64) {
+func TestScheduleAgreesWithItsNaiveTwin(t *testing.T) {
+	t.Run("with no slew", func(t *testing.T) { compareWithTwin(t, 0, jumble) })
+	t.Run("with slew", func(t *testing.T) { compareWithTwin(t, 3, jumble) })
+	t.Run("with urgent orders", func(t *testing.T) { compareWithTwin(t, 3, urgentJumble) })
+}
+
+func compareWithTwin(t *testing.T, slewS int64, jumble func(seed uint64) *workload.Workload) {
 	c := draft(t, jumble(0).Header)
 	for i := range c.Satellites {
 		c.Satellites[i].SlewS = slewS

@@ -57,7 +57,7 @@ func (n *nation) hearPartners() {
 		if n.connected(n.index, partner.index) && !partner.down && (n.links[n.index][partner.index].rough == 0 || n.chance(0.36)) {
 			n.saysHalted[partner.index] = partner.ledger.Halted() != ""
 			n.detector.Heard(n.now, partner.index, 0)
-			n.detector.Measured(partner.index, roundTrip)
+			n.detector.Measured(partner.index, n.roundTrip(n.index, partner.index))
 		}
 	}
 }

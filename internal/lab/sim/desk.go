@@ -54,7 +54,14 @@ func (w *world) newID() string {
 	return fmt.Sprint("id-", w.ids)
 }
 
-func (n *nation) order() { n.pursue(n.drawRequest(n.newID(), n.habit)) }
+func (n *nation) order() {
+	r, sightings := n.drawRequest(n.newID(), n.habit)
+	if n.hurried() {
+		n.hurry(r)
+		n.change(r)
+	}
+	n.pursue(r, sightings)
+}
 
 // pursue sends one order, and later asks after it, repeats it or cancels it.
 func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
@@ -62,14 +69,11 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 	submit := record.Exchange{Verb: record.Submit, ID: id, Request: requestOf(r)}
 	n.sightings[id] = sightings
 	serve := func(answer func(ledger.Result)) {
-		// A replica searches as the request arrives, and by then a restore may have taken a satellite from its fleet.
-		seen := slices.DeleteFunc(slices.Clone(sightings), func(s *ledger.Sighting) bool { return int(s.Satellite) >= len(n.known()) })
-		n.sightings[id] = seen
-		admit := &ledger.Admit{Request: r, Sightings: seen[:min(len(seen), ledger.FewSightings)]}
-		if n.physical() && r.Target != nil {
-			admit = control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
+		if r.Batch != 0 {
+			n.submitTogether(r, answer)
+		} else {
+			n.submit(n.admitOf(r, sightings), answer)
 		}
-		n.submit(admit, answer)
 	}
 	n.call(submit, serve)
 
@@ -91,6 +95,17 @@ func (n *nation) pursue(r *ledger.Request, sightings []*ledger.Sighting) {
 			})
 		})
 	}
+}
+
+func (n *nation) admitOf(r *ledger.Request, sightings []*ledger.Sighting) *ledger.Admit {
+	// A replica searches as the request arrives, and by then a restore may have taken a satellite from its fleet.
+	seen := slices.DeleteFunc(slices.Clone(sightings), func(s *ledger.Sighting) bool { return int(s.Satellite) >= len(n.known()) })
+	n.sightings[r.Id] = seen
+	admit := &ledger.Admit{Request: r, Sightings: seen[:min(len(seen), ledger.FewSightings)]}
+	if n.physical() && r.Target != nil {
+		admit = control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
+	}
+	return admit
 }
 
 func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sighting) {
@@ -118,13 +133,16 @@ func (n *nation) drawRequest(id string, h habit) (*ledger.Request, []*ledger.Sig
 	// The ledger takes the proposer's word for sightings, and so few imagers would
 	// seldom have a true one.
 	r.Satellite, r.Target = 0, &msg.Point{LonDeg: float64(n.number(-180, 180)), LatDeg: float64(n.number(-90, 90))}
-	var sightings []*ledger.Sighting
-	for start := r.NotBefore; start < r.NotAfter; start += n.number(300, 2400) {
+	return r, n.inventSightings(r.NotBefore, r.NotAfter)
+}
+
+func (n *nation) inventSightings(from, to int64) (sightings []*ledger.Sighting) {
+	for start := from; start < to; start += n.number(300, 2400) {
 		if imager := n.random.IntN(len(n.known())); n.charter.Satellites[imager].Kind == charter.Imaging {
 			sightings = append(sightings, &ledger.Sighting{Satellite: int32(imager), Start: start, End: start + n.number(60, 600)})
 		}
 	}
-	return r, sightings
+	return sightings
 }
 
 // submit answers an order at once, or when the leader has decided it.
@@ -132,7 +150,11 @@ func (n *nation) submit(admit *ledger.Admit, answer func(ledger.Result)) {
 	if r := admit.Request; r.Target == nil && r.Check(n.ledger.Charter()) == nil && n.archive().Find(r.Id) == nil {
 		n.replicas[0].step(control.Coming{Request: r})
 	}
-	n.propose(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}, func(r ledger.Result) {
+	n.decide(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}, answer)
+}
+
+func (n *nation) decide(command *ledger.Command, answer func(ledger.Result)) {
+	n.propose(command, func(r ledger.Result) {
 		if r.Waits != 0 {
 			n.released[r.Waits] = append(n.released[r.Waits], answer)
 		} else {
@@ -220,6 +242,7 @@ func (n *nation) giveByHand(receiver int) {
 func requestOf(r *ledger.Request) *record.Request {
 	request := &record.Request{
 		NotBefore: r.NotBefore, NotAfter: r.NotAfter, DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb,
+		Replaces: r.Replaces, Batch: r.Batch,
 	}
 	if r.Target != nil {
 		request.Target = &[2]float64{r.Target.LonDeg, r.Target.LatDeg}
@@ -233,6 +256,9 @@ func requestOf(r *ledger.Request) *record.Request {
 	if r.Acknowledge != ledger.Request_UNSTATED {
 		request.Acknowledge = strings.ToLower(r.Acknowledge.String())
 	}
+	if r.Urgent {
+		request.Priority = "urgent"
+	}
 	if r.Queue {
 		request.IfShort = "queue"
 	}
@@ -242,7 +268,7 @@ func requestOf(r *ledger.Request) *record.Request {
 func (n *nation) orderOf(o *ledger.Order) *record.Order {
 	order := &record.Order{
 		Nation: n.index, ID: o.Request.Id, Serial: o.Serial, State: record.State(o.State.Word()), Reason: o.Reason.Word(), Spoiled: o.Spoiled.Word(),
-		Mandate: o.Mandate, LaneNumber: o.LaneNumber, AwaitsLoansFrom: o.AwaitedLenders(),
+		Mandate: o.Mandate, LaneNumber: o.LaneNumber, PassedBy: o.Passed.GetBy(), ReplacedBy: o.ReplacedBy, AwaitsLoansFrom: o.AwaitedLenders(),
 		Ran: msg.Ran(o.State, o.Reason.Doubt()), Started: [2]int64{o.Started.GetEarliest(), o.Started.GetLatest()},
 	}
 	if d := o.DataStanding(); o.State.Ended() {

@@ -18,19 +18,29 @@ func (w *world) found() {
 	nations := pick(w, 2, 3, 3, 3, 4, 5)
 	if w.treacherous() {
 		nations = 7
+	} else if w.worldwide() {
+		nations = worldwideNations
 	}
 	size := charter.Size{Nations: nations, Replicas: 1, Stations: nations + w.random.IntN(3), Satellites: pick(w, 2, 2, 3), Physical: w.physical()}
 	for range nations {
 		size.Shares = append(size.Shares, pick[int64](w, 1, 1, 2, 3))
 	}
+	if w.hasSmallShares() {
+		size.Shares = w.drawSmallShares(nations)
+	}
 	c, err := charter.Draft(size)
 	must(err)
+	c.NameNearestWitnesses(w.roundTrip)
 	c.HorizonS = pick[int64](w, 3, 3, 4, 4, 8) * escrow.HourS
 	c.UplinkBitS = pick[int64](w, ampleBitS, ampleBitS, 2_000, 600)
 	if w.Seed%4 == 1 { // so that data waits its turn, and some is erased
 		c.DownlinkBitS, c.Satellites[0].RetentionS = 40_000_000, 2*escrow.HourS
 	}
+	w.start(c, size.Shares)
+}
 
+// start gives a draft its keys, and starts all that it names.
+func (w *world) start(c *charter.Charter, shares []int64) {
 	keys := new(charter.Keyring)
 	for i := range c.Nations {
 		keys.Nations = append(keys.Nations, w.newKey())
@@ -52,7 +62,7 @@ func (w *world) found() {
 	w.charter, w.accord, w.sky = c, c.Fingerprint(), c.NewSky()
 	w.record = &record.Record{Charter: c, Run: record.Run{Name: "simulation", Began: began, BeganUnixMs: began * 1000, Speed: speed}}
 	w.tell("shares %v, %d stations, %d satellites, a horizon of %d h, %d bit/s up",
-		size.Shares, size.Stations, size.Satellites, c.HorizonS/escrow.HourS, c.UplinkBitS)
+		shares, len(c.Stations), c.Founders(), c.HorizonS/escrow.HourS, c.UplinkBitS)
 
 	for i := range c.Satellites {
 		w.satellites = append(w.satellites, w.launch(onboard.Config{Charter: c, Satellite: i, Key: keys.Satellites[i]}))
@@ -61,9 +71,19 @@ func (w *world) found() {
 		w.stations = append(w.stations, w.newStation(i))
 	}
 	for i := range c.Nations {
-		w.links = append(w.links, make([]link, nations))
+		w.links = append(w.links, make([]link, len(c.Nations)))
 		w.nations = append(w.nations, w.newNation(i, keys.Nations[i]))
 	}
+}
+
+// drawSmallShares gives at least one share that is small, but seldom so small that a run would meet none of its pieces.
+func (w *world) drawSmallShares(nations int) []int64 {
+	shares := []int64{1, 100}
+	for len(shares) < nations {
+		shares = append(shares, pick[int64](w, 1, 1, 2, 30))
+	}
+	w.random.Shuffle(nations, func(i, j int) { shares[i], shares[j] = shares[j], shares[i] })
+	return shares
 }
 
 func (w *world) newKey() ed25519.PrivateKey {

@@ -52,6 +52,9 @@ func (w *world) judge() {
 	}
 	digest.Sum(w.Digest[:0])
 	w.checkTargets()
+	for _, c := range w.campaigners {
+		c.check()
+	}
 
 	verdict, err := audit.Audit(w.record)
 	must(err)
@@ -69,6 +72,8 @@ func (n *nation) readOrders() {
 	for o := range n.archive().Orders(ledger.Listing{}) {
 		n.record.Orders = append(n.record.Orders, *n.orderOf(o))
 		n.Tally[strings.TrimSpace("orders "+o.State.Word()+" "+o.Reason.Word())]++
+		n.tallyPassing(o)
+		n.tallyChange(o)
 		if data := o.DataStanding(); data.State != "" && o.State == msg.State_EXECUTED {
 			n.Tally["executed orders with data "+data.State]++
 		}

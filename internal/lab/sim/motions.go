@@ -36,10 +36,10 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 	}
 	motion := &msg.Motion{Kind: msg.Motion_REVOKE, Nation: int32(victim.index), Mandate: mandate, Satellites: satellites}
 	if w.chance(0.1) {
-		w.canvass(motion, w.charter.Majority()-1)
+		w.collectVotes(motion, w.charter.Majority()-1)
 		return
 	}
-	w.canvass(motion, w.charter.Majority()+w.random.IntN(2))
+	w.collectVotes(motion, w.charter.Majority()+w.random.IntN(2))
 	w.soonMaybe(0.7, func() {
 		key := victim.key
 		if w.chance(0.7) {
@@ -53,7 +53,7 @@ func (w *world) revoke(victim *nation, mandate uint32, satellites []int32) {
 		if w.chance(0.3) {
 			satellites = w.someSatellites()
 		}
-		w.canvass(&msg.Motion{
+		w.collectVotes(&msg.Motion{
 			Kind: msg.Motion_GRANT, Nation: int32(victim.index), Mandate: mandate + 1, Satellites: satellites,
 			Key: public(key), Follows: mandate, Adopts: true,
 		}, w.charter.Majority()+w.random.IntN(2))
@@ -71,7 +71,7 @@ func (w *world) changeKey(n *nation, mandate uint32) {
 	for i := range rivals {
 		key := w.newKey()
 		n.installKey(mandate+1+i, key)
-		w.canvass(&msg.Motion{
+		w.collectVotes(&msg.Motion{
 			Kind: msg.Motion_GRANT, Nation: int32(n.index), Mandate: mandate + 1 + i, Key: public(key),
 			Continues: []uint32{escrow.FirstMandate}, Follows: mandate, Adopts: true,
 		}, w.charter.Majority())
@@ -119,8 +119,8 @@ func (w *world) soonMaybe(p float64, do func()) {
 	}
 }
 
-// canvass has some nations vote for a motion, its subject last of all.
-func (w *world) canvass(motion *msg.Motion, votes int) {
+// collectVotes has some nations vote for a motion, its subject last of all.
+func (w *world) collectVotes(motion *msg.Motion, votes int) {
 	voters := slices.DeleteFunc(w.random.Perm(len(w.nations)), func(i int) bool { return i == int(motion.Nation) })
 	for _, voter := range append(voters, int(motion.Nation))[:min(votes, len(w.nations))] {
 		w.after(w.between(0, longestVote), func() {

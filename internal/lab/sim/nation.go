@@ -55,6 +55,8 @@ type nation struct {
 	ballotTimer  sequence.Timer
 	rulingsSeen  map[msg.Digest]bool
 	formerClaims [][]byte // its log of claims just before it was restored
+
+	drawn []*ledger.Request // by its desks, if they are hurried
 }
 
 type proposal struct {
@@ -163,6 +165,9 @@ func (n *nation) apply(entry []byte) *ledger.Outcome {
 	n.twin.Apply(n.twinDisk, decode())
 	n.followFleet()
 	n.witness(outcome)
+	for _, c := range n.campaigners {
+		c.recordOrders(outcome.Changed)
+	}
 	return outcome
 }
 

@@ -43,7 +43,7 @@ func (w *world) send(from, to int, arrive, lost func()) {
 		if w.chance(0.04) {
 			late()
 		}
-		w.after(w.between(time.Millisecond, 150*time.Millisecond), func() {
+		w.after(w.between(time.Millisecond, w.roundTrip(from, to)), func() {
 			if l.cut == 0 {
 				arrive()
 			} else {

@@ -127,27 +127,57 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	if !long() {
 		t.Skip("each bug needs a build of its own; set BOREAL_LONG=1")
 	}
-	for i, b := range slices.Concat(bugs, loanBugs) {
-		t.Run(b.name, func(t *testing.T) {
-			t.Parallel() // each on two cores, since a hunt plays four seeds ahead for every core that it has
-			from := "1"
-			if i >= len(bugs) {
-				from = fmt.Sprint(firstTreacherousSeed)
-			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.plant(t), "-vet=off", "-count=1", "-cpu=2", "-timeout=0",
-				"-run", "^TestHunt$", "-args", "-hunt-from", from, "-hunt", strings.Join(b.foundBy, ",")).CombinedOutput()
-			found := regexp.MustCompile(`found by seed \d+: \w+`).Find(output)
-			if found == nil {
-				t.Fatalf("none of %v found it:\n%s", b.foundBy, output)
-			}
-			t.Logf("%s", found)
-		})
+	for seeds, some := range plantedBugs {
+		for _, b := range some {
+			t.Run(b.name, func(t *testing.T) {
+				t.Parallel()
+				output, _ := b.hunt(t, seeds, newSeeds)
+				found := regexp.MustCompile(`found by seed \d+: \w+`).Find(output)
+				if found == nil {
+					t.Fatalf("none of %v found it:\n%s", b.foundBy, output)
+				}
+				t.Logf("%s", found)
+			})
+		}
+	}
+}
+
+// plantedBugs has them all, by the seeds in which they are hunted.
+var plantedBugs = map[series][]bug{{1, 1}: bugs, {firstTreacherousSeed, 1}: loanBugs, hurriedSeeds: hurriedBugs, campaignSeeds: campaignBugs}
+
+// hunt runs TestHunt with the bug in it. It takes two cores, since a hunt plays four seeds ahead for every core that it has.
+func (b bug) hunt(t *testing.T, seeds series, count int) (output []byte, err error) {
+	return exec.CommandContext(t.Context(), "go", "test", "-overlay", b.plant(t), "-vet=off", "-count=1", "-cpu=2", "-timeout=0", "-run", "^TestHunt$", "-args",
+		"-hunt", strings.Join(b.foundBy, ","), fmt.Sprint("-hunt-from=", seeds.first), fmt.Sprint("-hunt-stride=", seeds.stride), fmt.Sprint("-hunt-seeds=", count)).CombinedOutput()
+}
+
+// restless tries every lane that rests, and panics if that finds work.
+var restless = bug{
+	file: "ledger/tick.go",
+	old:  "if l.Now() < ln.rest.until && ln.rest.basis == basis {",
+	new: `if l.Now() < ln.rest.until && ln.rest.basis == basis {
+		if l.seal(ln, maxTime, 1)+l.acknowledgeDue(ln, 1)+l.retire(ln, 1) > 0 {
+			panic("a resting lane had work")
+		}`,
+	foundBy: []string{"no_panic"},
+}
+
+func TestRestingLanesMissNoWork(t *testing.T) {
+	if !long() {
+		t.Skip("it needs a build of its own; set BOREAL_LONG=1")
+	}
+	t.Parallel()
+	if output, err := restless.hunt(t, series{firstMixedSeed, 1}, 30); err != nil {
+		t.Errorf("%v\n%s", err, output)
 	}
 }
 
 func TestEveryPlantedBugStillHasItsLine(t *testing.T) {
-	for _, b := range slices.Concat(bugs, loanBugs) {
-		b.plant(t)
+	restless.plant(t)
+	for _, some := range plantedBugs {
+		for _, b := range some {
+			b.plant(t)
+		}
 	}
 }
 
@@ -174,14 +204,15 @@ func (b bug) plant(t *testing.T) string {
 
 var hunt = flag.String("hunt", "", "run seeds until one of these checks, joined by commas, fails")
 var huntFrom = flag.Uint64("hunt-from", 1, "the first of those seeds")
+var huntStride = flag.Uint64("hunt-stride", 1, "how far apart they are")
+var huntSeeds = flag.Int("hunt-seeds", newSeeds, "how many they are at most")
 
 // TestHunt is the half of TestPlantedBugsAreFound that runs with the bug in it.
-// It has as many seeds as TestNewSeeds.
 func TestHunt(t *testing.T) {
 	if *hunt == "" {
 		t.Skip("TestPlantedBugsAreFound runs it")
 	}
-	for result := range RunMany(t.Context(), *huntFrom, newSeeds) {
+	for result := range runEvery(t.Context(), *huntFrom, *huntStride, *huntSeeds) {
 		for _, f := range result.Failures {
 			if slices.Contains(strings.Split(*hunt, ","), f.Check) {
 				t.Fatalf("found by seed %d: %s: %s", result.Seed, f.Check, f.What)

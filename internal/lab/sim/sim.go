@@ -92,6 +92,8 @@ type world struct {
 	restored   *nation                       // from a backup, if any has been
 	skewedTo   time.Duration
 	treachery  treachery
+
+	campaigners []*campaigner
 	// marked has some nation restored as "boreal restore" does it, and not by a rollback that it can't notice.
 	marked      bool
 	grantedKept uint64          // how many grants its backup had
@@ -137,6 +139,7 @@ func (w *world) run() (result *Result) {
 		return result
 	}
 	w.planDesks()
+	w.planCampaigns()
 	w.planFaults()
 	w.planFlights()
 	w.planFleet()

@@ -18,8 +18,18 @@ const newSeeds = 300
 func long() bool { return os.Getenv("BOREAL_LONG") == "1" }
 
 func play(t *testing.T, first uint64, count int) (tally map[string]int) {
+	return series{first, 1}.play(t, count)
+}
+
+// A series is the seeds from a first one on, some stride apart.
+type series struct{ first, stride uint64 }
+
+// These series have only runs of one kind, as kinds.go picks them.
+var hurriedSeeds, campaignSeeds, smallShareSeeds = series{firstMixedSeed, 3}, series{firstMixedSeed + 1, 28}, series{firstMixedSeed + 4, 11}
+
+func (s series) play(t *testing.T, count int) (tally map[string]int) {
 	tally = map[string]int{}
-	for result := range RunMany(t.Context(), first, count) {
+	for result := range runEvery(t.Context(), s.first, s.stride, count) {
 		for what, count := range result.Tally {
 			tally[what] += count
 		}
@@ -75,7 +85,8 @@ func TestNewSeeds(t *testing.T) {
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",
 		"deliveries by witnesses", "deeds stalled", "deeds pending at the end", "deeds countersigned under a later mandate", "deeds applied by a fetch",
-		"changes of leader while orders waited",
+		"changes of leader while orders waited", "orders passed while sealed", "orders passed while on_board",
+		"replaced orders cancelled", "scenes covered", "orders of all-or-nothing batches on borrowed quota",
 		"orders expired blackout", "orders expired station_outage", "orders expired new_orbit", "hours replanned",
 		"stale commands refused", "segments cut short", "chunks relayed", "assents to rulings", "orders run under a new key",
 		"restored nations halted", "batches lost before commit", "answers lost after commit", "satellites back with an old disk", "stations back with an empty disk",

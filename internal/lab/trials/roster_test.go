@@ -134,11 +134,11 @@ func TestANewCharterKeyReclaimsARosterFromAThiefOfMostKeys(t *testing.T) {
 	for replica := range 3 {
 		keys.Replicas[victim] = append(keys.Replicas[victim], tr.key("nation-2-replica-%d", replica))
 	}
-	thief, courier := rostertest.New(t, tr.accord.Charter, keys, victim), tr.endpoint(victim, 0)
+	thief, sender := rostertest.New(t, tr.accord.Charter, keys, victim), tr.endpoint(victim, 0)
 	for replica := range 3 {
-		tr.must(courier.Learn(thief.Make(thief.NewReplicaKey(replica))))
+		tr.must(sender.Learn(thief.Make(thief.NewReplicaKey(replica))))
 	}
-	_, err := courier.Tell(tr.ctx(), launch.Replica(0, 0).Identity())
+	_, err := sender.Tell(tr.ctx(), launch.Replica(0, 0).Identity())
 	tr.must(err)
 	tr.await(func(ctx context.Context) error {
 		rosters, err := tr.desks[0].Rosters(ctx)

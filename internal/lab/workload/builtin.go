@@ -41,6 +41,8 @@ func Builtins() []Builtin {
 		{"burst", "20,000 orders a wall second for 10 s at one nation, all within its share", burst},
 		{"overload", "six of nine nations send more than a small machine can answer, as another returns", overload},
 		{"large", "32 nations, 5,000 satellites and a million orders an hour, in a crisis", Large.script},
+		{"world", "36 unequal nations an ocean apart: 5 million bookings, three crises, faults and two returns", Worlds["world"].script},
+		{"world-small", "world with 12 nations and 360 satellites, for one machine of 32 cores", Worlds["world-small"].script},
 		{"crisis-10x", "a crisis with ten times the orders", crisis{perHour: 10 * accordPerHour}.script},
 		{"crisis-kill", "a crisis with the hungry nation's leader killed at the peak", crisis{killLeader: true}.script},
 		{"crisis-many", "a crisis with three hungry nations at once", crisis{hungry: 3}.script},
@@ -84,6 +86,9 @@ func Generate(name string, seed uint64) (*Workload, error) {
 func Describe(name string, seed uint64) (string, error) {
 	if name == "random" {
 		return drawMix(seed).String(), nil
+	}
+	if world, ok := Worlds[name]; ok {
+		return world.describe(seed), nil
 	}
 	builtin, err := find(name)
 	return builtin.About, err

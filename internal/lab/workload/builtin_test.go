@@ -23,7 +23,7 @@ func generate(t *testing.T, name string, seed uint64) *Workload {
 func TestBuiltinsAreWellFormedAndVaried(t *testing.T) {
 	for _, name := range Names() {
 		t.Run(name, func(t *testing.T) {
-			if (name == "large" || name == "crisis-10x") && os.Getenv("BOREAL_LONG") == "" {
+			if (name == "large" || name == "world" || name == "crisis-10x") && os.Getenv("BOREAL_LONG") == "" {
 				t.Skip("millions of orders; set BOREAL_LONG=1")
 			}
 			w := generate(t, name, 1)
@@ -46,7 +46,7 @@ func TestBuiltinsAreWellFormedAndVaried(t *testing.T) {
 			}
 			for _, kind := range []string{Now, InTurn, "retry", "cancel", "narrow", "wide"} {
 				// These are one-sided on purpose, and have tests of their own.
-				if !seen[kind] && name != "exact" && name != "plans" && name != "random" {
+				if !seen[kind] && name != "exact" && name != "plans" && name != "random" && Worlds[name] == (World{}) {
 					t.Errorf("there is no %s order", kind)
 				}
 			}

@@ -83,6 +83,7 @@ func TestReadRefusesWithTheLineNumber(t *testing.T) {
 		{edit(`800.0`, `800.5`), 2, "whole"},
 		{edit(`69.5`, `91`), 3, "latitude"},
 		{edit(`"in_turn"`, `"later"`), 3, "acknowledge"},
+		{edit(`"if_short"`, `"priority"`), 3, "priority"},
 		{edit(`"if_short"`, `"if_shrot"`), 3, "unknown field"},
 		{edit(`{"at": 50,`, `{"at": 0.5,`), 5, "sorted"},
 		{edit(`{"at": 50,`, `{`), 5, "at is missing"},

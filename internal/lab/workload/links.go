@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // These are the limits of the lab's links.
@@ -43,6 +44,14 @@ func (h Header) Link(from, to int) Link {
 		return Link{h.RegionRTTMs[h.Regions[from]][h.Regions[to]], h.MbitS}
 	}
 	return Link{h.RTTMs, h.MbitS}
+}
+
+// RoundTrip is that between two nations, with no fault in force.
+func (h Header) RoundTrip(a, b int) time.Duration {
+	if a == b {
+		return 0
+	}
+	return time.Duration((h.Link(a, b).RTTMs + h.Link(b, a).RTTMs) / 2 * float64(time.Millisecond))
 }
 
 func (l Link) check() error {

@@ -97,6 +97,12 @@ func (c trafficMix) String() string {
 		fmt.Fprintf(&line, "; %d hungry for %.0f%% of it", c.hungry, 100*c.hungerPart)
 	}
 	fmt.Fprintf(&line, "; %d spells of %.0f min, %.0f%% gradual", c.spells, c.lastOrder/minute/float64(c.spells), 100*c.gradual)
+	fmt.Fprintf(&line, "%s; %d cuts for %.0f%% of the time", c.describeOrders(), c.cuts, 100*c.cutPart)
+	return line.String()
+}
+
+func (c trafficMix) describeOrders() string {
+	var line strings.Builder
 	if c.focusPart > 0 {
 		fmt.Fprintf(&line, "; focus %.0f%% on %.0f%% of satellites or %.0f km", 100*c.focusPart, 100*c.hotPart, c.areaKm)
 		if c.focusMoves {
@@ -106,7 +112,6 @@ func (c trafficMix) String() string {
 	fmt.Fprintf(&line, "; imaging takes %d J and %d MB a second", c.image.energyW, c.image.storageMBS)
 	fmt.Fprintf(&line, "; by place %.0f%%, relay %.0f%%, %d times as long %.0f%%, exact %.0f%%, now %.0f%%, days ahead %.0f%%",
 		100*c.byPlace, 100*c.relay, c.longBy, 100*c.long, 100*c.exact, 100*c.now, 100*c.far)
-	fmt.Fprintf(&line, ", in plans %.0f%% (shuffled %.0f%%), cancelled %.0f%%; %d cuts for %.0f%% of the time",
-		100*c.planned, 100*c.shuffled, 100*c.cancelled, c.cuts, 100*c.cutPart)
+	fmt.Fprintf(&line, ", in plans %.0f%% (shuffled %.0f%%), cancelled %.0f%%", 100*c.planned, 100*c.shuffled, 100*c.cancelled)
 	return line.String()
 }

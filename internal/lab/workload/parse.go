@@ -75,6 +75,7 @@ func (h Header) check() error {
 		within("replicas", h.Replicas, 0, maxReplicas),
 		within("antennas", h.Antennas, 0, maxSatellites),
 		h.checkLinks(),
+		h.SmallShares.Check(),
 		oneOf("fleet", cmp.Or(h.Fleet, Reference), Reference, Physical),
 		within("ends", h.Ends, 0, maxSeconds),
 	)
@@ -103,6 +104,7 @@ type orderLine struct {
 	StorageMB   *float64  `json:"storage_mb"`
 	Acknowledge string    `json:"acknowledge"`
 	IfShort     string    `json:"if_short"`
+	Priority    string    `json:"priority"`
 	Image
 }
 
@@ -118,7 +120,7 @@ func parseEvent(line []byte, h Header) (Event, error) {
 	if err := decodeLine(line, &written); err != nil {
 		return Event{}, err
 	}
-	if err := required("at", written.At, 0, maxSeconds); err != nil {
+	if err := required("at", written.At, -maxSeconds, maxSeconds); err != nil {
 		return Event{}, err
 	}
 	if count(written.Order != nil, written.Cancel != nil, written.Fault != nil) != 1 {
@@ -135,6 +137,9 @@ func parseEvent(line []byte, h Header) (Event, error) {
 		if err = checkKey(cancel.ID, cancel.Nation, h); err == nil {
 			event.Cancel = &Cancel{ID: cancel.ID, Nation: *cancel.Nation}
 		}
+	}
+	if f := event.Fault; err == nil && event.At < 0 && event.Order == nil && (f == nil || f.Do != Cut || event.At+f.For <= 0) {
+		err = fmt.Errorf("at is %v: only an order, or a cut that lasts past 0, may come before the start", event.At)
 	}
 	return event, err
 }
@@ -154,6 +159,7 @@ func (o *orderLine) order(h Header) (*Order, error) {
 		whole("storage_mb", o.StorageMB, 0, maxAmount),
 		oneOf("acknowledge", acknowledge, Now, InTurn),
 		oneOf("if_short", ifShort, Refuse, Queue),
+		oneOf("priority", cmp.Or(o.Priority, "routine"), "routine", Urgent),
 	); err != nil {
 		return nil, err
 	}
@@ -162,7 +168,7 @@ func (o *orderLine) order(h Header) (*Order, error) {
 		// Only the whole seconds inside the range are of use.
 		NotBefore: int64(math.Ceil(*o.NotBefore)), NotAfter: int64(math.Floor(*o.NotAfter)),
 		DurationS: int64(*o.DurationS), EnergyJ: int64(*o.EnergyJ), StorageMB: int64(*o.StorageMB),
-		Acknowledge: acknowledge, IfShort: ifShort, Image: o.Image,
+		Acknowledge: acknowledge, IfShort: ifShort, Priority: o.Priority, Image: o.Image,
 	}
 	if order.NotAfter < order.NotBefore {
 		return nil, errors.New("not_after is before not_before")

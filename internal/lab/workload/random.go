@@ -21,6 +21,7 @@ type traffic struct {
 	deskBusyTo []float64              // by nation: when all that it has sent would be through, at deskRate
 	taken      map[satelliteHour]bool // by a plan
 	orders     int                    // so far
+	inPlans    int                    // of those
 	askedS     float64                // their fleetSeconds
 }
 
@@ -41,34 +42,40 @@ func (c trafficMix) script() *script { return c.scriptFor(scoredUntil(c.lastOrde
 
 func (c trafficMix) scriptFor(header Header) *script {
 	header.Nations, header.Shares = len(c.shares), c.shares
-	t := &traffic{
-		script: newScript(header, c.seed), trafficMix: c,
-		deskBusyTo: make([]float64, header.Nations), taken: map[satelliteHour]bool{},
+	t := newScript(header, c.seed).newTraffic(c, c.lastOrder)
+	t.addCuts()
+	for at := 0.0; at < c.lastOrder; {
+		spell := t.spellAt(at)
+		nation, askedBeforeS := t.sender(at, spell), t.askedS
+		t.sendNext(at, nation, spell)
+		at += (t.askedS - askedBeforeS) / (c.load + (t.swell(at)-1)*min(c.load-leastLoad, 1-c.load))
 	}
-	weights := make([]float64, header.Nations)
-	for nation, share := range c.shares {
+	return t.script
+}
+
+func (s *script) newTraffic(c trafficMix, lastOrder float64) *traffic {
+	c.lastOrder = lastOrder
+	t := &traffic{script: s, trafficMix: c, deskBusyTo: make([]float64, s.Header.Nations), taken: map[satelliteHour]bool{}}
+	weights := make([]float64, s.Header.Nations)
+	for nation, share := range s.Header.Shares {
 		weights[nation] = float64(share) * t.draw(span{0.6, 1.4})
 	}
 	t.byShare = newLottery(weights)
 	t.chooseSpells()
-	t.addCuts()
+	return t
+}
 
-	inPlans := 0
-	for at := 0.0; at < c.lastOrder; {
-		spell := t.spellAt(at)
-		nation, askedBeforeS := t.sender(at, spell), t.askedS
-		if float64(inPlans) < c.planned*float64(t.orders) {
-			inPlans += t.sendPlan(at, nation)
-		} else {
-			for n := t.batch(); n > 0; n-- {
-				if t.sendSingle(at, nation, spell); t.atLimit(at, nation) {
-					break
-				}
-			}
-		}
-		at += (t.askedS - askedBeforeS) / (c.load + (t.swell(at)-1)*min(c.load-leastLoad, 1-c.load))
+// sendNext sends a plan if too few orders have been in plans, and otherwise a batch.
+func (t *traffic) sendNext(at float64, nation int, in spell) {
+	if float64(t.inPlans) < t.planned*float64(t.orders) {
+		t.inPlans += t.sendPlan(at, nation)
+		return
 	}
-	return t.script
+	for n := t.batch(); n > 0; n-- {
+		if t.sendSingle(at, nation, in); t.atLimit(at, nation) {
+			break
+		}
+	}
 }
 
 // fleetSeconds is how long the whole fleet takes to supply what an order needs most: time, energy or storage.

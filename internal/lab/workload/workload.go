@@ -13,6 +13,7 @@ package workload
 import (
 	"encoding/json"
 	"fmt"
+	"sort"
 	"time"
 
 	"accord.example/boreal/client"
@@ -23,6 +24,11 @@ import (
 type Workload struct {
 	Header Header
 	Events []Event // sorted by At
+}
+
+// History returns the events before time 0: orders that are already booked, and cuts that are already in force.
+func (w *Workload) History() []Event {
+	return w.Events[:sort.Search(len(w.Events), func(i int) bool { return w.Events[i].At >= 0 })]
 }
 
 // Header describes the Accord that a workload is played against. Read and
@@ -42,6 +48,8 @@ type Header struct {
 	Regions     []int        `json:"regions,omitempty"`
 	RegionRTTMs [][]float64  `json:"region_rtt_ms,omitempty"`
 	SlowNations []SlowNation `json:"slow_nations,omitempty"`
+	// SmallShares is the charter's. Left out, it is as in a new charter.
+	SmallShares charter.SmallShares `json:"small_shares,omitempty"`
 	// Score is nil, or the first and last moment at which scored orders are sent.
 	Score []float64 `json:"score,omitempty"`
 	// Ends is when to stop. Zero means once every fault is undone and every
@@ -57,7 +65,19 @@ const (
 
 // Scored reports whether an order first sent at the given time counts.
 func (h Header) Scored(at float64) bool {
-	return h.Score == nil || h.Score[0] <= at && at <= h.Score[1]
+	return at >= 0 && (h.Score == nil || h.Score[0] <= at && at <= h.Score[1])
+}
+
+// SharePart is a nation's part of all the shares.
+func (h Header) SharePart(nation int) float64 {
+	if h.Shares == nil {
+		return 1 / float64(h.Nations)
+	}
+	all := 0
+	for _, share := range h.Shares {
+		all += share
+	}
+	return float64(h.Shares[nation]) / float64(all)
 }
 
 // Imagers is how many satellites image. They come first; the rest relay.
@@ -68,6 +88,10 @@ func (h Header) Size() charter.Size {
 	size := charter.Size{Nations: h.Nations, Replicas: h.Replicas, Stations: h.Stations, Satellites: h.Satellites, Antennas: h.Antennas, Physical: h.Fleet == Physical}
 	for _, share := range h.Shares {
 		size.Shares = append(size.Shares, int64(share))
+	}
+	size.SmallShares = h.SmallShares
+	if h.Regions != nil || h.SlowNations != nil {
+		size.RoundTrip = h.RoundTrip
 	}
 	return size
 }
@@ -115,15 +139,17 @@ type Order struct {
 	StorageMB   int64       `json:"storage_mb"`
 	Acknowledge string      `json:"acknowledge,omitempty"` // Now or InTurn; Read fills in Now
 	IfShort     string      `json:"if_short,omitempty"`    // Refuse or Queue; Read fills in Refuse
+	Priority    string      `json:"priority,omitempty"`    // Urgent, or "routine" as if left out
 	Image
 }
 
-// The values of Order.Acknowledge and Order.IfShort.
+// The values of Order.Acknowledge, Order.IfShort and Order.Priority.
 const (
 	Now    = "now"
 	InTurn = "in_turn"
 	Refuse = "refuse"
 	Queue  = "queue"
+	Urgent = "urgent"
 )
 
 // Key names the order.
@@ -136,7 +162,7 @@ func (o *Order) Request(id string, began int64) client.Request {
 		ID: id, Satellite: o.Satellite, Target: (*client.Point)(o.Target),
 		NotBefore: time.Unix(began+o.NotBefore, 0).UTC(), NotAfter: time.Unix(began+o.NotAfter, 0).UTC(),
 		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB,
-		Acknowledge: client.Acknowledge(o.Acknowledge), IfShort: client.IfShort(o.IfShort),
+		Acknowledge: client.Acknowledge(o.Acknowledge), IfShort: client.IfShort(o.IfShort), Priority: client.Priority(o.Priority),
 		Image: client.Image{Sensor: client.Sensor(o.Sensor), MinSunDeg: o.MinSunDeg, MaxOffNadirDeg: o.MaxOffNadirDeg, Prefer: client.Prefer(o.Prefer)},
 	}.Exact()
 }

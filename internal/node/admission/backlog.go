@@ -21,13 +21,13 @@ type undecided struct {
 	decided  int
 }
 
-// An arrival is when a request joined a line, and how many orders the line had served by then.
+// An arrival is when a request joined a flow, and how many orders the flow had served by then.
 type arrival struct {
 	at     time.Time
 	served int
 }
 
-// expectedWait is how long a line needs for some orders, at the pace that it has kept since its oldest arrival.
+// expectedWait is how long a flow needs for some orders, at the pace that it has kept since its oldest arrival.
 // It is zero until that is judgedAfter old, so that a sudden burst is not turned away.
 func (oldest arrival) expectedWait(served, orders int, judgedAfter time.Duration) time.Duration {
 	if age := time.Since(oldest.at); age >= judgedAfter {

@@ -2,9 +2,9 @@
 // wait, and leaves the replica's own duties on time.
 //
 // Only so many orders are in progress at once, and limit.go adapts that number to the delay that they
-// meet. The rest wait in queue.go, in one line for each token. The lines are served by start-time fair
+// meet. The rest wait in queue.go, in one flow for each token. The flows are served by start-time fair
 // queueing, so a token that asks for less than its share never waits behind another's flood. A request
-// is rejected only if its own line is too long for an answer in good time, and then at once.
+// is rejected only if its own flow is too long for an answer in good time, and then at once.
 // backlog.go does the same for the orders that go on to wait for loans.
 package admission
 
@@ -29,14 +29,15 @@ type Queue struct {
 	mu          sync.Mutex
 	limit       adaptiveLimit
 	working     int // orders
-	lines       map[string]*line
-	waiting     int // requests, in all lines
+	flows       map[string]*flow
+	waiting     int // requests, in all flows
 	virtualTime int // the virtual time of the last request that went to work
 	arrivals    int
 	rejected    uint64
 }
 
-type line struct {
+// A flow is one token's requests.
+type flow struct {
 	waiting       []*Request // by arrival
 	open          int        // requests that have not been closed
 	pendingOrders int        // their orders that have yet to go to work
@@ -48,11 +49,11 @@ type line struct {
 type Request struct {
 	queue  *Queue
 	token  string
-	line   *line
+	flow   *flow
 	number int
 	arrival
 	pendingOrders int
-	alone         bool // it is one order, and was its token's only request. So it is no part of a flood, and waits in no line
+	alone         bool // it is one order, and was its token's only request. So it is no part of a flood, and waits in no flow
 	begun         bool
 
 	// While it waits.
@@ -61,24 +62,24 @@ type Request struct {
 }
 
 // New returns a queue that holds nobody back until it has seen delay.
-func New() *Queue { return &Queue{limit: newAdaptiveLimit(), lines: map[string]*line{}} }
+func New() *Queue { return &Queue{limit: newAdaptiveLimit(), flows: map[string]*flow{}} }
 
 // Open takes in a request of so many orders, or turns it away. The caller must close it.
 func (q *Queue) Open(token string, orders int) (*Request, error) {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	l := q.lines[token]
+	l := q.flows[token]
 	if l == nil {
-		l = new(line)
-		q.lines[token] = l
+		l = new(flow)
+		q.flows[token] = l
 	} else if len(l.waiting) > 0 && l.waiting[0].expectedWait(l.served, l.pendingOrders, MaxWait/4) > MaxWait {
 		q.rejected++
 		return nil, ErrOverloaded
 	}
 	q.arrivals++
 	l.open, l.pendingOrders = l.open+1, l.pendingOrders+orders
-	return &Request{queue: q, token: token, line: l, number: q.arrivals, arrival: arrival{now, l.served}, pendingOrders: orders, alone: l.open == 1 && orders == 1}, nil
+	return &Request{queue: q, token: token, flow: l, number: q.arrivals, arrival: arrival{now, l.served}, pendingOrders: orders, alone: l.open == 1 && orders == 1}, nil
 }
 
 // Do does the work for some of the request's orders in their turn, unless that is too long in coming
@@ -95,7 +96,7 @@ func (r *Request) Do(ctx context.Context, orders int, work func() (taken int)) e
 }
 
 func (r *Request) await(ctx context.Context, orders int) (err error) {
-	q, l := r.queue, r.line
+	q, l := r.queue, r.flow
 	q.mu.Lock()
 	if r.part = orders; !q.full() || r.alone {
 		q.start(r)
@@ -132,14 +133,14 @@ func (r *Request) await(ctx context.Context, orders int) (err error) {
 	return err
 }
 
-func (l *line) find(r *Request) (place int, found bool) {
+func (l *flow) find(r *Request) (place int, found bool) {
 	return slices.BinarySearchFunc(l.waiting, r.number, func(r *Request, number int) int { return cmp.Compare(r.number, number) })
 }
 
 func (q *Queue) full() bool { return q.working >= q.limit.orders() }
 
 func (q *Queue) start(r *Request) {
-	l := r.line
+	l := r.flow
 	q.virtualTime = max(q.virtualTime, l.nextStart)
 	l.nextStart = q.virtualTime + r.part
 	r.pendingOrders, l.pendingOrders, l.served = r.pendingOrders-r.part, l.pendingOrders-r.part, l.served+r.part
@@ -150,11 +151,11 @@ func (q *Queue) start(r *Request) {
 func (q *Queue) finish(done *Request, left int, began, now time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	done.pendingOrders, done.line.pendingOrders, done.line.served = done.pendingOrders+left, done.line.pendingOrders+left, done.line.served-left
+	done.pendingOrders, done.flow.pendingOrders, done.flow.served = done.pendingOrders+left, done.flow.pendingOrders+left, done.flow.served-left
 	q.limit.observe(now, now.Sub(began), q.working)
 	for q.working -= done.part; q.waiting > 0 && !q.full(); q.waiting-- {
-		var next *line
-		for _, l := range q.lines {
+		var next *flow
+		for _, l := range q.flows {
 			if len(l.waiting) > 0 && (next == nil || l.nextStart < next.nextStart) {
 				next = l
 			}
@@ -168,11 +169,11 @@ func (q *Queue) finish(done *Request, left int, began, now time.Time) {
 
 // Close gives up whatever of the request has not gone to work.
 func (r *Request) Close() {
-	q, l := r.queue, r.line
+	q, l := r.queue, r.flow
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if l.open, l.pendingOrders = l.open-1, l.pendingOrders-r.pendingOrders; l.open == 0 {
-		delete(q.lines, r.token)
+		delete(q.flows, r.token)
 	}
 }
 

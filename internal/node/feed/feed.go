@@ -14,7 +14,7 @@
 // A chunk's way through the files: serve.go sends it, at the pace of backlog.go,
 // unless doubt.go finds that the nation may be an old copy.
 // follow.go reads it from the source that route.go picks, for as long as watchdog.go allows.
-// canvass.go asks the relays that wait for their turn.
+// poll.go asks the relays that wait for their turn.
 // room.go bounds what it may take, way.go says what goes first after a cut, and track.go
 // notes how fresh the view now is, with pulse.go if it came by a relay. confirm.go tells the owner how far we have got.
 // Votes and certificates also come by overtake.go.

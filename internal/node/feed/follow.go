@@ -108,7 +108,7 @@ func (fo *follower) detour(ctx context.Context, relays *route) {
 		walking, stop := context.WithCancel(ctx)
 		var walker sync.WaitGroup
 		stops := slices.Clone(relays.nations) // the walk changes its own
-		walker.Go(func() { fo.canvass(walking, stops) })
+		walker.Go(func() { fo.pollRelays(walking, stops) })
 		walker.Go(func() { fo.walk(walking, relays) })
 		if fo.log.Kind == msg.Log_CLAIMS {
 			walker.Go(func() { fo.challenge(walking) })
@@ -136,7 +136,7 @@ func (fo *follower) walk(ctx context.Context, r *route) {
 			how = fo.try(ctx, r)
 		}
 		// Slow refusals count as silence, or a relay could stall once with each of its replicas.
-		if how == refused && r.grace == 0 && time.Since(r.idleSince) > unreachableAfter {
+		if (how == refused || how == unheard) && r.grace == 0 && time.Since(r.idleSince) > unreachableAfter {
 			how = silent
 		}
 		// A relay gets no grace on the route, or one that trickles could keep us from the others.
@@ -170,6 +170,8 @@ func (fo *follower) try(ctx context.Context, r *route) ending {
 	switch {
 	case err == nil:
 		how = done
+	case errors.Is(err, errNoSource):
+		how = unheard
 	case errors.Is(err, errSlow):
 		how = slow
 	case errors.Is(err, errSilent):

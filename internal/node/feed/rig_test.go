@@ -203,7 +203,7 @@ func (r *rig) start(n, i int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	// Wrapped, as a replica's is. gRPC has the kernel drop a bare TCP connection whose window stays full.
-	running.Go(func() { _ = server.Serve(socket.Lobby(rep.listener, 4096)) })
+	running.Go(func() { _ = server.Serve(socket.LimitListener(rep.listener, 4096)) })
 	running.Go(func() { f.Run(ctx) })
 	if i == len(nation.replicas)-1 {
 		running.Go(func() {

@@ -20,7 +20,8 @@ const (
 	silent
 	slow // silent, on a line that is busy
 	lied
-	done // a relay on the side has no more for us
+	done    // a relay on the side has no more for us
+	unheard // a refusal by a relay that is in touch with its group, and lacks the log too
 )
 
 // A route decides which source to try next, and when. It cycles through the replicas of some
@@ -69,7 +70,7 @@ func (r *route) failed(how ending) (wait time.Duration) {
 	r.timedOut = r.timedOut || how == silent || how == slow
 	// After a refusal, the same nation's next replica is tried. Silence or a lie is likely to be
 	// the same at all its replicas, so other nations come first.
-	if r.tried < here.replicas && (how == refused || len(r.nations) == 1) {
+	if r.tried < here.replicas && (how == refused || how == unheard || len(r.nations) == 1) {
 		return wait
 	}
 	r.at, r.tried, r.bringsSince = (r.at+1)%len(r.nations), 0, time.Time{}

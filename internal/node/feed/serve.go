@@ -202,11 +202,13 @@ func (f *Feed) relay(ctx context.Context, reader wire.Identity, log chain.Log, o
 		case !inTime:
 			return errStuck
 		case errors.Is(err, errNoState):
-			return errNoSource
+			return errNotCurrent
 		case err != nil:
 			return status.Error(codes.OutOfRange, err.Error())
 		case chunk != nil:
 			err = out.send(chunk)
+		case !reachable && !f.config.Current():
+			return errNotCurrent
 		case !reachable:
 			return errNoSource
 		case heartbeat != nil && heartbeat != sent:

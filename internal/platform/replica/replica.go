@@ -54,7 +54,7 @@ type Machine interface {
 	// Unload is called before the state is replaced or closed; when it returns nobody reads db any more.
 	Unload()
 	// Apply applies committed proposals in order, and returns one result for each. b is an indexed batch that already
-	// records the applied index; the machine adds its writes and commits b (pebble.NoSync) under its own lock, but
+	// records the applied index; the machine adds its writes and commits b or a copy (pebble.NoSync) under its own lock, but
 	// doesn't close it. The machine's keys never start with 0x00, and it doesn't change the proposals' bytes.
 	Apply(b *pebble.Batch, proposals [][]byte) ([]any, error)
 }

@@ -18,7 +18,7 @@ func TestAFloodLeavesFilesForTheDisk(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &was) })
 	for _, most := range []int{16_384, 4096} {
-		l := newTestLobby(t, most)
+		l := newTestListener(t, most)
 		for range files {
 			far, err := net.Dial("tcp", l.Addr().String())
 			if err != nil {

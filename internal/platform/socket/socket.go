@@ -8,5 +8,5 @@
 // It promises connections that behave as the ones they were made from.
 //
 // It also has the listener that every server uses, which keeps room for those who prove who they
-// are, however many strangers call (lobby.go).
+// are, however many strangers call (listener.go).
 package socket

@@ -18,7 +18,7 @@ func pair() (dialled *net.TCPConn, accepted net.Conn, err error) {
 	if dialled, err = net.DialTCP("tcp", nil, l.Addr().(*net.TCPAddr)); err != nil {
 		return nil, nil, err
 	}
-	accepted, err = Lobby(l, 1).Accept()
+	accepted, err = LimitListener(l, 1).Accept()
 	return dialled, accepted, err
 }
 

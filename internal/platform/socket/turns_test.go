@@ -11,15 +11,15 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// newCrowdedLobby has no free handshakes left.
-func newCrowdedLobby(t *testing.T) (testLobby, *turns) {
-	l := newTestLobby(t, 100)
-	l.Listener.(*lobby).freeHandshakes = rate.NewLimiter(0, 0)
-	return l, &l.Listener.(*lobby).turns
+// newCrowdedListener has no free handshakes left.
+func newCrowdedListener(t *testing.T) (testListener, *turns) {
+	l := newTestListener(t, 100)
+	l.Listener.(*limitListener).freeHandshakes = rate.NewLimiter(0, 0)
+	return l, &l.Listener.(*limitListener).turns
 }
 
 // shake starts a handshake that reads a byte and then does some work.
-func (l testLobby) shake(host byte, work func()) (near net.Conn, done chan error) {
+func (l testListener) shake(host byte, work func()) (near net.Conn, done chan error) {
 	near, far := l.arrive(host)
 	far.Write([]byte{1})
 	done = make(chan error, 1)
@@ -36,7 +36,7 @@ func (l testLobby) shake(host byte, work func()) (near net.Conn, done chan error
 }
 
 // hog returns once a handshake has the turn, which it keeps until release is called.
-func (l testLobby) hog() (release func()) {
+func (l testListener) hog() (release func()) {
 	has, released := make(chan struct{}), make(chan struct{})
 	l.shake(2, func() { close(has); <-released })
 	<-has
@@ -47,7 +47,7 @@ func (t *turns) awaitWaiting(want int) {
 	for waiting := -1; waiting != want; runtime.Gosched() {
 		t.mu.Lock()
 		waiting = 0
-		for _, l := range t.lines {
+		for _, l := range t.queues {
 			waiting += l.waiting.Len()
 		}
 		t.mu.Unlock()
@@ -55,7 +55,7 @@ func (t *turns) awaitWaiting(want int) {
 }
 
 func TestAFloodOfHandshakesDelaysAnotherAddressByOneTurn(t *testing.T) {
-	l, turns := newCrowdedLobby(t)
+	l, turns := newCrowdedListener(t)
 	release := l.hog()
 	var served []int // with no lock, since they take turns
 	var all sync.WaitGroup
@@ -71,7 +71,7 @@ func TestAFloodOfHandshakesDelaysAnotherAddressByOneTurn(t *testing.T) {
 }
 
 func TestACallerThatSaysOrReadsNothingKeepsNobodyWaiting(t *testing.T) {
-	l, _ := newCrowdedLobby(t)
+	l, _ := newCrowdedListener(t)
 	for _, stall := range []func(net.Conn) (int, error){
 		func(conn net.Conn) (int, error) { return conn.Read(make([]byte, 1)) },
 		func(conn net.Conn) (int, error) { return conn.Write(make([]byte, 64<<20)) },
@@ -86,8 +86,8 @@ func TestACallerThatSaysOrReadsNothingKeepsNobodyWaiting(t *testing.T) {
 	}
 }
 
-func TestACallerThatIsPushedOutLeavesTheLine(t *testing.T) {
-	l, turns := newCrowdedLobby(t)
+func TestACallerThatIsPushedOutLeavesTheQueue(t *testing.T) {
+	l, turns := newCrowdedListener(t)
 	release := l.hog()
 	near, done := l.shake(1, func() { t.Error("it had a turn") })
 	turns.awaitWaiting(1)

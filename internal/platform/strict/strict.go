@@ -93,10 +93,15 @@ func Explain(err error) (field, advice string, ok bool) {
 	switch {
 	case errors.Is(err, json.ErrUnknownName):
 		return field, "there is no such field; /docs lists them", true
-	case errors.Is(err, ErrNull), errors.Is(err, ErrEmpty):
+	case errors.Is(err, ErrNull), errors.Is(err, ErrEmpty), wrong.Err != nil && explainsItself(wrong.GoType):
 		return field, wrong.Err.Error(), true
 	}
 	return field, "give " + formOf(wrong.GoType), true
+}
+
+// explainsItself reports whether a type is an object that reads its own JSON, and so words its own errors.
+func explainsItself(t reflect.Type) bool {
+	return t != nil && t.Kind() == reflect.Struct && t != reflect.TypeFor[time.Time]() && reflect.PointerTo(t).Implements(reflect.TypeFor[json.Unmarshaler]())
 }
 
 // formOf says how JSON writes a Go type.

@@ -33,6 +33,7 @@ type accord struct {
 
 	sightings []*ledger.Sighting // of any place
 	divided   []*ledger.Sighting // the same, for a search that divides all passes
+	sights    int                // looks at the sky
 }
 
 type leader struct {
@@ -205,6 +206,7 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 		case control.Propose:
 			propose(a.ID, a.Commands...)
 		case control.Sight:
+			n.sights++
 			all := n.sightings
 			if a.DividesAll {
 				all = n.divided

@@ -98,7 +98,7 @@ func TestAnOrderForTheBestAngleNamesASilentStation(t *testing.T) {
 		a.Do(i, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: a.Slot.Hour + 1, Contacts: contacts}}})
 		a.sightings = append(a.sightings, &ledger.Sighting{Start: start + 700, End: start + 1000})
 	}
-	a.command(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Surveyed: true, Unreachable: []int32{0}}}})
+	a.command(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Probed: true, Unreachable: []int32{0}}}})
 	if d := a.order(0, r); d.Order.Start < a.sightings[1].Start || !slices.Equal(d.Order.PassedOver.GetStations(), []int32{0}) {
 		t.Errorf("the order is %v", d.Order)
 	}

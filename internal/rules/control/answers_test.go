@@ -10,9 +10,9 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// survey tells nation 0's ledger which stations are lost.
-func (a *accord) survey(lost ...int32) {
-	a.leaders[0].commit(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Surveyed: true, Unreachable: lost}}})
+// probe tells nation 0's ledger which stations are lost.
+func (a *accord) probe(lost ...int32) {
+	a.leaders[0].commit(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Probed: true, Unreachable: lost}}})
 }
 
 // The order needs a station and a loan. The stations come back at any moment, also between the proposal of its refusal and the commit.
@@ -25,8 +25,8 @@ func TestNoRefusalIsFinalThatWasJudgedWithoutAStationThatIsBack(t *testing.T) {
 			if forAPlace {
 				r = a.place(3, r.EnergyJ)
 			}
-			a.survey(0, 1)
-			a.after(backAfter, func() { a.survey() })
+			a.probe(0, 1)
+			a.after(backAfter, func() { a.probe() })
 			if d := a.order(0, r); !d.granted() && !d.Order.Retryable() {
 				t.Errorf("with the stations back after %v, the order is refused for good: %v", backAfter, d.Order)
 			}

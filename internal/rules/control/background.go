@@ -31,12 +31,13 @@ type background struct {
 	nextQueued uint64             // the serial to go on from
 	queueLeft  int                // of this turn's queuedAtOnce
 
-	aheadAt time.Duration
-	stirred []int // the satellites with new orders, which have yet to be looked at
-	short   bool  // one of those will run short
-	busy    []int // if so, the satellites that have yet to be guessed at
-	guesses lending.Wants
-	topUps  []*ledger.Give
+	aheadAt   time.Duration
+	stirred   []int        // the satellites with new orders, which have yet to be looked at
+	short     bool         // one of those will run short
+	busy      []int        // if so, the satellites that have yet to be guessed at
+	unguessed map[int]bool // the satellites that have had orders since they were last guessed at
+	guesses   lending.Wants
+	topUps    []*ledger.Give
 
 	returnAt time.Duration
 	loans    []escrow.Slot // that have yet to be looked at
@@ -66,6 +67,9 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 		maps.DeleteFunc(g.queued, func(serial uint64, w *waiter) bool {
 			return w.gone && !w.lent && w.inVain == 0 || !s.Ledger.IsQueued(serial)
 		})
+		for _, o := range s.Ledger.QueuedUrgent() {
+			g.takeUp(s, b, o)
+		}
 	}
 	if s.again(); len(b.todo) > 0 {
 		return
@@ -77,13 +81,18 @@ func (g *background) borrowForQueue(s *step, b *broker) {
 			return
 		}
 		g.queueLeft--
-		if last := g.queued[o.Serial]; last == nil || last.gone && s.now >= last.came+last.rest() {
-			w := &waiter{serial: o.Serial, request: s.Ledger.Awaiting(o), sightings: o.Sightings, missing: o.Missing, lack: o.Lack}
-			w.follow(last)
-			g.queued[o.Serial], b.todo = w, append(b.todo, w)
-		}
+		g.takeUp(s, b, o)
 	}
 	g.nextQueued, g.queueLeft = 0, 0
+}
+
+// takeUp has a queued order planned, unless it is being borrowed for already, or rests.
+func (g *background) takeUp(s *step, b *broker, o *ledger.Order) {
+	if last := g.queued[o.Serial]; last == nil || last.gone && s.now >= last.came+last.rest() {
+		w := &waiter{serial: o.Serial, request: s.Ledger.Awaiting(o), sightings: o.Sightings, missing: o.Missing, lack: o.Lack}
+		w.follow(last)
+		g.queued[o.Serial], b.todo = w, append(b.todo, w)
+	}
 }
 
 // follow carries on from a queued order's last try, if any. Loans that don't cover an order go back, and a slot has room for
@@ -117,25 +126,21 @@ func (g *background) lookAhead(s *step, b *broker) {
 			lenders.Add(nation)
 		}
 	}
-	// The forecast sees only the ledger, so it would ask again for a guess that has yet to come.
-	settled := func(satellite int) bool {
-		return !slices.ContainsFunc(b.asks.loans[satellite], func(ln *loan) bool { return ln.kind == guess }) &&
-			!slices.ContainsFunc(b.asks.promises, func(p *promise) bool { return p.guess && p.Satellite == satellite }) &&
-			!slices.ContainsFunc(b.arrived, func(d *escrow.Deed) bool { return d.Satellite == satellite })
-	}
 	switch {
 	case len(g.stirred) > 0:
 		satellite := g.stirred[0]
-		g.topUps = append(g.topUps, s.rules.TopUps(satellite)...)
-		g.short = g.short || settled(satellite) && s.rules.RunsShort(satellite, lenders)
+		g.topUps, g.unguessed[satellite] = append(g.topUps, s.rules.TopUps(satellite)...), true
+		g.short = g.short || !b.asks.guessing(satellite, b.arrived) && s.rules.RunsShort(satellite, lenders)
 		if g.stirred = g.stirred[1:]; len(g.stirred) == 0 {
 			g.give(s, b, g.topUps)
 			if g.topUps = nil; g.short { // the asks go anyway, so they may as well speak for every satellite that is busy
 				g.short, g.busy, g.guesses = false, s.rules.Memory.Busy(s.Ledger.Now()), lending.Wants{}
+				g.busy = slices.DeleteFunc(g.busy, func(satellite int) bool { return !g.unguessed[satellite] })
 			}
 		}
 	case len(g.busy) > 0:
-		if satellite := g.busy[0]; settled(satellite) {
+		if satellite := g.busy[0]; !b.asks.guessing(satellite, b.arrived) {
+			delete(g.unguessed, satellite)
 			maps.Copy(g.guesses, s.rules.Ahead(satellite, lenders))
 		}
 		if g.busy = g.busy[1:]; len(g.busy) == 0 {
@@ -150,6 +155,13 @@ func (g *background) lookAhead(s *step, b *broker) {
 		return
 	}
 	s.again()
+}
+
+// guessing reports whether a guess at a satellite has yet to reach the ledger. Another would ask for the same again.
+func (a *asks) guessing(satellite int, arrived []*escrow.Deed) bool {
+	return slices.ContainsFunc(a.loans[satellite], func(ln *loan) bool { return ln.kind == guess }) ||
+		slices.ContainsFunc(a.promises, func(p *promise) bool { return p.guess && p.Satellite == satellite }) ||
+		slices.ContainsFunc(arrived, func(d *escrow.Deed) bool { return d.Satellite == satellite })
 }
 
 // returnLoans gives back what lies unused.

@@ -16,6 +16,8 @@
 //   - promises.go waits for those deeds, and collector.go gathers their countersignatures from the witnesses.
 //   - settle.go proposes the deeds and the outcome, in one commit.
 //
+// Other files only save time: distance.go prefers near lenders, fallback.go avoids races with other borrowers,
+// and rush.go and surge.go ask for many orders at once. together.go plans dry runs.
 // background.go has the work that no desk waits for. holder.go and words.go release the earmarks that an earlier release has left.
 package control
 
@@ -130,6 +132,8 @@ type step struct {
 	past    *past
 	lastID  *ID
 	actions []Action
+
+	distances []time.Duration // by lender, as far as distance has worked them out
 }
 
 func (s *step) newID() ID {

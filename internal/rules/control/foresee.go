@@ -34,7 +34,7 @@ func (f *foresight) foresee(p *pass) {
 	b, coming := p.broker, f.coming[:min(len(f.coming), ordersAtATick)]
 	f.coming, f.asked = nil, slices.DeleteFunc(f.asked, func(old foreseen) bool { return p.now > old.at+retryEvery })
 	for _, r := range coming {
-		if len(b.todo) > 0 || p.Ledger.Ready() != nil || p.Ledger.Waitlist().HasID(r.Id) || f.index(r) >= 0 {
+		if len(b.todo) > 0 || p.Ledger.Ready() != nil || p.Ledger.Waitlist().HasID(r.Id) || f.index(r) >= 0 || r.Replaces != nil {
 			continue
 		}
 		placed := p.Ledger.Place(r, nil)
@@ -44,7 +44,8 @@ func (f *foresight) foresee(p *pass) {
 		p.review(placed.Satellite)
 		w, wants := &waiter{request: r, came: p.now}, lending.Wants{}
 		if booking, ok := p.find(p.left, w, p.behindBookings(placed.Shortfalls(r)), likely); ok {
-			p.left.Take(booking, p.lenders(w, likely), wants)
+			booking = p.nearer(w, booking, placed.Shortfalls(r), likely)
+			p.left.Take(booking, p.nearest(booking, p.lenders(w, likely)), wants)
 		}
 		if len(wants) > 0 {
 			f.asked = append(f.asked, foreseen{r, p.now, b.asks.add(nil, wants, awaited)})

@@ -296,5 +296,5 @@ func (a *accord) heldOfReserve(i int) escrow.Bundle {
 	for block := range a.Charter.Dealt(0, i, a.Slot.Hour*escrow.HourS, (a.Slot.Hour+1)*escrow.HourS) {
 		dealt.Add(escrow.Run{Start: block.Start, End: block.End})
 	}
-	return escrow.Bundle{Time: held.Time.Intersect(dealt).First(dealt.Len() * l.Terms(i).ReservePercent / 100), Budget: escrow.Least(held.Budget, l.Reserve(0, i))}
+	return escrow.Bundle{Time: held.Time.Intersect(dealt).First(dealt.Len() * l.Terms(i).ReservePercent / 100), Budget: escrow.Least(held.Budget, l.Reserve(a.Slot, i))}
 }

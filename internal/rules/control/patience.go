@@ -48,7 +48,7 @@ func (p *pass) deadline(w *waiter) time.Duration {
 // A link that has lately faltered in a cut may be failing still, and a desk must get its answers through a cut. So such a lender
 // is given up at the order's deadline, unless it has published its deed.
 func (p *pass) givenUp(w *waiter, lender int) bool {
-	now := p.now - 4*p.Partners[lender].RoundTrip
+	now := p.now - 4*p.distance(lender)
 	if now > w.came+p.broker.asks.lenders[lender].patience.at(p.now) {
 		return true
 	}

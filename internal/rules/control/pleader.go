@@ -31,7 +31,7 @@ const (
 // matters: witnesses sign again whatever they have signed, so a new leader just asks again.
 type pleader struct {
 	deeds     []*pendingDeed // as the ledger last gave them
-	version   uint64         // of the ledger then
+	revision  uint64         // of the ledger then
 	panel     *escrow.Panel  // likewise; their signatures are all good on it
 	witnesses []witnessCalls // by nation
 	sent      map[ID]*sentPlea
@@ -138,7 +138,7 @@ func (p *pleader) tick(s *step, ld *lender) {
 // follow brings the list of deeds up to date with the ledger's.
 func (p *pleader) follow(s *step, ld *lender) {
 	l := s.Ledger
-	if p.version == l.Version() || len(p.deeds)+len(l.Pending()) == 0 {
+	if p.revision == l.Revision() || len(p.deeds)+len(l.Pending()) == 0 {
 		return
 	}
 	panel, known := l.Mandates().Panel(l.Nation()), map[uint64]*pendingDeed{}
@@ -147,7 +147,7 @@ func (p *pleader) follow(s *step, ld *lender) {
 			clear(d.signatures)
 		}
 	}
-	p.version, p.panel, p.deeds = l.Version(), panel, nil
+	p.revision, p.panel, p.deeds = l.Revision(), panel, nil
 	for _, u := range l.Unsigned() {
 		d := known[u.Number]
 		if d == nil {

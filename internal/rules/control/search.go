@@ -14,9 +14,7 @@ const (
 	// A place may be seen thousands of times within the horizon. A search picks up to pickedSightings of those,
 	// since other orders may get to the first ones first.
 	pickedSightings = 64
-	// sightingsAtATick bounds those that one tick judges.
-	sightingsAtATick = 512
-	searchesAtOnce   = 32
+	searchesAtOnce  = 32
 	// A search for the best angle gets so many parts of passes, and then the rest whole, so that an order that fits nowhere costs little.
 	// Only if one of those has room does it have them divided too.
 	firstParts = 512
@@ -73,6 +71,7 @@ type search struct {
 	within escrow.Run
 	sight  ID // under way, if any
 	limit  int
+	enough int // to pick
 	found  []*ledger.Sighting
 	judged int // of those
 	// dividesAll is as in Sight.
@@ -112,12 +111,12 @@ func (ss *searches) failed(id ID) {
 }
 
 // nextLimit grows fast, since each look at the sky begins again from the start.
-func (s *search) nextLimit() int { return max(3*s.limit, pickedSightings) }
+func (s *search) nextLimit() int { return max(3*s.limit, s.enough) }
 
 // tick advances the searches in turn, and returns the orders that have their sightings now. A tick waits for the ledger and
 // reads the mirror afresh, so one that served only one search could not keep up with a crisis.
 func (ss *searches) tick(p *pass) (done []*waiter) {
-	for left := sightingsAtATick; left > 0; {
+	for inTime := p.allowance(); inTime(); {
 		ss.begin(p)
 		i := slices.IndexFunc(ss.active, func(s *search) bool { return s.sight == 0 })
 		if i < 0 {
@@ -125,7 +124,7 @@ func (ss *searches) tick(p *pass) (done []*waiter) {
 		}
 		s := ss.active[i]
 		p.again()
-		left -= 1 + min(max(len(s.found)-s.judged, 0), pickedSightings)
+		p.placings += 1 + min(max(len(s.found)-s.judged, 0), pickedSightings)
 		if ss.active = slices.Delete(ss.active, i, i+1); s.advance(p) {
 			done = append(done, ss.finish(p, s))
 		} else {
@@ -139,7 +138,7 @@ func (ss *searches) tick(p *pass) (done []*waiter) {
 func (ss *searches) begin(p *pass) {
 	start := func(list *[]*waiter) {
 		w := (*list)[0]
-		s := &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
+		s := &search{waiter: w, began: p.now, enough: w.wanted(), within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
 		if w.all != nil && p.Ledger.Place(w.request, w.all).Satellite >= 0 { // or else only the sky can say if it is dark
 			s.found, s.limit, w.all = w.all, ledger.FewSightings, nil
 		}
@@ -198,13 +197,13 @@ func (s *search) advance(p *pass) bool {
 	s.judged += len(some)
 	switch {
 	case s.best == s.ideal() && coarse && s.judged > firstParts: // a whole pass has room, and the ledger would take its edge
-		*s = search{waiter: s.waiter, began: s.began, within: s.within, found: s.found[:firstParts], limit: firstParts, dividesAll: true}
+		*s = search{waiter: s.waiter, began: s.began, enough: s.enough, within: s.within, found: s.found[:firstParts], limit: firstParts, dividesAll: true}
 		return false
-	case s.best == s.ideal() && (len(s.picked) == pickedSightings || coarse && s.judged == firstParts):
+	case s.best == s.ideal() && (len(s.picked) == s.enough || coarse && s.judged == firstParts):
 		return true
 	case s.judged < len(s.found):
 		return false
-	case s.best == s.ideal() || len(s.found) < s.limit:
+	case s.best == s.ideal() && len(s.picked) > s.enough-pickedSightings || len(s.found) < s.limit:
 		return true
 	}
 	s.sight = p.newID()
@@ -223,13 +222,14 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 	}
 	prospect := min(room(placed), s.ideal())
 	// It takes a while to tell whether anyone could lend, so that is done only where it matters.
-	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < pickedSightings) {
-		prospect = p.loanProspect(s.waiter, hoped, placed, s.best < silentLender)
+	if placed.Short() && (s.best < lendable || s.best == lendable && len(s.picked) < s.enough) {
+		prospect = p.loanProspect(s.waiter, hoped, placed, s.best)
 	}
 	if s.request.Image.GetBestAngle() && placed.Reason != msg.Reason_NO_REASON && max(prospect, s.best) < lendable {
 		s.passedOver = s.passedOver.Join(p.passedOver(hoped, s.waiter, one, placed.Shortfalls(s.request)))
 	}
-	if max(prospect, s.best) == hopeless && len(s.doubtful) < ledger.FewSightings && p.Ledger.MissingFor(s.request, one) != nil {
+	// Nobody's answer would open a lane.
+	if max(prospect, s.best) == hopeless && placed.Reason != msg.Reason_BEHIND_LANE && len(s.doubtful) < ledger.FewSightings && p.Ledger.MissingFor(s.request, one) != nil {
 		s.doubtful = append(s.doubtful, sighting)
 	}
 	switch same := prospect == s.best; {
@@ -238,23 +238,29 @@ func (s *search) consider(p *pass, hoped *lending.Market, sighting *ledger.Sight
 			s.passed = append(s.passed, s.picked[:min(len(s.picked), ledger.FewSightings)]...)
 		}
 		s.best, s.nearest, s.picked = prospect, placed, one
-	case same && prospect >= lendable && len(s.picked) < pickedSightings, same && len(s.picked) < ledger.FewSightings && !s.nearest.Beats(placed):
+	case same && prospect >= lendable && len(s.picked) < s.enough, same && len(s.picked) < ledger.FewSightings && !s.nearest.Beats(placed):
 		s.picked = append(s.picked, sighting)
 	}
 }
 
-// loanProspect judges a placement that lacks only quota. It looks for silent lenders only if asked to.
-func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Placement, withSilent bool) prospect {
-	chances, lenders := placed.Shortfalls(w.request), expected
+// loanProspect judges a placement that lacks only quota, as closely as matters beside the best prospect so far. Once one
+// sighting is sure to be lendable, the rest are only to fall back on, and a screen will do.
+func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Placement, best prospect) prospect {
+	chances, lenders, ok := placed.Shortfalls(w.request), expected, false
 	if w.request.Queue {
 		lenders = askable
 	}
-	if _, ok := p.find(hoped, w, chances, lenders); ok && !w.request.OnSatellite && p.Ledger.Silent(placed.Satellite) {
+	if best >= lendable {
+		ok = slices.ContainsFunc(chances, func(d ledger.Demand) bool { return hoped.MayFind(d, p.lenders(w, lenders)) })
+	} else {
+		_, ok = p.find(hoped, w, chances, lenders)
+	}
+	if ok && !w.request.OnSatellite && p.Ledger.Silent(placed.Satellite) {
 		return lendableButSilent
 	} else if ok {
 		return lendable
 	}
-	if withSilent {
+	if best < silentLender {
 		if _, ok := p.find(hoped, w, chances, anybody); ok {
 			return silentLender
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -16,9 +15,6 @@ import (
 // After fewAsks in vain, an order turns to other lenders first. After so many in all, it asks every lender what is spare.
 const fewAsks = 2
 
-// A lender that is further away than farRoundTrip is asked only for an order that nearer ones can't cover.
-const farRoundTrip = 500 * time.Millisecond
-
 // borrowing is what has come of an order's asks.
 type borrowing struct {
 	rounds  int         // how often it has needed new wants
@@ -28,6 +24,10 @@ type borrowing struct {
 	surveyed bool
 	// unwitnessed has the lenders that said that they hear too few witnesses to lend anything.
 	unwitnessed lending.Nations
+	// doubtful says that a floor will probably defeat its booking.
+	doubtful bool
+	// fallback is another window, whose seconds have been asked for too.
+	fallback *lending.Booking
 
 	lent   bool // an ask has brought a loan
 	inVain int  // how many earlier tries at a queued order brought loans
@@ -58,7 +58,7 @@ func (p *pass) lenders(w *waiter, t tier) (lenders lending.Nations) {
 			least = expected
 		case calls.failures > 0 || calls.unwitnessed || calls.late || partner.Mirror != health.Up || w.asked[nation] >= fewAsks:
 			least = askable
-		case partner.RoundTrip > farRoundTrip:
+		case p.distance(nation) > farRoundTrip:
 			least = askable
 		default:
 			least = likely
@@ -157,14 +157,21 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 			firm[from] = quote
 		}
 	}
-	return p.supply.Market(firm)
+	if len(firm) > 0 {
+		return p.supply.Market(firm)
+	}
+	if p.unquoted == nil {
+		p.unquoted = p.supply.Market(nil)
+	}
+	return p.unquoted
 }
 
 // isFirm judges a source's quote once in a pass, since each order for a place asks after every quote.
 func (p *pass) isFirm(from lending.Source, quote *lending.Quote) bool {
 	firm, judged := p.firm[from]
 	if !judged {
-		if firm = p.rules.Standing(from, quote) == lending.Firm; p.firm == nil {
+		standing := p.rules.Standing(from, quote)
+		if firm = standing == lending.Firm || standing == lending.Early && p.broker.asks.allOurs(p.Ledger, from, quote.LastDeed()); p.firm == nil {
 			p.firm = map[lending.Source]bool{}
 		}
 		p.firm[from] = firm
@@ -221,7 +228,7 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 // surveyFirst reports whether an order should wait for a survey before it asks again. The mirror shows no
 // floors, and to find them by asking for loans would take a round trip for each hour and lender.
 func (p *pass) surveyFirst(w *waiter) bool {
-	if w.rounds >= fewAsks && !w.surveyed && w.surveys == 0 {
+	if (w.rounds >= fewAsks || w.rounds > 0 && w.doubtful) && !w.surveyed && w.surveys == 0 {
 		w.surveyed = true
 		p.survey(w, chancesOf(p.Ledger, w.request, w.sightings, p.Ledger.Place(w.request, w.sightings)), true)
 	}

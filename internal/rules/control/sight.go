@@ -67,7 +67,7 @@ func (p *pass) steepen(w *waiter) (chosen bool) {
 	if w.ranked == nil {
 		w.ranked = w.sightings
 	}
-	w.sightings, w.passedInRanked = w.ranked, nil
+	w.sightings, w.untried, w.passedInRanked = w.ranked, nil, nil
 	inDoubt := w.turn != 0 && p.lenders(w, expected) != p.lenders(w, askable)
 	for i, sighting := range w.ranked {
 		satellite, one := int(sighting.Satellite), w.ranked[i:i+1:i+1]
@@ -76,7 +76,7 @@ func (p *pass) steepen(w *waiter) (chosen bool) {
 		}
 		chances := p.behindBookings(chancesOf(p.Ledger, r, one, p.Ledger.Place(r, one)))
 		if _, ok := p.find(p.left, w, chances, askable); ok {
-			w.sightings, w.prospect = one, lendable
+			w.sightings, w.untried, w.prospect = one, w.ranked[i:], lendable
 			return true
 		}
 		if inDoubt {

@@ -11,10 +11,15 @@ import (
 // An order that has waited for soonerWithin asks for no loan that it can do without.
 const soonerWithin = 50 * time.Millisecond
 
+// delayedAt reports whether an order should look for an earlier window than one with some start.
+func (w *waiter) delayedAt(start int64) bool {
+	return w.movesLane() && w.turnedDown == 0 && start >= w.delayedFrom
+}
+
 // sooner returns an earlier window on a loan, for an order whose window on what the nation holds is delayed. The
 // order can do without the loan, so it waits for only one, from lenders that are likely to give it.
 func (p *pass) sooner(w *waiter, held lending.Booking, chances []ledger.Demand) lending.Booking {
-	if !w.movesLane() || w.turnedDown > 0 || held.Window.Start < w.delayedFrom {
+	if !w.delayedAt(held.Window.Start) {
 		return held
 	}
 	chances = p.behindBookings(chances)

@@ -17,6 +17,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sort"
 
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -179,9 +180,9 @@ func (b *Book) Deeds(satellite int, hour int64) []*Deed {
 
 // Balance is a nation's energy and storage for an hour, claimed or not.
 func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
-	share := b.charter.Share(satellite, nation)
+	share := b.charter.DealtBudget(satellite, nation, hour)
 	if p := b.pages[Slot{satellite, hour}]; p != nil {
-		account := &p.accounts[nation]
+		account := p.accounts.of(nation)
 		return Minus(Plus(share, account.credits), account.debits)
 	}
 	return share
@@ -190,7 +191,7 @@ func (b *Book) Balance(satellite int, hour int64, nation int) charter.Budget {
 // Unspent is the part of a nation's Balance that deeds brought it, and that it has not passed on.
 func (b *Book) Unspent(slot Slot, nation int) charter.Budget {
 	if p := b.pages[slot]; p != nil {
-		account := &p.accounts[nation]
+		account := p.accounts.of(nation)
 		return Minus(account.credits, Minus(account.debits, account.fromShare))
 	}
 	return charter.Budget{}
@@ -206,13 +207,17 @@ func (b *Book) Credits(slot Slot, nation int, except []int) (credits charter.Bud
 	return credits
 }
 
-// Moved returns the seconds of a slot that have changed hands, even if they have come back, except
+// Moved returns the seconds of a part of a slot that have changed hands, even if they have come back, except
 // those that last came from some givers.
-func (b *Book) Moved(slot Slot, except []int) (moved Runs) {
+func (b *Book) Moved(slot Slot, within Run, except []int) (moved Runs) {
 	if p := b.pages[slot]; p != nil {
-		for _, t := range p.moved {
+		first := sort.Search(len(p.moved), func(i int) bool { return p.moved[i].End > within.Start })
+		for _, t := range p.moved[first:] {
+			if t.Start >= within.End {
+				break
+			}
 			if t.via == nil || !slices.Contains(except, t.via.ID.Giver) {
-				moved.Add(t.Run)
+				moved.Add(t.Clip(within))
 			}
 		}
 	}

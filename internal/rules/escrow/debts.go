@@ -20,7 +20,7 @@ func (b *Book) Dealt(slot Slot, nation int) (dealt Runs) {
 
 // Owned returns what a nation would hold of a slot if every loan went back: its share, less the gifts that it has made, plus those that it has had.
 func (b *Book) Owned(slot Slot, nation int) Bundle {
-	owned := Bundle{b.Dealt(slot, nation), b.charter.Share(slot.Satellite, nation)}
+	owned := Bundle{b.Dealt(slot, nation), b.charter.DealtBudget(slot.Satellite, nation, slot.Hour)}
 	for _, d := range b.honoured(slot) {
 		switch {
 		case d.Loan:
@@ -104,7 +104,7 @@ func (b *Book) Position(slot Slot, nation int) Position {
 			}
 		}
 	}
-	p := Position{Own: b.charter.Share(slot.Satellite, nation), Borrowed: net[:nations]}
+	p := Position{Own: b.charter.DealtBudget(slot.Satellite, nation, slot.Hour), Borrowed: net[:nations]}
 	for account, out := range net {
 		if p.Own = Excess(p.Own, NotNegative(out)); account < nations {
 			p.Lent, p.Borrowed[account] = Plus(p.Lent, NotNegative(out)), heldOf(account)

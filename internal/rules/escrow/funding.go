@@ -51,7 +51,7 @@ func (b *Book) draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed ch
 		}
 	}
 	if p := b.pages[slot]; p != nil {
-		if last := p.accounts[id.Giver].last; last != (DeedID{}) {
+		if last := p.accounts.of(id.Giver).last; last != (DeedID{}) {
 			record.After = last.record()
 		}
 		funds := funding{page: p, nation: id.Giver, worth: func(d *Deed) charter.Budget { return d.unspent }}
@@ -63,7 +63,7 @@ func (b *Book) draft(id DeedID, receiver int, slot Slot, gift Bundle, claimed ch
 		// The deed names enough credits to cover the giver's own orders as well as this gift. A
 		// satellite may hear of the deed from its receiver first. If it applied the debit
 		// without those credits, it would find the giver's orders over budget.
-		funds.pickBudget(p.applied, Minus(Plus(Plus(claimed, gift.Budget), p.accounts[id.Giver].fromShare), b.charter.Share(slot.Satellite, id.Giver)))
+		funds.pickBudget(p.applied, Minus(Plus(Plus(claimed, gift.Budget), p.accounts.of(id.Giver).fromShare), b.charter.DealtBudget(slot.Satellite, id.Giver, slot.Hour)))
 		for _, credit := range funds.credits {
 			record.FundedBy = append(record.FundedBy, credit.ID.record())
 		}
@@ -90,7 +90,7 @@ func (b *Book) Backing(nation int, slot Slot, claimed charter.Budget) Backing {
 	if p == nil {
 		return Backing{}
 	}
-	account, share := &p.accounts[nation], b.charter.Share(slot.Satellite, nation)
+	account, share := p.accounts.of(nation), b.charter.DealtBudget(slot.Satellite, nation, slot.Hour)
 	credit, borrowed := Excess(Plus(claimed, account.debits), share), Excess(Plus(claimed, account.fromShare), share)
 	if borrowed.EnergyJ == 0 {
 		credit.EnergyJ = 0

@@ -82,7 +82,7 @@ func (b *Book) Credit(slot Slot, nation int, given Given) (credit charter.Budget
 // had returns what a nation has been paid in a slot, by giver. Its share is under its own number.
 func (b *Book) had(slot Slot, nation int) []charter.Budget {
 	had := make([]charter.Budget, len(b.charter.Nations))
-	had[nation] = b.charter.Share(slot.Satellite, nation)
+	had[nation] = b.charter.DealtBudget(slot.Satellite, nation, slot.Hour)
 	if p := b.pages[slot]; p != nil {
 		for _, d := range p.applied {
 			if d.Receiver == nation {

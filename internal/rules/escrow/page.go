@@ -26,7 +26,7 @@ type page struct {
 	// them, and are not stored: with many nations an hour has hundreds of blocks, and most pages
 	// move only one.
 	moved    []Tenure
-	accounts []account // by nation
+	accounts accounts
 }
 
 // A kin is the deeds that count together towards MaxDeeds and MaxDeedBytes. Those that wait are counted
@@ -39,14 +39,8 @@ type kin struct {
 
 type load struct{ deeds, bytes int }
 
-type account struct {
-	credits, debits charter.Budget
-	fromShare       charter.Budget // the part of the debits that passed no credit on
-	last            DeedID         // the nation's newest deed on this page
-}
-
 func newPage(b *Book, slot Slot) *page {
-	return &page{book: b, slot: slot, byID: map[DeedID]*Deed{}, loads: map[kin]load{}, accounts: make([]account, len(b.charter.Nations))}
+	return &page{book: b, slot: slot, byID: map[DeedID]*Deed{}, loads: map[kin]load{}}
 }
 
 // add applies a deed, and then any waiting ones that it makes ready. If the deed is not ready
@@ -129,7 +123,7 @@ func (p *page) admit(d *Deed) error {
 // judge says why a deed that is ready can't be applied, if so. The giver's funds count only the credits
 // that the deed names, so that the verdict can't depend on which other deeds happen to have come.
 func (p *page) judge(d *Deed) error {
-	giver := &p.accounts[d.ID.Giver]
+	giver := p.accounts.of(d.ID.Giver)
 	if giver.last != d.After {
 		return ErrDoubleDealing
 	}
@@ -145,7 +139,7 @@ func (p *page) judge(d *Deed) error {
 		}
 		named[id], credited = true, Plus(credited, credit.unspent)
 	}
-	funds := Plus(credited, Minus(p.book.charter.Share(d.Satellite, d.ID.Giver), giver.fromShare))
+	funds := Plus(credited, Minus(p.book.charter.DealtBudget(d.Satellite, d.ID.Giver, d.Hour), giver.fromShare))
 	if !Covers(funds, d.Budget) || !Covers(credited, d.PassedOn) {
 		return ErrUnfunded
 	}
@@ -169,7 +163,7 @@ func (d *Deed) draws(given, held Tenure) bool {
 // apply takes a deed's budget from the credits that it names, in their order, and the rest from its giver's share.
 // A credit's unpaid part is the last to be passed on.
 func (p *page) apply(d *Deed) {
-	giver, receiver, rest := &p.accounts[d.ID.Giver], &p.accounts[d.Receiver], d.Budget
+	giver, receiver, rest := p.accounts.of(d.ID.Giver), p.accounts.of(d.Receiver), d.Budget
 	var unpaid charter.Budget
 	for _, id := range d.FundedBy {
 		credit := p.byID[id]
@@ -182,6 +176,8 @@ func (p *page) apply(d *Deed) {
 	d.Unpaid = Most(d.Unpaid, unpaid)
 	giver.debits, giver.fromShare, giver.last = Plus(giver.debits, d.paid()), Plus(giver.fromShare, rest), d.ID
 	receiver.credits, d.unspent = Plus(receiver.credits, d.paid()), d.Budget
+	p.accounts.set(giver)
+	p.accounts.set(receiver)
 	p.moved = slices.Grow(p.moved, len(d.Time))
 	for _, given := range d.Time {
 		p.split(given.Start)

@@ -44,7 +44,7 @@ func (b *Book) Newest(slot Slot) (newest Aboard) {
 func (b *Book) LastByMandate(giver int) []*Deed {
 	last := map[uint32]*Deed{}
 	for slot, p := range b.pages {
-		id := p.accounts[giver].last
+		id := p.accounts.of(giver).last
 		if known := last[id.Mandate]; id.Number > 0 && (known == nil || cmp.Or(cmp.Compare(id.Number, known.ID.Number), slot.Compare(known.Slot())) > 0) {
 			last[id.Mandate] = p.byID[id]
 		}
@@ -163,7 +163,7 @@ func (p *page) closure(needed map[DeedID]bool, aboard Aboard) (proof []*Deed) {
 // MostProofBytes is a quick upper bound on the UplinkBytes of any proof in a slot, and what is Given with it.
 func (b *Book) MostProofBytes(slot Slot) int {
 	if p := b.pages[slot]; p != nil {
-		return p.bytes + len(p.applied)*MaxRollBytes + min(len(p.draws), len(p.accounts))*givenBytes
+		return p.bytes + len(p.applied)*MaxRollBytes + min(len(p.draws), len(b.charter.Nations))*givenBytes
 	}
 	return 0
 }

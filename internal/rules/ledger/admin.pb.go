@@ -30,6 +30,7 @@ const (
 	Policy_BARRED_PARTNERS   Policy_Part = 1
 	Policy_BARRED_SATELLITES Policy_Part = 2
 	Policy_RETENTION_S       Policy_Part = 3
+	Policy_IN_TURN           Policy_Part = 4
 )
 
 // Enum value maps for Policy_Part.
@@ -39,12 +40,14 @@ var (
 		1: "BARRED_PARTNERS",
 		2: "BARRED_SATELLITES",
 		3: "RETENTION_S",
+		4: "IN_TURN",
 	}
 	Policy_Part_value = map[string]int32{
 		"RESERVE_PERCENT":   0,
 		"BARRED_PARTNERS":   1,
 		"BARRED_SATELLITES": 2,
 		"RETENTION_S":       3,
+		"IN_TURN":           4,
 	}
 )
 
@@ -137,10 +140,12 @@ type Policy struct {
 	// Rises with each change. A command that gives one replaces only that revision.
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The mandate of the life in which it was set, and the ledger's version then. A command leaves these out.
-	Life          uint32         `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`
-	Version       uint64         `protobuf:"fixed64,1161,opt,name=version,proto3" json:"version,omitempty"`
-	Dates         []*Policy_Date `protobuf:"bytes,1240,rep,name=dates,proto3" json:"dates,omitempty"`                                      // by Part: when it was last set. Without them, all were set with the whole
-	Sets          []Policy_Part  `protobuf:"varint,1241,rep,packed,name=sets,proto3,enum=boreal.ledger.Policy_Part" json:"sets,omitempty"` // only in a command: the parts that count as set even if they don't change
+	Life    uint32         `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`
+	Version uint64         `protobuf:"fixed64,1161,opt,name=version,proto3" json:"version,omitempty"`
+	Dates   []*Policy_Date `protobuf:"bytes,1240,rep,name=dates,proto3" json:"dates,omitempty"`                                      // by Part: when it was last set. Without them, all were set with the whole
+	Sets    []Policy_Part  `protobuf:"varint,1241,rep,packed,name=sets,proto3,enum=boreal.ledger.Policy_Part" json:"sets,omitempty"` // only in a command: the parts that count as set even if they don't change
+	// Whether an order that doesn't say is acknowledged in its turn. In a command, none leaves it as it is.
+	InTurn        *bool `protobuf:"varint,780,opt,name=in_turn,json=inTurn,proto3,oneof" json:"in_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,18 +243,26 @@ func (x *Policy) GetSets() []Policy_Part {
 	return nil
 }
 
+func (x *Policy) GetInTurn() bool {
+	if x != nil && x.InTurn != nil {
+		return *x.InTurn
+	}
+	return false
+}
+
 type Token struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          Token_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=boreal.ledger.Token_Role" json:"role,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret
-	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
-	Revoked       bool                   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	MadeBy        string                 `protobuf:"bytes,1160,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`           // the name of the token that made it
-	Undated       bool                   `protobuf:"varint,1161,opt,name=undated,proto3" json:"undated,omitempty"`                      // the replicas had not agreed on the time then, so created may be too early
-	RevokedAt     int64                  `protobuf:"varint,1162,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"` // 0 if that is not known
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role           Token_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=boreal.ledger.Token_Role" json:"role,omitempty"`
+	Hash           []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret
+	Created        int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
+	Revoked        bool                   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	MadeBy         string                 `protobuf:"bytes,1160,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`           // the name of the token that made it
+	Undated        bool                   `protobuf:"varint,1161,opt,name=undated,proto3" json:"undated,omitempty"`                      // the replicas had not agreed on the time then, so created may be too early
+	RevokedAt      int64                  `protobuf:"varint,1162,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"` // 0 if that is not known
+	CancelsOnlyOwn bool                   `protobuf:"varint,800,opt,name=cancels_only_own,json=cancelsOnlyOwn,proto3" json:"cancels_only_own,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -336,6 +349,13 @@ func (x *Token) GetRevokedAt() int64 {
 		return x.RevokedAt
 	}
 	return 0
+}
+
+func (x *Token) GetCancelsOnlyOwn() bool {
+	if x != nil {
+		return x.CancelsOnlyOwn
+	}
+	return false
 }
 
 // An Act is an entry of the audit trail.
@@ -593,7 +613,7 @@ var File_internal_rules_ledger_admin_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xec\x03\n" +
+	"!internal/rules/ledger/admin.proto\x12\rboreal.ledger\"\xa4\x04\n" +
 	"\x06Policy\x12'\n" +
 	"\x0freserve_percent\x18\x01 \x01(\x03R\x0ereservePercent\x12)\n" +
 	"\x10refused_partners\x18\x02 \x03(\x05R\x0frefusedPartners\x12-\n" +
@@ -604,15 +624,19 @@ const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x19\n" +
 	"\aversion\x18\x89\t \x01(\x06R\aversion\x121\n" +
 	"\x05dates\x18\xd8\t \x03(\v2\x1a.boreal.ledger.Policy.DateR\x05dates\x12/\n" +
-	"\x04sets\x18\xd9\t \x03(\x0e2\x1a.boreal.ledger.Policy.PartR\x04sets\x1a4\n" +
+	"\x04sets\x18\xd9\t \x03(\x0e2\x1a.boreal.ledger.Policy.PartR\x04sets\x12\x1d\n" +
+	"\ain_turn\x18\x8c\x06 \x01(\bH\x00R\x06inTurn\x88\x01\x01\x1a4\n" +
 	"\x04Date\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"X\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"e\n" +
 	"\x04Part\x12\x13\n" +
 	"\x0fRESERVE_PERCENT\x10\x00\x12\x13\n" +
 	"\x0fBARRED_PARTNERS\x10\x01\x12\x15\n" +
 	"\x11BARRED_SATELLITES\x10\x02\x12\x0f\n" +
-	"\vRETENTION_S\x10\x03\"\x93\x02\n" +
+	"\vRETENTION_S\x10\x03\x12\v\n" +
+	"\aIN_TURN\x10\x04B\n" +
+	"\n" +
+	"\b_in_turn\"\xbe\x02\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +
@@ -622,7 +646,8 @@ const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\amade_by\x18\x88\t \x01(\tR\x06madeBy\x12\x19\n" +
 	"\aundated\x18\x89\t \x01(\bR\aundated\x12\x1e\n" +
 	"\n" +
-	"revoked_at\x18\x8a\t \x01(\x03R\trevokedAt\"*\n" +
+	"revoked_at\x18\x8a\t \x01(\x03R\trevokedAt\x12)\n" +
+	"\x10cancels_only_own\x18\xa0\x06 \x01(\bR\x0ecancelsOnlyOwn\"*\n" +
 	"\x04Role\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04TASK\x10\x01\x12\x0e\n" +
@@ -684,6 +709,7 @@ func file_internal_rules_ledger_admin_proto_init() {
 	if File_internal_rules_ledger_admin_proto != nil {
 		return
 	}
+	file_internal_rules_ledger_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

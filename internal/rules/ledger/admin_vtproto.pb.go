@@ -145,6 +145,18 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.InTurn != nil {
+		i--
+		if *m.InTurn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -262,6 +274,18 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x48
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.CancelsOnlyOwn {
+		i--
+		if m.CancelsOnlyOwn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Revoked {
 		i--
@@ -518,6 +542,9 @@ func (m *Policy) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if m.InTurn != nil {
+		n += 3
+	}
 	if m.Life != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Life))
 	}
@@ -563,6 +590,9 @@ func (m *Token) SizeVT() (n int) {
 	}
 	if m.Revoked {
 		n += 2
+	}
+	if m.CancelsOnlyOwn {
+		n += 3
 	}
 	l = len(m.MadeBy)
 	if l > 0 {
@@ -966,6 +996,27 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 780:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InTurn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.InTurn = &b
 		case 1160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
@@ -1273,6 +1324,26 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelsOnlyOwn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CancelsOnlyOwn = bool(v != 0)
 		case 1160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MadeBy", wireType)

@@ -16,10 +16,10 @@ import (
 // orOnLoans returns own, the first window on the nation's own quota, unless an order that moves the lane could run
 // earlier on what the nation has asked for, and either own is delayed or the nation is hungry in that hour.
 func (l *Ledger) orOnLoans(r *Request, first, own Placement, spent *effort) Placement {
-	if r.Target != nil || r.Acknowledge == Request_IN_TURN || !first.OnDeeds {
+	if r.Target != nil || r.Holds() || !first.OnDeeds {
 		return own
 	}
-	ln := &l.lanes[own.Satellite]
+	ln := l.laneFor(r, own.Satellite)
 	p := l.placeOn(ln, r, escrow.Run{Start: first.Start, End: own.Start + r.DurationS - 1}, askedQuota, spent)
 	if p.Reason != msg.Reason_NO_REASON || own.Start < l.DelayedFrom(r, nil) && !l.hungry(ln, p.Start/escrow.HourS) {
 		return own
@@ -30,7 +30,7 @@ func (l *Ledger) orOnLoans(r *Request, first, own Placement, spent *effort) Plac
 
 // hungry reports whether the nation has asked several lenders for an hour, or has used half of its share of it.
 func (l *Ledger) hungry(ln *lane, hour int64) bool {
-	half := escrow.Scale(l.charter.Share(ln.satellite, l.self), 1, 2)
+	half := escrow.Scale(l.charter.DealtBudget(ln.satellite, l.self, hour), 1, 2)
 	return len(l.asked[escrow.Slot{Satellite: ln.satellite, Hour: hour}]) > 1 || !escrow.Covers(half, ln.used(hour))
 }
 

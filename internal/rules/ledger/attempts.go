@@ -17,7 +17,13 @@ import (
 // SameOrder reports whether two requests differ in nothing but their attempts. An amount that both left out is the same,
 // whatever was filled in for each. One that is spelled out is the same as a default of that size.
 func (r *Request) SameOrder(other *Request) bool {
-	r = decode(msg.Encode(r), new(Request))
+	inTurn := func(r *Request) bool { return r.Acknowledge == Request_IN_TURN }
+	leftOut := func(r *Request) bool { return r.Acknowledge == Request_UNSTATED || r.ByPolicy }
+	if inTurn(r) != inTurn(other) && !(leftOut(r) && leftOut(other)) { // the policy may change between a request and its retry
+		return false
+	}
+	r = r.clone()
+	r.Acknowledge, r.ByPolicy = other.Acknowledge, other.ByPolicy
 	if r.EnergySource == Request_DEFAULT && other.EnergySource == Request_DEFAULT {
 		r.EnergyJ = other.EnergyJ
 	}
@@ -100,4 +106,19 @@ func (a Archive) placesSince(serial uint64) map[uint64]uint64 {
 		delete(places, refusal)
 	}
 	return places
+}
+
+// holdsUp says how a request that has waited bears on the rest of its desk's batch: it still waits, or it was
+// released without an answer. If it has one, or is nil, the result is empty.
+func (l *Ledger) holdsUp(r *Request) Result {
+	if r == nil {
+		return Result{}
+	}
+	if w := l.waitlist.byID[r.Id]; w != nil {
+		return Result{Waits: w.Turn}
+	}
+	if !l.archive().Find(r.Id).Answers(r) {
+		return Result{Err: fmt.Errorf("%w, since one before it in its batch was not", ErrUndecided)}
+	}
+	return Result{}
 }

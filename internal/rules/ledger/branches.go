@@ -64,7 +64,7 @@ func (l *Ledger) takeOrder(o *Order) {
 		return o.reusesIDOf(n) || n.reusesIDOf(o) && !sentAgain
 	})
 	var mine *Order
-	if i := slices.IndexFunc(namesakes, o.isVersionOf); i >= 0 {
+	if i := slices.IndexFunc(namesakes, o.isSameOrderAs); i >= 0 {
 		mine = namesakes[i]
 	}
 	if !l.halted() && mine.GetStart() == 0 {
@@ -81,11 +81,11 @@ func (l *Ledger) takeOrder(o *Order) {
 	case mine == nil && o.Start == 0 && slices.ContainsFunc(namesakes, func(n *Order) bool { return !n.yieldsID(o) }):
 		return
 	case further <= 0:
-		if mine.LaneNumber != 0 || o.LaneNumber == 0 {
+		if (mine.LaneNumber != 0 || o.LaneNumber == 0) && o.Passed.GetTimes() <= mine.Passed.GetTimes() {
 			return
 		}
 		numbered := decode(msg.Encode(mine), new(Order))
-		numbered.LaneNumber, o = o.LaneNumber, numbered
+		numbered.LaneNumber, numbered.Passed, o = o.LaneNumber, o.Passed, numbered
 	}
 	for _, n := range namesakes {
 		if n == mine || n.Start == 0 && (n.State == msg.State_REFUSED || lifeOf(n.Serial) <= lifeOf(o.Serial)) {
@@ -117,8 +117,8 @@ func (l *Ledger) takeOrder(o *Order) {
 	}
 }
 
-// isVersionOf reports whether two records with one id are of one order, which a satellite would run at most once.
-func (o *Order) isVersionOf(other *Order) bool {
+// isSameOrderAs reports whether two records with one id are of one order, which a satellite would run at most once.
+func (o *Order) isSameOrderAs(other *Order) bool {
 	return o.Serial == other.Serial &&
 		(o.Start == 0 || other.Start == 0 || o.Start == other.Start && o.Satellite == other.Satellite && o.aheadS() == other.aheadS())
 }
@@ -136,7 +136,7 @@ func (o *Order) yieldsID(to *Order) bool {
 // lifeOf tells apart the lives that can have used serials.
 func lifeOf(serial uint64) uint64 { return (serial - 1) / serialsPerMandate }
 
-// stage orders the versions of one order, which may be nil. An ending for want of news yields to any other, and all yield to a run.
+// stage orders the records of one order, which may be nil. An ending for want of news yields to any other, and all yield to a run.
 func (o *Order) stage() int {
 	const granted = 10
 	if o == nil {
@@ -185,11 +185,11 @@ func (l *Ledger) unfile(o *Order) {
 	l.forget(o)
 	l.store.Delete(key(livePrefix, o.Filed()))
 	l.store.Delete(key(stragglerPrefix, o.Filed()))
-	l.queue.Delete(o.Filed())
+	l.dequeue(o)
 	l.promises.awaiting.Delete(o.Filed())
 }
 
-// findPlace displaces an order if its serial or its window is taken. former is the version that it replaces, or nil.
+// findPlace displaces an order if its serial or its window is taken. former is the record that it replaces, or nil.
 func (l *Ledger) findPlace(o, former *Order) {
 	holder := l.archive().Order(o.Serial)
 	if o.DisplacedTo = 0; former != nil && former.Filed() != o.Serial {

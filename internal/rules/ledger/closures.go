@@ -272,8 +272,10 @@ func (l *Ledger) setClosures(nation int, list *msg.Closures) {
 		if l.heedBlackouts(&l.lanes[k.subject]); nation == l.self {
 			l.touch(&l.lanes[k.subject])
 		}
-	case nation == l.self:
-		l.totals.OwnReplans++
+	default:
+		if l.contactsChanged(); nation == l.self {
+			l.totals.OwnReplans++
+		}
 	}
 }
 

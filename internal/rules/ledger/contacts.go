@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
@@ -24,9 +25,9 @@ type Contact struct {
 	Start, End int64
 }
 
-// survey notes which stations the leader can't reach.
-func (l *Ledger) survey(unreachable []int32) {
-	l.contactsRevision = l.totals.Revision
+// noteUnreachable notes which stations the leader can't reach.
+func (l *Ledger) noteUnreachable(unreachable []int32) {
+	l.contactsChanged()
 	l.totals.Unreachable, l.unreachable = unreachable, make([]bool, l.charter.StationNumbers())
 	for _, station := range unreachable {
 		l.unreachable[station] = true
@@ -34,7 +35,7 @@ func (l *Ledger) survey(unreachable []int32) {
 }
 
 // doubtOldNews follows a time without a leader. A station that was lost, or lacked contacts, may be well by now.
-// So neither a grant nor a refusal counts on it until the next survey.
+// So neither a grant nor a refusal counts on it until the next probe.
 func (l *Ledger) doubtOldNews() {
 	var doubted []int32
 	for station, unreachable := range l.unreachable {
@@ -42,12 +43,12 @@ func (l *Ledger) doubtOldNews() {
 			doubted = append(doubted, int32(station))
 		}
 	}
-	l.survey(doubted)
+	l.noteUnreachable(doubted)
 	l.totals.Doubted, l.totals.LastStarts = doubted, nil
 	l.fallBehind()
 }
 
-// Reachable reports whether the nation's leader could reach a station at its last survey.
+// Reachable reports whether the nation's leader could reach a station at its last probe.
 func (l *Ledger) Reachable(station int) bool { return !l.unreachable[station] }
 
 // Lost reports whether a station is unreachable, and no longer in doubt.
@@ -94,15 +95,21 @@ func (l *Ledger) soonest() int64 { return l.Now() + l.totals.NoticeS + l.charter
 
 // usable yields, by start, the contacts that a new command could still be sent through. Their
 // stations can be counted on, and their cutoffs are at least a notice away.
-func (l *Ledger) usable(ln *lane) iter.Seq[Contact] {
+func (l *Ledger) usable(ln *lane) iter.Seq[Contact] { return l.usableFrom(ln, 0) }
+
+func (l *Ledger) usableFrom(ln *lane, start int64) iter.Seq[Contact] {
 	return func(yield func(Contact) bool) {
-		soonest := l.soonest()
-		for _, c := range ln.contacts {
-			if c.Start >= soonest && l.countsOn(ln, c) && !yield(c) {
+		for _, c := range ln.contactsFrom(max(start, l.soonest())) {
+			if l.countsOn(ln, c) && !yield(c) {
 				return
 			}
 		}
 	}
+}
+
+// contactsFrom returns those that start at a time or later.
+func (ln *lane) contactsFrom(start int64) []Contact {
+	return ln.contacts[sort.Search(len(ln.contacts), func(i int) bool { return ln.contacts[i].Start >= start }):]
 }
 
 // countsOn reports whether a grant may rest on a contact.
@@ -211,20 +218,10 @@ func (l *Ledger) roomBytes(c Contact) int {
 //
 // A window beyond the timetables has a last contact that is not planned yet. The longest that is known stands in for it, once an hour.
 func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64) {
-	until = l.hopedEnd(ln)
-	var longest Contact
-	for c := range l.usable(ln) {
-		switch {
-		case c.Start >= until:
-			return last, until
-		case ln.opens(c) > start:
-			until = min(until, ln.opens(c))
-		case c.End > last.End:
-			last = c
-		}
-		if c.End-c.Start > longest.End-longest.Start {
-			longest = c
-		}
+	// No contact lasts over an hour. So one that ends in the last two hours beats all that start before the last three.
+	last, until, longest := l.lastContactFrom(ln, start-3*escrow.HourS, start)
+	if last.End < start-2*escrow.HourS || until == maxTime {
+		last, until, longest = l.lastContactFrom(ln, 0, start)
 	}
 	if until < maxTime {
 		return last, until
@@ -235,6 +232,25 @@ func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64) 
 	hour := escrow.Hour(start / escrow.HourS)
 	end := max(last.End, hour.Start-ln.slewS)
 	return Contact{longest.Station, end - (longest.End - longest.Start), end}, hour.End
+}
+
+// lastContactFrom is lastContact among the known contacts that start from a time on. If until is maxTime, it also returns their longest.
+func (l *Ledger) lastContactFrom(ln *lane, from, start int64) (last Contact, until int64, longest Contact) {
+	until = l.hopedEnd(ln)
+	for c := range l.usableFrom(ln, from) {
+		switch {
+		case c.Start >= until:
+			return last, until, longest
+		case ln.opens(c) > start:
+			until = min(until, ln.opens(c))
+		case c.End > last.End:
+			last = c
+		}
+		if c.End-c.Start > longest.End-longest.Start {
+			longest = c
+		}
+	}
+	return last, until, longest
 }
 
 // crowded reports whether a contact is already the last chance of as many commands as the nation's

@@ -56,7 +56,7 @@ func (c *copier) noteToken(t *Token) {
 func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 	var serials []uint64
 	for _, o := range changed {
-		if !o.sealed() || o.Cancelling || o.Spoiled != msg.Reason_NO_REASON || o.History[len(o.History)-1].Acknowledges() {
+		if !o.sealed() || o.Cancelling || o.Spoiled != msg.Reason_NO_REASON || o.justNumbered() {
 			serials = append(serials, o.Filed())
 		} else if o.State == msg.State_SEALED {
 			c.changes() // a ledger from before the sealing could cancel or expire an order that is on board
@@ -68,6 +68,12 @@ func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 		ChangeLog(int(totals.Nation)).Append(s, msg.Encode(entry))
 		c.pending, serials = nil, serials[n:]
 	}
+}
+
+// justNumbered reports whether an order's last step gave it a lane number, its first or a new one.
+func (o *Order) justNumbered() bool {
+	last := o.History[len(o.History)-1]
+	return last.Acknowledges() || last.Kind == Event_PASSED
 }
 
 func (c *copier) noteProgress(s store.Store, said *CopyProgress) {
@@ -153,6 +159,11 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 			value, _ := a.Reader.Get(key(rosterPrefix, uint64(nation)))
 			piece.Roster, enoughBytes = decode(value, new(msg.RosterChain)), enoughBytes-len(value)
 		}
+		for _, serial := range changes.Campaigns {
+			if c := a.Campaigns().Copy(serial); c != nil {
+				piece.Campaigns, enoughBytes = append(piece.Campaigns, c), enoughBytes-c.SizeVT()
+			}
+		}
 		for _, hour := range changes.Timetables {
 			if t := a.Timetable(nation, hour); t != nil {
 				piece.Timetables, enoughBytes = append(piece.Timetables, t), enoughBytes-t.SizeVT()
@@ -217,6 +228,7 @@ func (l *Ledger) takeRecords(piece *Records) {
 	l.totals.countLostEras(piece.Revision)
 	l.life.LossBefore = max(l.life.LossBefore, piece.LossBefore)
 	l.restoreFlight(piece)
+	l.restoreCampaigns(piece)
 	for _, vote := range piece.Votes {
 		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts
 			l.copier.noteVote(vote)

@@ -48,6 +48,7 @@ func (l *Ledger) saveData(o *Order) {
 	if _, live := l.store.Get(key(livePrefix, o.Filed())); live {
 		l.store.Set(key(livePrefix, o.Filed()), record)
 	}
+	l.tellCampaign(o)
 	l.outcome.DataChanged = append(l.outcome.DataChanged, o)
 }
 

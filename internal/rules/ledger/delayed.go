@@ -8,14 +8,14 @@ import "accord.example/boreal/internal/rules/escrow"
 
 const (
 	delayedS = 600
-	// An order that may run this far ahead is never delayed, or a nation that loads days of plans would borrow the whole fleet.
+	// An order that may run this far ahead is delayed only if it is urgent, or a nation that loads days of plans would borrow the whole fleet.
 	unhurriedS = 12 * escrow.HourS
 )
 
 // DelayedFrom returns the start from which a request counts as delayed. That is some minutes after the first that its
 // sightings and contacts allow, whatever the lanes and the quota.
 func (l *Ledger) DelayedFrom(r *Request, sightings []*Sighting) int64 {
-	if r.Acknowledge == Request_IN_TURN || r.Range(l.Now(), l.charter.HorizonS).Len() > unhurriedS {
+	if r.Holds() || !r.Urgent && r.Range(l.Now(), l.charter.HorizonS).Len() > unhurriedS {
 		return maxTime
 	}
 	for ln, allowed := range l.candidates(r, sightings) {
@@ -33,9 +33,9 @@ func (l *Ledger) strands(r *Request, sightings []*Sighting, p Placement) bool {
 
 // RestsOnGift reports whether a window would take quota that the nation holds, and has not asked for.
 func (l *Ledger) RestsOnGift(r *Request, satellite int, window escrow.Run) bool {
-	ln, first, claim := &l.lanes[satellite], window.Start/escrow.HourS, l.ClaimOf(satellite, window)
+	ln, first, claim := l.laneFor(r, satellite), window.Start/escrow.HourS, l.ClaimOf(satellite, window)
 	for hour := claim.Start / escrow.HourS; hour*escrow.HourS < claim.End; hour++ {
-		if l.timeOf(askedQuota, ln, hour).Within(claim).Len() < l.freeTime(ln, hour).Within(claim).Len() {
+		if l.timeOf(askedQuota, ln, hour, claim).Within(claim).Len() < l.freeTime(ln, hour).Within(claim).Len() {
 			return true
 		}
 	}

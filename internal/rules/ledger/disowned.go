@@ -69,6 +69,7 @@ func (l *Ledger) dropDoubted(nation int, hour int64) bool {
 	for _, c := range l.archive().Timetable(nation, hour).GetContacts() {
 		ln, gone := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
 		ln.contacts = slices.DeleteFunc(ln.contacts, func(other Contact) bool { return other == gone })
+		ln.rest = rest{}
 	}
 	return true
 }

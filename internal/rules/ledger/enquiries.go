@@ -32,7 +32,7 @@ func (l *Ledger) enquire(o *Order) {
 		return
 	}
 	l.store.Set(enquiryKey(o), msg.Encode(&msg.Command{
-		Order: o.Serial, Mandate: o.Mandate, LaneNumber: o.LaneNumber, Start: o.Start, AheadS: o.aheadS(),
+		Order: o.Serial, Mandate: o.Mandate, LaneNumber: o.commandNumber(), Start: o.Start, AheadS: o.aheadS(),
 		DurationS: o.Request.DurationS, EnergyJ: o.Request.EnergyJ, StorageMb: o.Request.StorageMb,
 	}))
 	l.noteEnquiries(int(o.Satellite))

@@ -45,3 +45,8 @@ func StripClosures(s *store.Memory, self int) {
 		s.Set(k, msg.Encode(&msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Closures: list.Closures}))
 	}
 }
+
+// PutTimetable writes a nation's timetable straight to a store, since hearing thousands takes long.
+func PutTimetable(s store.Store, nation int, t *msg.Timetable) {
+	s.Set(key(timetablePrefix, uint64(t.Hour), uint64(nation)), msg.Encode(t))
+}

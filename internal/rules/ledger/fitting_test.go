@@ -48,7 +48,7 @@ func TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite(t *testing.T) {
 	w := justAdded(t)
 	w.fitAdded(1)
 	founders := w.nations[0].Earliest(0)
-	w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, OldStations: []int32{0, 1}}}})
+	w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, OldStations: []int32{0, 1}}}})
 	missing := w.expectOnAdded("before its upgrade", 2*hourS, msg.Reason_TIMETABLE_PENDING, 0, 1, 2, 3)
 	if !slices.Equal(missing.GetOldStations(), []int32{1}) {
 		t.Errorf("the refusal names stations %v as too old, want the one that has the contact", missing.GetOldStations())

@@ -103,7 +103,7 @@ func (l *Ledger) addLanes() {
 		l.touch(ln)
 		l.doubt(i) // so that the leader fits it into the hours that are planned already
 	}
-	l.contactsRevision = l.totals.Revision
+	l.contactsChanged()
 	l.testifyAgain()
 }
 

@@ -60,7 +60,7 @@ func (l *Ledger) settleFlight() {
 	if !l.closures.newOutages {
 		return
 	}
-	l.closures.newOutages, l.contactsRevision = false, l.totals.Revision
+	l.closures.newOutages = false
 	for i := range l.lanes {
 		if ln := &l.lanes[i]; ln.unconfirmed > 0 {
 			l.spoilage.suspect(l.store, ln, maxTime)

@@ -8,10 +8,22 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/world/msg"
 )
+
+// Ready returns nil if the ledger takes new orders, and otherwise why not.
+func (l *Ledger) Ready() error {
+	switch {
+	case l.halted():
+		return fmt.Errorf("%w: %s", ErrHalted, l.Halted())
+	case l.totals.ScheduledTo <= l.hour()+1:
+		return ErrNotReady
+	}
+	return nil
+}
 
 // Halted says why the nation has stopped granting, or is empty.
 func (l *Ledger) Halted() string {

@@ -271,14 +271,14 @@ func TestVersionsDoNotGoBackWithTheDisks(t *testing.T) {
 			for range 100 {
 				w.tick(0)
 			}
-			lost := w.nations[0].Version()
+			lost := w.nations[0].Revision()
 			if w.now += 60; back == "restored" {
 				w.restoreMarked(0, backup)
 			} else {
 				w.restore(0, backup)
 			}
 			w.tick(0)
-			if got := w.nations[0].Version(); got <= lost {
+			if got := w.nations[0].Revision(); got <= lost {
 				t.Errorf("%s, it would book at version %d, and stations have an empty segment at %d", back, got, lost)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 
 // The layout of the store. A key is a prefix and big-endian numbers, or a
 // prefix and a name. Package chain has the prefix 'f', package sequence 'r' and 'B', and package fleet '8'.
+// Package campaign has '4'.
 const (
 	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix           = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
@@ -64,6 +65,7 @@ const (
 	replanPrefix         = 'M' // hour, nation, satellite: Replan
 	spoilagePrefix       = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
 	unseenPrefix         = '#' // satellite: a Recheck, with only its unseen contacts
+	newsPrefix           = '%' // version: the orders that its batch changed. Alone: nothing; some of those are forgotten
 	sealingPrefix        = 's' // start, satellite, station: Sealing
 	timetablePrefix      = 't' // hour, nation: Timetable
 	awaitedPrefix        = '0' // hour, satellite: nothing; a deed was set aside there while one of the nation's own was pending

@@ -29,7 +29,7 @@ var fates = map[string]string{
 	"worked out again by the leader": `floor replan spoilage unseen shelved .notice_s .unreachable .doubted .last_starts
 		.backlogged .behind .term .log_heard_at .keys .missing_keys .old_stations .own_replans`,
 	"confirmed to nobody yet": `waiting lastTurn unconfirmed`,
-	"only about the ledger that is lost": `copy life unproven former upgrade retried .version .charter .nation .now .revision .halted .restored .next_lane .next_queued
+	"only about the ledger that is lost": `copy life news unproven former upgrade retried .version .charter .nation .now .revision .halted .restored .next_lane .next_queued
 		.swept_through .sweep_after .kept_from_hour .era .before_setting .leapt_s .leapt_at .counted_from .gap .founded_alone .alone_since_gap .voice_shown`,
 	"history, which only a backup has": `act submitted sealing .acts`,
 }
@@ -84,6 +84,14 @@ var settings = map[string]struct {
 			w.choosePolicy(&ledger.Policy{ReservePercent: 10 * step, RefusedPartners: []int32{int32(step)}, RetentionS: 100 * step * 24 * hourS})
 		},
 		func(l *ledger.Ledger) any { return []any{l.Policy(), l.Terms(0)} },
+	},
+	"acknowledging in turn": {
+		func(w *world, step int64) { w.choosePolicy(&ledger.Policy{InTurn: new(step == 2)}) },
+		func(l *ledger.Ledger) any { return l.Policy().GetInTurn() },
+	},
+	"no longer acknowledging in turn": {
+		func(w *world, step int64) { w.choosePolicy(&ledger.Policy{InTurn: new(step == 1)}) },
+		func(l *ledger.Ledger) any { return l.Policy().GetInTurn() },
 	},
 	"blackouts": {
 		func(w *world, step int64) { w.must(w.close(0, &ledger.Close{Reason: fmt.Sprint(step)})) },

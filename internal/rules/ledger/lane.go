@@ -23,6 +23,7 @@ type lane struct {
 
 	bookings    *btree.BTreeG[booking]   // by start
 	end         int64                    // of the last acknowledged booking
+	ranTo       int64                    // the end of the last of those that may have run, which no order can pass
 	uses        map[int64]*use           // by hour
 	queued      []uint64                 // rising serials; some may have left the queue
 	contacts    []Contact                // every nation's, by start
@@ -34,25 +35,28 @@ type lane struct {
 	closed      escrow.Runs              // those, and any others that the satellite may heed
 	unseen      []Contact                // those that its orbit rules out, by start
 	doubts      uint64                   // see Ledger.DoubtsOn
+	supposed    []Supposition            // only in a copy; see rehearsal.go
 
 	unconfirmed int // bookings that are not on board yet
 	// These bounds spare a tick from walking all the bookings. No booking starts before bookedFrom,
 	// no held one before heldFrom, and no unsealed one before unsealedFrom. No sealed one ends
 	// after sealedTo. They need not be tight.
 	bookedFrom, heldFrom, unsealedFrom, sealedTo int64
-	// revision is the ledger's version when the lane's segment last changed.
+	// revision is the ledger's revision when the lane's segment last changed.
 	revision uint64
 	// exposedIn is the revision that last sealed an order which only partners' stations can take up,
 	// and exposedTo the latest start of such an order. They bear only on when segments are sent.
 	exposedIn uint64
 	exposedTo int64
+	rest      rest
 }
 
 // A booking is the part of a granted order that stays in memory. It has no pointers, so that a
 // million of them cost the garbage collector nothing.
 type booking struct {
 	escrow.Run
-	serial, number uint64
+	serial         uint64
+	number         uint64 // in its command
 	budget         charter.Budget
 	backing        escrow.Backing
 	lonDeg, latDeg float64
@@ -61,12 +65,19 @@ type booking struct {
 	mandate        uint32
 	aheadS         int32
 	state          msg.State
+	acknowledged   bool
 	aimed          bool // it has a target
 	cancelling     bool // or spoiled
 	setBack        bool // the ledger's time was set back after it was sealed
 }
 
 func (b booking) unsealed() bool { return b.state == msg.State_HELD || b.state == msg.State_ACCEPTED }
+
+// inLine reports whether the order has an acknowledgment, and has yet to end.
+func (b booking) inLine() bool { return b.acknowledged && !b.state.Ended() }
+
+// mayHaveRun reports whether the order may have had its turn, even if its window is still to come by the ledger's time.
+func (b booking) mayHaveRun() bool { return b.acknowledged && (b.state.Ended() || b.setBack) }
 
 // unconfirmed reports whether the satellite has yet to say that it has the order.
 func (b booking) unconfirmed() bool { return b.unsealed() || b.state == msg.State_SEALED }
@@ -140,7 +151,7 @@ func anyBooking(booking) bool { return true }
 // put books an order's window, or brings its booking up to date.
 func (ln *lane) put(o *Order) {
 	b := booking{
-		Run: o.Window(), serial: o.Serial, number: o.LaneNumber, budget: o.Request.Budget(),
+		Run: o.Window(), serial: o.Serial, number: o.commandNumber(), acknowledged: o.LaneNumber != 0, budget: o.Request.Budget(),
 		mandate: o.Mandate, aheadS: int32(o.aheadS()), state: o.State, cancelling: o.Cancelling || o.Spoiled != 0, setBack: o.SetBackTo != 0,
 		backing: escrow.Backing{Credit: charter.Budget{EnergyJ: o.BackingJ, StorageMB: o.BackingMb}, Deeds: int(o.BackingDeeds)},
 	}
@@ -161,8 +172,11 @@ func (ln *lane) put(o *Order) {
 	if b.unconfirmed() {
 		ln.unconfirmed++
 	}
-	ln.bookedFrom = min(ln.bookedFrom, b.Start)
-	if b.number != 0 {
+	ln.bookedFrom, ln.rest = min(ln.bookedFrom, b.Start), rest{}
+	if b.mayHaveRun() {
+		ln.ranTo = max(ln.ranTo, b.End)
+	}
+	if b.acknowledged {
 		ln.end = max(ln.end, b.End)
 	} else {
 		ln.heldFrom = min(ln.heldFrom, b.Start)
@@ -206,6 +220,15 @@ func (ln *lane) drop(serial uint64, start int64) {
 	if b.End == ln.end {
 		ln.end = ln.last().End
 	}
+	if b.End == ln.ranTo {
+		ln.ranTo = 0
+		for earlier := range ln.before(b.Start) {
+			if earlier.mayHaveRun() {
+				ln.ranTo = earlier.End
+				break
+			}
+		}
+	}
 }
 
 // last returns the newest acknowledged booking, or the zero one.
@@ -232,8 +255,9 @@ func (ln *lane) used(hour int64) charter.Budget {
 }
 
 // claimed is the seconds that the bookings take of an hour.
-func (ln *lane) claimed(hour int64) (claimed escrow.Runs) {
-	bounds := escrow.Hour(hour)
+func (ln *lane) claimed(hour int64) escrow.Runs { return ln.claimedWithin(escrow.Hour(hour)) }
+
+func (ln *lane) claimedWithin(bounds escrow.Run) (claimed escrow.Runs) {
 	for b := range ln.before(bounds.Start) {
 		claimed.Add(b.Clip(bounds))
 		break

@@ -10,6 +10,7 @@
 package ledger
 
 import (
+	campaign "accord.example/boreal/internal/rules/campaign"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -209,6 +210,9 @@ type Command struct {
 	//	*Command_Say
 	//	*Command_Recover
 	//	*Command_Resight
+	//	*Command_StartCampaign
+	//	*Command_CancelCampaign
+	//	*Command_TendCampaign
 	//	*Command_Close
 	//	*Command_Reopen
 	//	*Command_LoadOrbits
@@ -223,6 +227,7 @@ type Command struct {
 	//	*Command_Admit
 	//	*Command_Decide
 	//	*Command_Restate
+	//	*Command_Together
 	Does          isCommand_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -513,6 +518,33 @@ func (x *Command) GetResight() *Resight {
 	return nil
 }
 
+func (x *Command) GetStartCampaign() *campaign.Start {
+	if x != nil {
+		if x, ok := x.Does.(*Command_StartCampaign); ok {
+			return x.StartCampaign
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCancelCampaign() string {
+	if x != nil {
+		if x, ok := x.Does.(*Command_CancelCampaign); ok {
+			return x.CancelCampaign
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetTendCampaign() uint64 {
+	if x != nil {
+		if x, ok := x.Does.(*Command_TendCampaign); ok {
+			return x.TendCampaign
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetClose() *Close {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Close); ok {
@@ -639,6 +671,15 @@ func (x *Command) GetRestate() *Restate {
 	return nil
 }
 
+func (x *Command) GetTogether() *Together {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Together); ok {
+			return x.Together
+		}
+	}
+	return nil
+}
+
 type isCommand_Does interface {
 	isCommand_Does()
 }
@@ -749,6 +790,18 @@ type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
 
+type Command_StartCampaign struct {
+	StartCampaign *campaign.Start `protobuf:"bytes,800,opt,name=start_campaign,json=startCampaign,proto3,oneof"`
+}
+
+type Command_CancelCampaign struct {
+	CancelCampaign string `protobuf:"bytes,801,opt,name=cancel_campaign,json=cancelCampaign,proto3,oneof"` // its id
+}
+
+type Command_TendCampaign struct {
+	TendCampaign uint64 `protobuf:"varint,802,opt,name=tend_campaign,json=tendCampaign,proto3,oneof"` // its serial
+}
+
 type Command_Close struct {
 	Close *Close `protobuf:"bytes,620,opt,name=close,proto3,oneof"`
 }
@@ -805,6 +858,10 @@ type Command_Restate struct {
 	Restate *Restate `protobuf:"bytes,312,opt,name=restate,proto3,oneof"`
 }
 
+type Command_Together struct {
+	Together *Together `protobuf:"bytes,780,opt,name=together,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Does() {}
 
 func (*Command_Cancel) isCommand_Does() {}
@@ -857,6 +914,12 @@ func (*Command_Recover) isCommand_Does() {}
 
 func (*Command_Resight) isCommand_Does() {}
 
+func (*Command_StartCampaign) isCommand_Does() {}
+
+func (*Command_CancelCampaign) isCommand_Does() {}
+
+func (*Command_TendCampaign) isCommand_Does() {}
+
 func (*Command_Close) isCommand_Does() {}
 
 func (*Command_Reopen) isCommand_Does() {}
@@ -884,6 +947,8 @@ func (*Command_Admit) isCommand_Does() {}
 func (*Command_Decide) isCommand_Does() {}
 
 func (*Command_Restate) isCommand_Does() {}
+
+func (*Command_Together) isCommand_Does() {}
 
 // A Say is the heads of the nation's logs that a partner's replica held when it first called after a change of voice.
 type Say struct {
@@ -1012,7 +1077,7 @@ type Tick struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	MayBeOld    bool                   `protobuf:"varint,1320,opt,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"` // the leader has yet to compare the ledger with a quorum of the stations
 	NoticeS     int64                  `protobuf:"varint,1,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`         // how long a segment may need to reach a station
-	Surveyed    bool                   `protobuf:"varint,2,opt,name=surveyed,proto3" json:"surveyed,omitempty"`                      // whether unreachable is known
+	Probed      bool                   `protobuf:"varint,2,opt,name=probed,proto3" json:"probed,omitempty"`                          // whether unreachable is known
 	Unreachable []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Sealings    []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
 	Passes      []*PassOutcome         `protobuf:"bytes,400,rep,name=passes,proto3" json:"passes,omitempty"`   // likewise
@@ -1023,7 +1088,7 @@ type Tick struct {
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
 	LastStarts  []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
-	OldStations []int32       `protobuf:"varint,620,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"` // those that can fly no added satellite, if there is one; only if surveyed
+	OldStations []int32       `protobuf:"varint,620,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"` // those that can fly no added satellite, if there is one; only if probed
 	Copy        *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The satellites, in order, whose segments could not be sent again for some seconds, however urgently.
 	Backlogged    []int32 `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`
@@ -1076,9 +1141,9 @@ func (x *Tick) GetNoticeS() int64 {
 	return 0
 }
 
-func (x *Tick) GetSurveyed() bool {
+func (x *Tick) GetProbed() bool {
 	if x != nil {
-		return x.Surveyed
+		return x.Probed
 	}
 	return false
 }
@@ -1384,7 +1449,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1400,7 +1465,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
 	" \x01(\x06R\x05nonce\x12\x13\n" +
-	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\xea\x0f\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\xb8\x11\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12+\n" +
 	"\x05write\x18\xe0\b \x01(\v2\x14.boreal.ledger.WriteR\x05write\x12/\n" +
@@ -1431,7 +1496,10 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
 	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
-	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x12-\n" +
+	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x12@\n" +
+	"\x0estart_campaign\x18\xa0\x06 \x01(\v2\x16.boreal.campaign.StartH\x00R\rstartCampaign\x12*\n" +
+	"\x0fcancel_campaign\x18\xa1\x06 \x01(\tH\x00R\x0ecancelCampaign\x12&\n" +
+	"\rtend_campaign\x18\xa2\x06 \x01(\x04H\x00R\ftendCampaign\x12-\n" +
 	"\x05close\x18\xec\x04 \x01(\v2\x14.boreal.ledger.CloseH\x00R\x05close\x120\n" +
 	"\x06reopen\x18\xed\x04 \x01(\v2\x15.boreal.ledger.ReopenH\x00R\x06reopen\x12=\n" +
 	"\vload_orbits\x18\xee\x04 \x01(\v2\x19.boreal.ledger.LoadOrbitsH\x00R\n" +
@@ -1446,7 +1514,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
 	"\x05admit\x18\xb6\x02 \x01(\v2\x14.boreal.ledger.AdmitH\x00R\x05admit\x120\n" +
 	"\x06decide\x18\xb7\x02 \x01(\v2\x15.boreal.ledger.DecideH\x00R\x06decide\x123\n" +
-	"\arestate\x18\xb8\x02 \x01(\v2\x16.boreal.ledger.RestateH\x00R\arestateB\x06\n" +
+	"\arestate\x18\xb8\x02 \x01(\v2\x16.boreal.ledger.RestateH\x00R\arestate\x126\n" +
+	"\btogether\x18\x8c\x06 \x01(\v2\x17.boreal.ledger.TogetherH\x00R\btogetherB\x06\n" +
 	"\x04doesJ\x04\b\x0f\x10\x10\"]\n" +
 	"\x03Say\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
@@ -1455,13 +1524,13 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xe8\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xe4\x03\n" +
 	"\x04Tick\x12\x1d\n" +
 	"\n" +
 	"may_be_old\x18\xa8\n" +
 	" \x01(\bR\bmayBeOld\x12\x19\n" +
-	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x1a\n" +
-	"\bsurveyed\x18\x02 \x01(\bR\bsurveyed\x12 \n" +
+	"\bnotice_s\x18\x01 \x01(\x03R\anoticeS\x12\x16\n" +
+	"\x06probed\x18\x02 \x01(\bR\x06probed\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +
 	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x123\n" +
 	"\x06passes\x18\x90\x03 \x03(\v2\x1a.boreal.ledger.PassOutcomeR\x06passes\x12\x12\n" +
@@ -1536,23 +1605,25 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*msg.FleetChange)(nil),        // 23: boreal.FleetChange
 	(*Recover)(nil),                // 24: boreal.ledger.Recover
 	(*Resight)(nil),                // 25: boreal.ledger.Resight
-	(*Close)(nil),                  // 26: boreal.ledger.Close
-	(*Reopen)(nil),                 // 27: boreal.ledger.Reopen
-	(*LoadOrbits)(nil),             // 28: boreal.ledger.LoadOrbits
-	(*msg.Replans)(nil),            // 29: boreal.Replans
-	(*Rechecks)(nil),               // 30: boreal.ledger.Rechecks
-	(*Witness)(nil),                // 31: boreal.ledger.Witness
-	(*msg.Word)(nil),               // 32: boreal.Word
-	(*Fetched)(nil),                // 33: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 34: boreal.ledger.Asked
-	(*Admit)(nil),                  // 35: boreal.ledger.Admit
-	(*Decide)(nil),                 // 36: boreal.ledger.Decide
-	(*Restate)(nil),                // 37: boreal.ledger.Restate
-	(*PassOutcome)(nil),            // 38: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 39: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 40: boreal.Report
-	(*Pass)(nil),                   // 41: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 42: boreal.Chunk
+	(*campaign.Start)(nil),         // 26: boreal.campaign.Start
+	(*Close)(nil),                  // 27: boreal.ledger.Close
+	(*Reopen)(nil),                 // 28: boreal.ledger.Reopen
+	(*LoadOrbits)(nil),             // 29: boreal.ledger.LoadOrbits
+	(*msg.Replans)(nil),            // 30: boreal.Replans
+	(*Rechecks)(nil),               // 31: boreal.ledger.Rechecks
+	(*Witness)(nil),                // 32: boreal.ledger.Witness
+	(*msg.Word)(nil),               // 33: boreal.Word
+	(*Fetched)(nil),                // 34: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 35: boreal.ledger.Asked
+	(*Admit)(nil),                  // 36: boreal.ledger.Admit
+	(*Decide)(nil),                 // 37: boreal.ledger.Decide
+	(*Restate)(nil),                // 38: boreal.ledger.Restate
+	(*Together)(nil),               // 39: boreal.ledger.Together
+	(*PassOutcome)(nil),            // 40: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 41: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 42: boreal.Report
+	(*Pass)(nil),                   // 43: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 44: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1583,30 +1654,32 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	2,  // 25: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
 	24, // 26: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
 	25, // 27: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	26, // 28: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
-	27, // 29: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
-	28, // 30: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
-	29, // 31: boreal.ledger.Command.replans:type_name -> boreal.Replans
-	30, // 32: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
-	31, // 33: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	32, // 34: boreal.ledger.Command.word:type_name -> boreal.Word
-	33, // 35: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	34, // 36: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	35, // 37: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	36, // 38: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	37, // 39: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	16, // 40: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 41: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	38, // 42: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	39, // 43: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	40, // 44: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	41, // 45: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	42, // 46: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	26, // 28: boreal.ledger.Command.start_campaign:type_name -> boreal.campaign.Start
+	27, // 29: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
+	28, // 30: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
+	29, // 31: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
+	30, // 32: boreal.ledger.Command.replans:type_name -> boreal.Replans
+	31, // 33: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
+	32, // 34: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	33, // 35: boreal.ledger.Command.word:type_name -> boreal.Word
+	34, // 36: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	35, // 37: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	36, // 38: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	37, // 39: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	38, // 40: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	39, // 41: boreal.ledger.Command.together:type_name -> boreal.ledger.Together
+	16, // 42: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 43: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	40, // 44: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	41, // 45: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	42, // 46: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	43, // 47: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	44, // 48: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1649,6 +1722,9 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Say)(nil),
 		(*Command_Recover)(nil),
 		(*Command_Resight)(nil),
+		(*Command_StartCampaign)(nil),
+		(*Command_CancelCampaign)(nil),
+		(*Command_TendCampaign)(nil),
 		(*Command_Close)(nil),
 		(*Command_Reopen)(nil),
 		(*Command_LoadOrbits)(nil),
@@ -1663,6 +1739,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Admit)(nil),
 		(*Command_Decide)(nil),
 		(*Command_Restate)(nil),
+		(*Command_Together)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

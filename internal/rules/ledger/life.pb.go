@@ -9,6 +9,7 @@
 package ledger
 
 import (
+	campaign "accord.example/boreal/internal/rules/campaign"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -32,6 +33,7 @@ type Changes struct {
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // so that two histories differ, though they change the same serials
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Orders        []uint64               `protobuf:"varint,3,rep,packed,name=orders,proto3" json:"orders,omitempty"`
+	Campaigns     []uint64               `protobuf:"varint,800,rep,packed,name=campaigns,proto3" json:"campaigns,omitempty"`
 	Timetables    []int64                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"` // their hours
 	Votes         []*msg.Signed          `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
 	Revoked       []*Token               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
@@ -107,6 +109,13 @@ func (x *Changes) GetAt() int64 {
 func (x *Changes) GetOrders() []uint64 {
 	if x != nil {
 		return x.Orders
+	}
+	return nil
+}
+
+func (x *Changes) GetCampaigns() []uint64 {
+	if x != nil {
+		return x.Campaigns
 	}
 	return nil
 }
@@ -187,6 +196,7 @@ type Records struct {
 	Roster        *msg.RosterChain       `protobuf:"bytes,1320,opt,name=roster,proto3" json:"roster,omitempty"`
 	Writes        []*EndedWrite          `protobuf:"bytes,1200,rep,name=writes,proto3" json:"writes,omitempty"`
 	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	Campaigns     []*campaign.Copy       `protobuf:"bytes,800,rep,name=campaigns,proto3" json:"campaigns,omitempty"`
 	Timetables    []*msg.Timetable       `protobuf:"bytes,2,rep,name=timetables,proto3" json:"timetables,omitempty"`
 	Votes         []*msg.Signed          `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
 	Revoked       []*Token               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`
@@ -248,6 +258,13 @@ func (x *Records) GetWrites() []*EndedWrite {
 func (x *Records) GetOrders() []*Order {
 	if x != nil {
 		return x.Orders
+	}
+	return nil
+}
+
+func (x *Records) GetCampaigns() []*campaign.Copy {
+	if x != nil {
+		return x.Campaigns
 	}
 	return nil
 }
@@ -952,14 +969,15 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xc3\x04\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xe2\x04\n" +
 	"\aChanges\x12\x17\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\bR\x06roster\x122\n" +
 	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
-	"\x06orders\x18\x03 \x03(\x04R\x06orders\x12\x1e\n" +
+	"\x06orders\x18\x03 \x03(\x04R\x06orders\x12\x1d\n" +
+	"\tcampaigns\x18\xa0\x06 \x03(\x04R\tcampaigns\x12\x1e\n" +
 	"\n" +
 	"timetables\x18\x04 \x03(\x03R\n" +
 	"timetables\x12$\n" +
@@ -975,12 +993,13 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\vloss_before\x18\xfc\f \x01(\rR\n" +
 	"lossBefore\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
-	" \x01(\x06R\x05nonce\"\xdb\x04\n" +
+	" \x01(\x06R\x05nonce\"\x91\x05\n" +
 	"\aRecords\x12,\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\v2\x13.boreal.RosterChainR\x06roster\x122\n" +
 	"\x06writes\x18\xb0\t \x03(\v2\x19.boreal.ledger.EndedWriteR\x06writes\x12,\n" +
-	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x121\n" +
+	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.OrderR\x06orders\x124\n" +
+	"\tcampaigns\x18\xa0\x06 \x03(\v2\x15.boreal.campaign.CopyR\tcampaigns\x121\n" +
 	"\n" +
 	"timetables\x18\x02 \x03(\v2\x11.boreal.TimetableR\n" +
 	"timetables\x12$\n" +
@@ -1091,7 +1110,8 @@ var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*Policy)(nil),          // 14: boreal.ledger.Policy
 	(*msg.RosterChain)(nil), // 15: boreal.RosterChain
 	(*Order)(nil),           // 16: boreal.ledger.Order
-	(*msg.Timetable)(nil),   // 17: boreal.Timetable
+	(*campaign.Copy)(nil),   // 17: boreal.campaign.Copy
+	(*msg.Timetable)(nil),   // 18: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	8,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
@@ -1105,24 +1125,25 @@ var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	15, // 8: boreal.ledger.Records.roster:type_name -> boreal.RosterChain
 	8,  // 9: boreal.ledger.Records.writes:type_name -> boreal.ledger.EndedWrite
 	16, // 10: boreal.ledger.Records.orders:type_name -> boreal.ledger.Order
-	17, // 11: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
-	9,  // 12: boreal.ledger.Records.votes:type_name -> boreal.Signed
-	10, // 13: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
-	11, // 14: boreal.ledger.Records.closures:type_name -> boreal.Closures
-	12, // 15: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
-	13, // 16: boreal.ledger.Records.fleet:type_name -> boreal.Assents
-	14, // 17: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
-	2,  // 18: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
-	1,  // 19: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	6,  // 20: boreal.ledger.LifeState.former_voice:type_name -> boreal.ledger.FormerVoice
-	7,  // 21: boreal.ledger.LifeState.ended:type_name -> boreal.ledger.Recopy
-	7,  // 22: boreal.ledger.LifeState.open:type_name -> boreal.ledger.Recopy
-	7,  // 23: boreal.ledger.LifeState.writes:type_name -> boreal.ledger.Recopy
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 11: boreal.ledger.Records.campaigns:type_name -> boreal.campaign.Copy
+	18, // 12: boreal.ledger.Records.timetables:type_name -> boreal.Timetable
+	9,  // 13: boreal.ledger.Records.votes:type_name -> boreal.Signed
+	10, // 14: boreal.ledger.Records.revoked:type_name -> boreal.ledger.Token
+	11, // 15: boreal.ledger.Records.closures:type_name -> boreal.Closures
+	12, // 16: boreal.ledger.Records.orbits:type_name -> boreal.ledger.OrbitInUse
+	13, // 17: boreal.ledger.Records.fleet:type_name -> boreal.Assents
+	14, // 18: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
+	2,  // 19: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
+	1,  // 20: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
+	6,  // 21: boreal.ledger.LifeState.former_voice:type_name -> boreal.ledger.FormerVoice
+	7,  // 22: boreal.ledger.LifeState.ended:type_name -> boreal.ledger.Recopy
+	7,  // 23: boreal.ledger.LifeState.open:type_name -> boreal.ledger.Recopy
+	7,  // 24: boreal.ledger.LifeState.writes:type_name -> boreal.ledger.Recopy
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }

@@ -24,7 +24,7 @@ func forked(a, b *msg.Closures) bool {
 
 // successor returns an empty list that comes from some others of one life.
 func (l *Ledger) successor(of ...*msg.Closures) *msg.Closures {
-	next := &msg.Closures{Kind: of[0].Kind, Subject: of[0].Subject, Life: of[0].Life, Version: l.Version()}
+	next := &msg.Closures{Kind: of[0].Kind, Subject: of[0].Subject, Life: of[0].Life, Version: l.Revision()}
 	for _, list := range of {
 		next.Version = max(next.Version, list.Version+1)
 		next.Earlier = append(append(next.Earlier, list.Earlier...), list.Version)

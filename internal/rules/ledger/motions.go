@@ -229,6 +229,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	if ruling == nil {
 		return err
 	}
+	l.contactsChanged() // a revoked partner's stations don't count
 	l.totals.Records++
 	l.store.Set(key(rulingPrefix, l.totals.Records), msg.Encode(ruling.Certificate))
 	l.publish(&msg.Notice{About: &msg.Notice_Certificate{Certificate: ruling.Certificate}})

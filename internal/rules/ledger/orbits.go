@@ -145,7 +145,7 @@ func (l *Ledger) loadElements(load *LoadOrbits, by string) error {
 		if !load.Force && (epoch < had.Elements.EpochUs || had.has(o.Elements) && (own || !had.Own)) {
 			continue
 		}
-		fresh := &OrbitInUse{Satellite: o.Satellite, Elements: o.Elements, Own: own, NewestEpochUs: epoch, Since: l.Now(), Version: l.Version(), Life: l.life.Mandate}
+		fresh := &OrbitInUse{Satellite: o.Satellite, Elements: o.Elements, Own: own, NewestEpochUs: epoch, Since: l.Now(), Version: l.Revision(), Life: l.life.Mandate}
 		if own { // or the pilot's daily repeat would bring back what has just been overruled
 			fresh.NewestEpochUs = max(epoch, had.NewestEpochUs)
 		}
@@ -172,7 +172,7 @@ func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
 		corrects := o.Corrects && !l.unawareOfRevocation(nation, int(o.Satellite)) || l.overrulesItself(nation, had)
 		newer := fresh.EpochUs > had.NewestEpochUs || corrects && !had.Own && !had.has(fresh) || had.Own && had.has(fresh)
 		if newer && l.Pilot(int(o.Satellite)) == nation && fresh.EpochUs/1e6 <= l.Now()+pilot.MaxAheadS {
-			l.useOrbit(&OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Version(), Publisher: new(int32(nation))})
+			l.useOrbit(&OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Revision(), Publisher: new(int32(nation))})
 		}
 	}
 	return nil
@@ -180,7 +180,7 @@ func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
 
 // doubt has the leader recheck a satellite's contacts and orders.
 func (l *Ledger) doubt(satellite int) {
-	l.lanes[satellite].doubts, l.orbits.doubts, l.orbits.refitted = l.Version(), l.Version(), true
+	l.lanes[satellite].doubts, l.orbits.doubts, l.orbits.refitted = l.Revision(), l.Revision(), true
 }
 
 // doubtIfSightedEarly follows the grant of an order for a place, whose sightings may be older than the orbit.
@@ -229,7 +229,7 @@ func (l *Ledger) takeRechecks(all *Rechecks) {
 		if r.Version != l.Orbit(ln.satellite).Version || l.halted() {
 			continue
 		}
-		ln.unseen, l.contactsRevision = contactsOf(r.Unseen), l.totals.Revision
+		ln.unseen, ln.rest, l.contactsRevision = contactsOf(r.Unseen), rest{}, l.totals.Revision
 		l.store.Set(key(unseenPrefix, uint64(ln.satellite)), msg.Encode(&Recheck{Unseen: r.Unseen}))
 		for _, serial := range r.Spoiled {
 			if o := l.archive().Order(serial); o != nil && o.Start > l.Now() {

@@ -9,6 +9,7 @@
 package ledger
 
 import (
+	campaign "accord.example/boreal/internal/rules/campaign"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -133,6 +134,7 @@ const (
 	Event_INHERITED    Event_Kind = 380 // a new life asks its satellite what became of it
 	Event_RESTARTED    Event_Kind = 3   // its satellite restarted, so it must be sent again
 	Event_ADOPTED      Event_Kind = 360 // likewise, since the nation has changed its key
+	Event_PASSED       Event_Kind = 780 // it was acknowledged again. One step stands for all such in a row
 )
 
 // Enum value maps for Event_Kind.
@@ -145,6 +147,7 @@ var (
 		380: "INHERITED",
 		3:   "RESTARTED",
 		360: "ADOPTED",
+		780: "PASSED",
 	}
 	Event_Kind_value = map[string]int32{
 		"CHANGED":      0,
@@ -154,6 +157,7 @@ var (
 		"INHERITED":    380,
 		"RESTARTED":    3,
 		"ADOPTED":      360,
+		"PASSED":       780,
 	}
 )
 
@@ -181,7 +185,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // A Request is an order as its desk wrote it.
@@ -198,11 +202,17 @@ type Request struct {
 	Acknowledge   Request_Acknowledge    `protobuf:"varint,9,opt,name=acknowledge,proto3,enum=boreal.ledger.Request_Acknowledge" json:"acknowledge,omitempty"`
 	Queue         bool                   `protobuf:"varint,10,opt,name=queue,proto3" json:"queue,omitempty"` // if short of quota, or of an answer
 	Note          string                 `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	Label         string                 `protobuf:"bytes,801,opt,name=label,proto3" json:"label,omitempty"`
+	Scene         *campaign.Try          `protobuf:"bytes,800,opt,name=scene,proto3" json:"scene,omitempty"`                                // if a campaign made it
 	Attempt       uint32                 `protobuf:"varint,12,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // a higher one takes the place of a refusal that is worth trying again
 	OnSatellite   bool                   `protobuf:"varint,13,opt,name=on_satellite,json=onSatellite,proto3" json:"on_satellite,omitempty"` // with a target: only the named satellite may take it
 	Image         *Image                 `protobuf:"bytes,600,opt,name=image,proto3" json:"image,omitempty"`                                // only with a target, and nil if it would say nothing
 	EnergySource  Request_Source         `protobuf:"varint,1120,opt,name=energy_source,json=energySource,proto3,enum=boreal.ledger.Request_Source" json:"energy_source,omitempty"`
 	StorageSource Request_Source         `protobuf:"varint,1121,opt,name=storage_source,json=storageSource,proto3,enum=boreal.ledger.Request_Source" json:"storage_source,omitempty"`
+	Urgent        bool                   `protobuf:"varint,780,opt,name=urgent,proto3" json:"urgent,omitempty"`                     // it may pass earlier orders of its lane
+	Replaces      []string               `protobuf:"bytes,781,rep,name=replaces,proto3" json:"replaces,omitempty"`                  // the ids of orders that end if it is granted, in the same commit
+	ByPolicy      bool                   `protobuf:"varint,782,opt,name=by_policy,json=byPolicy,proto3" json:"by_policy,omitempty"` // its desk left acknowledge out, and the nation's policy has filled that in
+	Batch         uint64                 `protobuf:"fixed64,783,opt,name=batch,proto3" json:"batch,omitempty"`                      // if it is in an all-or-nothing batch: a digest of that batch's ids
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +324,20 @@ func (x *Request) GetNote() string {
 	return ""
 }
 
+func (x *Request) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Request) GetScene() *campaign.Try {
+	if x != nil {
+		return x.Scene
+	}
+	return nil
+}
+
 func (x *Request) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
@@ -347,6 +371,34 @@ func (x *Request) GetStorageSource() Request_Source {
 		return x.StorageSource
 	}
 	return Request_UNRECORDED
+}
+
+func (x *Request) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *Request) GetReplaces() []string {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
+}
+
+func (x *Request) GetByPolicy() bool {
+	if x != nil {
+		return x.ByPolicy
+	}
+	return false
+}
+
+func (x *Request) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
 }
 
 // An Image says what would make a picture useful. A limit that is the default is left out.
@@ -618,7 +670,11 @@ type Order struct {
 	PassedOver   *Missing   `protobuf:"bytes,1380,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`             // those whose silence may have cost it a steeper window
 	Lack         msg.Reason `protobuf:"varint,740,opt,name=lack,proto3,enum=boreal.Reason" json:"lack,omitempty"`                        // while it is queued: as in Decide
 	// If another branch of the nation's history had its serial or its window: the number under which it is stored. It holds no quota.
-	DisplacedTo   uint64 `protobuf:"varint,580,opt,name=displaced_to,json=displacedTo,proto3" json:"displaced_to,omitempty"`
+	DisplacedTo   uint64  `protobuf:"varint,580,opt,name=displaced_to,json=displacedTo,proto3" json:"displaced_to,omitempty"`
+	WentAheadOf   uint32  `protobuf:"varint,780,opt,name=went_ahead_of,json=wentAheadOf,proto3" json:"went_ahead_of,omitempty"` // how many acknowledged orders it passed, as it was granted
+	Passed        *Passed `protobuf:"bytes,781,opt,name=passed,proto3" json:"passed,omitempty"`
+	Delayed       *Advice `protobuf:"bytes,782,opt,name=delayed,proto3" json:"delayed,omitempty"`                         // if its lane kept it from a much earlier window: when that was, and behind which order
+	ReplacedBy    string  `protobuf:"bytes,783,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // the id of the order whose grant cancelled it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +912,95 @@ func (x *Order) GetDisplacedTo() uint64 {
 	return 0
 }
 
+func (x *Order) GetWentAheadOf() uint32 {
+	if x != nil {
+		return x.WentAheadOf
+	}
+	return 0
+}
+
+func (x *Order) GetPassed() *Passed {
+	if x != nil {
+		return x.Passed
+	}
+	return nil
+}
+
+func (x *Order) GetDelayed() *Advice {
+	if x != nil {
+		return x.Delayed
+	}
+	return nil
+}
+
+func (x *Order) GetReplacedBy() string {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return ""
+}
+
+// Passed says that an order's acknowledgment has been withdrawn and given again, behind an urgent order.
+type Passed struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	By              string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"` // the id of the latest such order
+	Times           uint32                 `protobuf:"varint,2,opt,name=times,proto3" json:"times,omitempty"`
+	FirstLaneNumber uint64                 `protobuf:"varint,3,opt,name=first_lane_number,json=firstLaneNumber,proto3" json:"first_lane_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Passed) Reset() {
+	*x = Passed{}
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Passed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Passed) ProtoMessage() {}
+
+func (x *Passed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Passed.ProtoReflect.Descriptor instead.
+func (*Passed) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Passed) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Passed) GetTimes() uint32 {
+	if x != nil {
+		return x.Times
+	}
+	return 0
+}
+
+func (x *Passed) GetFirstLaneNumber() uint64 {
+	if x != nil {
+		return x.FirstLaneNumber
+	}
+	return 0
+}
+
 // Missing names those whose silence may be all that keeps an order from its window.
 type Missing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -880,7 +1025,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1037,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1050,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{6}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Missing) GetStations() []int32 {
@@ -1024,7 +1169,7 @@ type Bounds struct {
 
 func (x *Bounds) Reset() {
 	*x = Bounds{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1181,7 @@ func (x *Bounds) String() string {
 func (*Bounds) ProtoMessage() {}
 
 func (x *Bounds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1194,7 @@ func (x *Bounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
 func (*Bounds) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{7}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Bounds) GetEarliest() int64 {
@@ -1068,17 +1213,19 @@ func (x *Bounds) GetLatest() int64 {
 
 type Advice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	CouldStart    int64                  `protobuf:"varint,1,opt,name=could_start,json=couldStart,proto3" json:"could_start,omitempty"`   // the first window that it could have had without not_after; 0 if none
-	BehindOrder   string                 `protobuf:"bytes,2,opt,name=behind_order,json=behindOrder,proto3" json:"behind_order,omitempty"` // for BEHIND_LANE: the id of the lane's last acknowledged order
-	ClearFrom     int64                  `protobuf:"varint,3,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`      // for UNCLEARED: if its range begins earlier, the first time that enough witnesses have a record of
-	NextLight     int64                  `protobuf:"varint,600,opt,name=next_light,json=nextLight,proto3" json:"next_light,omitempty"`    // for NO_LIGHT: as in a Darkness
+	CouldStart    int64                  `protobuf:"varint,1,opt,name=could_start,json=couldStart,proto3" json:"could_start,omitempty"`      // the first window that it could have had without not_after; 0 if none
+	BehindOrder   string                 `protobuf:"bytes,2,opt,name=behind_order,json=behindOrder,proto3" json:"behind_order,omitempty"`    // for BEHIND_LANE: the id of the lane's last acknowledged order
+	ClearFrom     int64                  `protobuf:"varint,3,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`         // for UNCLEARED: if its range begins earlier, the first time that enough witnesses have a record of
+	NextLight     int64                  `protobuf:"varint,600,opt,name=next_light,json=nextLight,proto3" json:"next_light,omitempty"`       // for NO_LIGHT: as in a Darkness
+	UrgentStart   int64                  `protobuf:"varint,780,opt,name=urgent_start,json=urgentStart,proto3" json:"urgent_start,omitempty"` // the window that it would have had on what the nation holds, if it were urgent; 0 if none
+	DueTo         string                 `protobuf:"bytes,781,opt,name=due_to,json=dueTo,proto3" json:"due_to,omitempty"`                    // the id of another order that is the cause of its refusal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1237,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[8]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1250,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{8}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Advice) GetCouldStart() int64 {
@@ -1134,6 +1281,20 @@ func (x *Advice) GetNextLight() int64 {
 	return 0
 }
 
+func (x *Advice) GetUrgentStart() int64 {
+	if x != nil {
+		return x.UrgentStart
+	}
+	return 0
+}
+
+func (x *Advice) GetDueTo() string {
+	if x != nil {
+		return x.DueTo
+	}
+	return ""
+}
+
 // An Event is one step in an order's history.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1152,7 +1313,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1325,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[9]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1338,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{9}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -1239,7 +1400,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[10]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1412,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_order_proto_msgTypes[10]
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1425,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{10}
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pass) GetStation() int32 {
@@ -1285,7 +1446,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xbe\x05\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xed\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1301,12 +1462,18 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\vacknowledge\x18\t \x01(\x0e2\".boreal.ledger.Request.AcknowledgeR\vacknowledge\x12\x14\n" +
 	"\x05queue\x18\n" +
 	" \x01(\bR\x05queue\x12\x12\n" +
-	"\x04note\x18\v \x01(\tR\x04note\x12\x18\n" +
+	"\x04note\x18\v \x01(\tR\x04note\x12\x15\n" +
+	"\x05label\x18\xa1\x06 \x01(\tR\x05label\x12+\n" +
+	"\x05scene\x18\xa0\x06 \x01(\v2\x14.boreal.campaign.TryR\x05scene\x12\x18\n" +
 	"\aattempt\x18\f \x01(\rR\aattempt\x12!\n" +
 	"\fon_satellite\x18\r \x01(\bR\vonSatellite\x12+\n" +
 	"\x05image\x18\xd8\x04 \x01(\v2\x14.boreal.ledger.ImageR\x05image\x12C\n" +
 	"\renergy_source\x18\xe0\b \x01(\x0e2\x1d.boreal.ledger.Request.SourceR\fenergySource\x12E\n" +
-	"\x0estorage_source\x18\xe1\b \x01(\x0e2\x1d.boreal.ledger.Request.SourceR\rstorageSource\"1\n" +
+	"\x0estorage_source\x18\xe1\b \x01(\x0e2\x1d.boreal.ledger.Request.SourceR\rstorageSource\x12\x17\n" +
+	"\x06urgent\x18\x8c\x06 \x01(\bR\x06urgent\x12\x1b\n" +
+	"\breplaces\x18\x8d\x06 \x03(\tR\breplaces\x12\x1c\n" +
+	"\tby_policy\x18\x8e\x06 \x01(\bR\bbyPolicy\x12\x15\n" +
+	"\x05batch\x18\x8f\x06 \x01(\x06R\x05batch\"1\n" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
@@ -1333,7 +1500,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\xf6\b\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\x9f\n" +
+	"\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x12#\n" +
@@ -1370,10 +1538,19 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	" \x01(\v2\x16.boreal.ledger.MissingR\n" +
 	"passedOver\x12#\n" +
 	"\x04lack\x18\xe4\x05 \x01(\x0e2\x0e.boreal.ReasonR\x04lack\x12\"\n" +
-	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedToB\x10\n" +
+	"\fdisplaced_to\x18\xc4\x04 \x01(\x04R\vdisplacedTo\x12#\n" +
+	"\rwent_ahead_of\x18\x8c\x06 \x01(\rR\vwentAheadOf\x12.\n" +
+	"\x06passed\x18\x8d\x06 \x01(\v2\x15.boreal.ledger.PassedR\x06passed\x120\n" +
+	"\adelayed\x18\x8e\x06 \x01(\v2\x15.boreal.ledger.AdviceR\adelayed\x12 \n" +
+	"\vreplaced_by\x18\x8f\x06 \x01(\tR\n" +
+	"replacedByB\x10\n" +
 	"\x0e_off_nadir_degB\f\n" +
 	"\n" +
-	"_queued_on\"\xe5\x03\n" +
+	"_queued_on\"Z\n" +
+	"\x06Passed\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
+	"\x05times\x18\x02 \x01(\rR\x05times\x12*\n" +
+	"\x11first_lane_number\x18\x03 \x01(\x04R\x0ffirstLaneNumber\"\xe5\x03\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1402,7 +1579,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	" \x01(\x0e2\x0e.boreal.ReasonR\tbarredFor\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
-	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\x8b\x01\n" +
+	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\xc7\x01\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
@@ -1410,7 +1587,9 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"clear_from\x18\x03 \x01(\x03R\tclearFrom\x12\x1e\n" +
 	"\n" +
-	"next_light\x18\xd8\x04 \x01(\x03R\tnextLight\"\xc6\x02\n" +
+	"next_light\x18\xd8\x04 \x01(\x03R\tnextLight\x12\"\n" +
+	"\furgent_start\x18\x8c\x06 \x01(\x03R\vurgentStart\x12\x16\n" +
+	"\x06due_to\x18\x8d\x06 \x01(\tR\x05dueTo\"\xd3\x02\n" +
 	"\x05Event\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.boreal.ledger.Event.KindR\x04kind\x12#\n" +
 	"\x05state\x18\x02 \x01(\x0e2\r.boreal.StateR\x05state\x12\x0e\n" +
@@ -1418,7 +1597,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12'\n" +
 	"\x04pass\x18\x05 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x16\n" +
 	"\x06grants\x18\x14 \x01(\x04R\x06grants\x12\x14\n" +
-	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"r\n" +
+	"\x05deeds\x18\x15 \x01(\x04R\x05deeds\"\x7f\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCHANGED\x10\x00\x12\x10\n" +
 	"\fACKNOWLEDGED\x10\x01\x12\x10\n" +
@@ -1426,7 +1605,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\aSPOILED\x10\xec\x04\x12\x0e\n" +
 	"\tINHERITED\x10\xfc\x02\x12\r\n" +
 	"\tRESTARTED\x10\x03\x12\f\n" +
-	"\aADOPTED\x10\xe8\x02\"6\n" +
+	"\aADOPTED\x10\xe8\x02\x12\v\n" +
+	"\x06PASSED\x10\x8c\x06\"6\n" +
 	"\x04Pass\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05startB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
@@ -1444,7 +1624,7 @@ func file_internal_rules_ledger_order_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rules_ledger_order_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_rules_ledger_order_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_rules_ledger_order_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Request_Source)(0),      // 1: boreal.ledger.Request.Source
@@ -1455,50 +1635,55 @@ var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(*Resight)(nil),          // 6: boreal.ledger.Resight
 	(*Sighting)(nil),         // 7: boreal.ledger.Sighting
 	(*Order)(nil),            // 8: boreal.ledger.Order
-	(*Missing)(nil),          // 9: boreal.ledger.Missing
-	(*Bounds)(nil),           // 10: boreal.ledger.Bounds
-	(*Advice)(nil),           // 11: boreal.ledger.Advice
-	(*Event)(nil),            // 12: boreal.ledger.Event
-	(*Pass)(nil),             // 13: boreal.ledger.Pass
-	(*msg.Point)(nil),        // 14: boreal.Point
-	(msg.State)(0),           // 15: boreal.State
-	(msg.Reason)(0),          // 16: boreal.Reason
-	(*msg.Stretch)(nil),      // 17: boreal.Stretch
-	(*Awaited)(nil),          // 18: boreal.ledger.Awaited
-	(*msg.Data)(nil),         // 19: boreal.Data
+	(*Passed)(nil),           // 9: boreal.ledger.Passed
+	(*Missing)(nil),          // 10: boreal.ledger.Missing
+	(*Bounds)(nil),           // 11: boreal.ledger.Bounds
+	(*Advice)(nil),           // 12: boreal.ledger.Advice
+	(*Event)(nil),            // 13: boreal.ledger.Event
+	(*Pass)(nil),             // 14: boreal.ledger.Pass
+	(*msg.Point)(nil),        // 15: boreal.Point
+	(*campaign.Try)(nil),     // 16: boreal.campaign.Try
+	(msg.State)(0),           // 17: boreal.State
+	(msg.Reason)(0),          // 18: boreal.Reason
+	(*msg.Stretch)(nil),      // 19: boreal.Stretch
+	(*Awaited)(nil),          // 20: boreal.ledger.Awaited
+	(*msg.Data)(nil),         // 21: boreal.Data
 }
 var file_internal_rules_ledger_order_proto_depIdxs = []int32{
-	14, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
+	15, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
 	0,  // 1: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	4,  // 2: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
-	1,  // 3: boreal.ledger.Request.energy_source:type_name -> boreal.ledger.Request.Source
-	1,  // 4: boreal.ledger.Request.storage_source:type_name -> boreal.ledger.Request.Source
-	3,  // 5: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
-	7,  // 6: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
-	7,  // 7: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
-	3,  // 8: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	15, // 9: boreal.ledger.Order.state:type_name -> boreal.State
-	16, // 10: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	17, // 11: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
-	12, // 12: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	16, // 13: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
-	11, // 14: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
-	7,  // 15: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	18, // 16: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
-	19, // 17: boreal.ledger.Order.data:type_name -> boreal.Data
-	10, // 18: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
-	9,  // 19: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
-	9,  // 20: boreal.ledger.Order.passed_over:type_name -> boreal.ledger.Missing
-	16, // 21: boreal.ledger.Order.lack:type_name -> boreal.Reason
-	16, // 22: boreal.ledger.Missing.barred_for:type_name -> boreal.Reason
-	2,  // 23: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	15, // 24: boreal.ledger.Event.state:type_name -> boreal.State
-	13, // 25: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	16, // 2: boreal.ledger.Request.scene:type_name -> boreal.campaign.Try
+	4,  // 3: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
+	1,  // 4: boreal.ledger.Request.energy_source:type_name -> boreal.ledger.Request.Source
+	1,  // 5: boreal.ledger.Request.storage_source:type_name -> boreal.ledger.Request.Source
+	3,  // 6: boreal.ledger.Submit.request:type_name -> boreal.ledger.Request
+	7,  // 7: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
+	7,  // 8: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
+	3,  // 9: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
+	17, // 10: boreal.ledger.Order.state:type_name -> boreal.State
+	18, // 11: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	19, // 12: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	13, // 13: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
+	18, // 14: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
+	12, // 15: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
+	7,  // 16: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
+	20, // 17: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
+	21, // 18: boreal.ledger.Order.data:type_name -> boreal.Data
+	11, // 19: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
+	10, // 20: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
+	10, // 21: boreal.ledger.Order.passed_over:type_name -> boreal.ledger.Missing
+	18, // 22: boreal.ledger.Order.lack:type_name -> boreal.Reason
+	9,  // 23: boreal.ledger.Order.passed:type_name -> boreal.ledger.Passed
+	12, // 24: boreal.ledger.Order.delayed:type_name -> boreal.ledger.Advice
+	18, // 25: boreal.ledger.Missing.barred_for:type_name -> boreal.Reason
+	2,  // 26: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
+	17, // 27: boreal.ledger.Event.state:type_name -> boreal.State
+	14, // 28: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_order_proto_init() }
@@ -1515,7 +1700,7 @@ func file_internal_rules_ledger_order_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_order_proto_rawDesc), len(file_internal_rules_ledger_order_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,8 @@ func (l *Ledger) budgetOf(q quota, ln *lane, hour int64) charter.Budget {
 	return escrow.Least(free, escrow.Excess(free, barred))
 }
 
-func (l *Ledger) timeOf(q quota, ln *lane, hour int64) escrow.Runs {
+// timeOf returns the free seconds of an hour. It may leave out those beyond the ones that matter.
+func (l *Ledger) timeOf(q quota, ln *lane, hour int64, matter escrow.Run) escrow.Runs {
 	if q == anyQuota {
 		return l.freeTime(ln, hour)
 	}
@@ -41,11 +42,11 @@ func (l *Ledger) timeOf(q quota, ln *lane, hour int64) escrow.Runs {
 	if q == askedQuota {
 		lenders = l.asked[slot]
 	}
-	return l.freeTime(ln, hour).Minus(l.book.Moved(slot, lenders))
+	return l.freeTime(ln, hour).Within(matter).Minus(l.book.Moved(slot, matter, lenders))
 }
 
 // restsOnDeeds reports whether a window that has been found needs more than the nation's own quota.
 func (l *Ledger) restsOnDeeds(r *Request, p Placement) bool {
-	return !escrow.Covers(l.budgetOf(ownQuota, &l.lanes[p.Satellite], p.Start/escrow.HourS), r.Budget()) ||
+	return !escrow.Covers(l.budgetOf(ownQuota, l.laneFor(r, p.Satellite), p.Start/escrow.HourS), r.Budget()) ||
 		l.book.Epochs(p.Satellite, l.ClaimOf(p.Satellite, escrow.Run{Start: p.Start, End: p.Start + r.DurationS})) != nil
 }

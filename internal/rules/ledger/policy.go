@@ -23,12 +23,21 @@ func DefaultPolicy() *Policy { return &Policy{RetentionS: 30 * dayS} }
 // may keep it.
 func (l *Ledger) Policy() *Policy { return l.totals.Policy }
 
+// complete returns a new request with the nation's default for its acknowledgment.
+func (p *Policy) complete(r *Request) *Request {
+	if r.Acknowledge == Request_UNSTATED && p.GetInTurn() {
+		r = r.clone()
+		r.Acknowledge, r.ByPolicy = Request_IN_TURN, true
+	}
+	return r
+}
+
 // Terms returns on what terms a nation lends, as it last published them.
 func (l *Ledger) Terms(nation int) *msg.Terms { return l.terms[nation] }
 
-// Reserve is the energy and storage of each hour that a nation never lends.
-func (l *Ledger) Reserve(satellite, nation int) charter.Budget {
-	return escrow.Scale(l.charter.Share(satellite, nation), l.terms[nation].ReservePercent, 100)
+// Reserve is the energy and storage of a slot that a nation never lends.
+func (l *Ledger) Reserve(slot escrow.Slot, nation int) charter.Budget {
+	return escrow.Scale(l.charter.DealtBudget(slot.Satellite, nation, slot.Hour), l.terms[nation].ReservePercent, 100)
 }
 
 // Unreserved returns some of a nation's quota in a slot, less its reserve. That comes only from its own share, and
@@ -44,7 +53,7 @@ func (l *Ledger) Unreserved(nation int, slot escrow.Slot, quota escrow.Bundle) e
 	reserved := own.Minus(own.First(own.Len() - dealt.Len()*percent/100))
 	share := l.book.Position(slot, nation).Own // no loan makes up for what it has given away or lent
 	beyondShare := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, nation), share)
-	kept := escrow.Least(l.Reserve(slot.Satellite, nation), escrow.Excess(quota.Budget, beyondShare))
+	kept := escrow.Least(l.Reserve(slot, nation), escrow.Excess(quota.Budget, beyondShare))
 	return escrow.Bundle{Time: quota.Time.Minus(reserved), Budget: escrow.Minus(quota.Budget, kept)}
 }
 
@@ -54,7 +63,7 @@ func (l *Ledger) LeavingReserve(slot escrow.Slot, gift escrow.Bundle) escrow.Bun
 		return gift
 	}
 	time := l.Unreserved(l.self, slot, l.Free(slot.Satellite, slot.Hour)).Time
-	reserve := escrow.Least(l.Reserve(slot.Satellite, l.self), l.book.Position(slot, l.self).Own)
+	reserve := escrow.Least(l.Reserve(slot, l.self), l.book.Position(slot, l.self).Own)
 	above := escrow.Excess(l.book.Balance(slot.Satellite, slot.Hour, l.self), reserve)
 	return escrow.Bundle{Time: gift.Time.Intersect(time), Budget: escrow.Least(gift.Budget, above)}
 }
@@ -64,7 +73,7 @@ func (l *Ledger) fundAboveReserve(slot escrow.Slot, loan charter.Budget) charter
 	if l.terms[l.self].ReservePercent == 0 {
 		return charter.Budget{}
 	}
-	kept := escrow.Plus(l.Reserve(slot.Satellite, l.self), l.lanes[slot.Satellite].used(slot.Hour))
+	kept := escrow.Plus(l.Reserve(slot, l.self), l.lanes[slot.Satellite].used(slot.Hour))
 	return escrow.Excess(loan, escrow.Excess(l.book.Position(slot, l.self).Own, kept))
 }
 
@@ -111,7 +120,10 @@ func (l *Ledger) setPolicy(given *Policy, by string) error {
 	p := &Policy{
 		ReservePercent: given.ReservePercent, RefusedPartners: given.RefusedPartners, RefusedSatellites: given.RefusedSatellites,
 		RetentionS: cmp.Or(given.RetentionS, old.RetentionS), Revision: old.Revision,
-		Life: max(old.Life, l.life.Mandate), Version: max(old.Version+1, l.Version()), Dates: old.dates(),
+		Life: max(old.Life, l.life.Mandate), Version: max(old.Version+1, l.Revision()), Dates: old.dates(),
+	}
+	if inTurn := cmp.Or(given.InTurn, old.InTurn); inTurn != nil && *inTurn {
+		p.InTurn = inTurn
 	}
 	if err := l.checkPolicy(p); err != nil {
 		return err
@@ -138,6 +150,7 @@ func (p *Policy) differsFrom(other *Policy) []bool {
 		Policy_BARRED_PARTNERS:   !slices.Equal(p.RefusedPartners, other.RefusedPartners),
 		Policy_BARRED_SATELLITES: !slices.Equal(p.RefusedSatellites, other.RefusedSatellites),
 		Policy_RETENTION_S:       p.RetentionS != other.RetentionS,
+		Policy_IN_TURN:           p.GetInTurn() != other.GetInTurn(),
 	}
 }
 
@@ -164,6 +177,10 @@ func (l *Ledger) usePolicy(p *Policy, by string) {
 	terms := p.terms()
 	l.setTerms(l.self, terms)
 	l.publish(&msg.Notice{About: &msg.Notice_Terms{Terms: terms}})
-	l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days",
-		p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS)
+	acknowledge := ""
+	if p.GetInTurn() {
+		acknowledge = ", orders acknowledged in turn"
+	}
+	l.note(by, "policy", "reserve %d%%, no lending to %d partners or on %d satellites, retention %d days%s",
+		p.ReservePercent, len(p.RefusedPartners), len(p.RefusedSatellites), p.RetentionS/dayS, acknowledge)
 }

@@ -56,7 +56,7 @@ func (l *Ledger) newEpoch() *msg.WordID {
 		return nil
 	}
 	voice, _ := l.mandates.Voice(l.self)
-	l.promises.epoch = &msg.WordID{Voice: voice, Epoch: max(l.promises.epoch.Epoch+1, l.Version())}
+	l.promises.epoch = &msg.WordID{Voice: voice, Epoch: max(l.promises.epoch.Epoch+1, l.Revision())}
 	l.store.Set(key(epochPrefix), msg.Encode(l.promises.epoch))
 	return l.promises.epoch
 }

@@ -20,12 +20,19 @@ const (
 
 // enqueue puts an order in line on each satellite that it could go on. The lines are by serial.
 func (l *Ledger) enqueue(o *Order) {
-	l.queue.Set(o.Serial, o)
+	if l.queue.Set(o.Serial, o); o.Request.Urgent {
+		l.urgent.Insert(o.Serial)
+	}
 	for _, ln := range l.awaited(o) {
 		if at, has := slices.BinarySearch(ln.queued, o.Serial); !has {
 			ln.queued = slices.Insert(ln.queued, at, o.Serial)
 		}
 	}
+}
+
+func (l *Ledger) dequeue(o *Order) {
+	l.queue.Delete(o.Filed())
+	l.urgent.Delete(o.Filed())
 }
 
 // awaited returns the lanes that a queued order waits on, some of them several times.
@@ -54,21 +61,49 @@ func (l *Ledger) resight(r *Resight) {
 	l.retry(o.Serial, new(effort))
 }
 
-// serveQueues offers quota that has just come free to the oldest queued orders.
+// serveQueues offers quota that has just come free to the oldest queued orders, the urgent ones first.
 func (l *Ledger) serveQueues() {
 	stirred := l.stirred
 	l.stirred = nil
 	slices.Sort(stirred)
-	var spent effort
+	var urgent, routine []uint64
 	for _, satellite := range stirred {
 		ln := &l.lanes[satellite]
 		l.prune(ln)
-		for _, serial := range ln.queued[:min(len(ln.queued), queueTries)] {
-			if spent < queueEffort {
-				l.retry(serial, &spent)
+		urgent, routine = append(urgent, l.firstQueued(ln, true)...), append(routine, l.firstQueued(ln, false)...)
+	}
+	l.retryAll(append(urgent, routine...))
+}
+
+// firstQueued returns a lane's oldest queued orders of one priority.
+func (l *Ledger) firstQueued(ln *lane, urgent bool) (serials []uint64) {
+	for _, serial := range ln.queued {
+		if l.urgent.Contains(serial) == urgent {
+			if serials = append(serials, serial); len(serials) == queueTries {
+				break
 			}
 		}
 	}
+	return serials
+}
+
+func (l *Ledger) retryAll(serials []uint64) {
+	var spent effort
+	for _, serial := range serials {
+		if spent < queueEffort {
+			l.retry(serial, &spent)
+		}
+	}
+}
+
+// QueuedUrgent returns the oldest of the urgent orders that are queued. The caller may keep them.
+func (l *Ledger) QueuedUrgent() (orders []*Order) {
+	l.urgent.Scan(func(serial uint64) bool {
+		o, _ := l.queue.Get(serial)
+		orders = append(orders, o)
+		return len(orders) < queueTries
+	})
+	return orders
 }
 
 // prune drops the orders that have left the queue from a lane's list.
@@ -80,9 +115,13 @@ func (l *Ledger) prune(ln *lane) {
 }
 
 // tendQueue tries the next few queued orders, so that each is granted or expires
-// in the end, wherever it stands in line.
+// in the end, wherever it stands in line. The urgent ones are tried first, every time.
 func (l *Ledger) tendQueue() {
-	var serials []uint64
+	var urgent, serials []uint64
+	for _, o := range l.QueuedUrgent() {
+		urgent = append(urgent, o.Serial)
+	}
+	l.retryAll(urgent)
 	l.queue.Ascend(l.totals.NextQueued, func(serial uint64, _ *Order) bool {
 		serials = append(serials, serial)
 		return len(serials) < queueTries
@@ -105,7 +144,7 @@ func (l *Ledger) tendQueue() {
 func (l *Ledger) Awaiting(queued *Order) *Request {
 	r := queued.Request
 	if r.NotAfter == 0 {
-		r = decode(msg.Encode(r), new(Request))
+		r = r.clone()
 		r.NotAfter = queued.History[0].At + l.charter.HorizonS
 	}
 	return r
@@ -209,4 +248,12 @@ func (l *Ledger) Queued(from uint64) iter.Seq[*Order] {
 func (l *Ledger) IsQueued(serial uint64) bool {
 	_, queued := l.queue.Get(serial)
 	return queued
+}
+
+// stir notes that quota has come free on a satellite, so that its queued orders are tried again at
+// the end of the batch. It can't go by the lane's list, which until a restart also has orders that have left the queue.
+func (l *Ledger) stir(satellite int) {
+	if l.queue.Len() > 0 && !slices.Contains(l.stirred, satellite) {
+		l.stirred = append(l.stirred, satellite)
+	}
 }

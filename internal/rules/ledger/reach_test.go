@@ -26,7 +26,7 @@ func TestAnOrderGoesUpInItsOnlyContactHoweverEarlyThatIs(t *testing.T) {
 		t.Fatal(err)
 	}
 	now := c.Start.Unix()
-	tick := &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: []int32{1, 2, 3, 4, 5, 6}}}}
+	tick := &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: []int32{1, 2, 3, 4, 5, 6}}}}
 	planner := antenna.NewPlanner(c, 0)
 	var planned []antenna.Contact
 	advance := func() {
@@ -126,7 +126,7 @@ func TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost(t *testing.T) {
 		all = append(all, int32(station))
 	}
 	try := func(id string, unreachable, doubted []int32) ledger.Result {
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: unreachable, Doubted: doubted}}})
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: unreachable, Doubted: doubted}}})
 		request := &ledger.Request{Id: id, NotAfter: w.now + 2*hourS, DurationS: 1}
 		return w.unlent(request, w.do(0, admitting(request, false)))
 	}
@@ -161,7 +161,7 @@ func TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange(t *testing.T) {
 	} {
 		w := newWorld(t)
 		w.spreadNews()
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: []int32{0, 1}, Doubted: []int32{1}}}})
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: []int32{0, 1}, Doubted: []int32{1}}}})
 		request := &ledger.Request{Id: "a", NotBefore: w.now + c.fromS, NotAfter: w.now + c.toS, DurationS: 1, EnergyJ: c.energyJ, Queue: c.queue}
 		got := w.unlent(request, w.do(0, admitting(request, false)))
 		if got.Order.GetState() != c.want || got.Order == nil && got.Waits == 0 {
@@ -177,8 +177,8 @@ func TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange(t *testing.T) {
 func TestNoOrderIsRefusedOnOldNewsOfAStation(t *testing.T) {
 	const freshS = 3
 	for name, news := range map[string]*ledger.Tick{
-		"it was lost":           {NoticeS: 5, Surveyed: true, Unreachable: []int32{0}},
-		"it lacked the contact": {NoticeS: 5, Surveyed: true, LastStarts: []int64{1}},
+		"it was lost":           {NoticeS: 5, Probed: true, Unreachable: []int32{0}},
+		"it lacked the contact": {NoticeS: 5, Probed: true, LastStarts: []int64{1}},
 	} {
 		w := newWorld(t)
 		w.spreadNews()
@@ -207,7 +207,7 @@ func TestNoOrderIsRefusedOnOldNewsOfAStation(t *testing.T) {
 		if got := order(0, "b"); got.Waits == 0 || w.nations[0].LastStart(0) != 0 {
 			t.Errorf("%s: until the stations have been called, it is %v (%v)", name, got.Order, got.Err)
 		}
-		tick(&ledger.Tick{NoticeS: 5, Surveyed: true})
+		tick(&ledger.Tick{NoticeS: 5, Probed: true})
 		if got := order(0, "b"); got.Order.GetStart() == 0 {
 			t.Errorf("%s: once the station is heard, it is %v (%v)", name, got.Order, got.Err)
 		}
@@ -219,14 +219,14 @@ func TestASightingThatIsShortAnywayGetsTheSameAnswerOnceTheStationsAreBack(t *te
 	w := newWorld(t)
 	w.spreadNews()
 	l, shareJ := w.nations[0], w.charter.Share(0, 0).EnergyJ
-	survey := func(unreachable, doubted []int32) {
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true, Unreachable: unreachable, Doubted: doubted}}})
+	probe := func(unreachable, doubted []int32) {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: unreachable, Doubted: doubted}}})
 	}
 	granted := func(r *ledger.Request) bool {
 		r.DurationS, r.Acknowledge = 1, ledger.Request_IN_TURN
 		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}}).Order.GetStart() != 0
 	}
-	survey([]int32{1, 2}, nil)
+	probe([]int32{1, 2}, nil)
 	for i := 0; granted(&ledger.Request{Id: fmt.Sprint("o", i), NotAfter: w.now + hourS}); i++ {
 	}
 	if !granted(&ledger.Request{Id: "all", NotBefore: w.now + hourS, NotAfter: w.now + 2*hourS, EnergyJ: shareJ}) {
@@ -240,9 +240,9 @@ func TestASightingThatIsShortAnywayGetsTheSameAnswerOnceTheStationsAreBack(t *te
 			for fromS := int64(0); fromS < hourS; fromS += 600 {
 				r := &ledger.Request{Target: &msg.Point{}, DurationS: 1, EnergyJ: energyJ}
 				sightings := []*ledger.Sighting{{Start: w.now + fromS, End: w.now + hourS + 1200}}
-				survey(c.unreachable, c.doubted)
+				probe(c.unreachable, c.doubted)
 				p, anyway := l.Place(r, sightings), l.Place(r, sightings).Short() && !l.Settling(r, sightings)
-				survey(c.lost, nil)
+				probe(c.lost, nil)
 				if back := l.Place(r, sightings); p.Short() && anyway != (reflect.DeepEqual(back, p)) || anyway && !p.Short() {
 					t.Errorf("%+v, %d J from %d s: short anyway is %v, but %+v becomes %+v", c, energyJ, fromS, anyway, p, back)
 				} else if p.Short() {

@@ -142,6 +142,7 @@ func (l *Ledger) indexReplan(nation int, r *msg.Replan, s store.Store) {
 		}
 		return replaced
 	})
+	ln.rest = rest{}
 	l.indexContacts(r.Contacts)
 	l.orbits.refitted = true
 }

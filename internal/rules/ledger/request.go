@@ -11,14 +11,16 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // Limits on a request.
 const (
-	MaxIDBytes   = 128
-	MaxNoteBytes = 512
-	MaxDurationS = escrow.HourS
-	maxTime      = 1 << 40
+	MaxIDBytes    = 128
+	MaxLabelBytes = 128
+	MaxNoteBytes  = 512
+	MaxDurationS  = escrow.HourS
+	maxTime       = 1 << 40
 )
 
 // An InvalidError says which field of a command is wrong, and what to do.
@@ -38,6 +40,8 @@ func (r *Request) Check(c *charter.Charter) error {
 	switch {
 	case len(r.Note) > MaxNoteBytes || !utf8.ValidString(r.Note):
 		return invalid("note", "give at most %d bytes of text", MaxNoteBytes)
+	case len(r.Label) > MaxLabelBytes || strings.ContainsFunc(r.Label, unicode.IsControl):
+		return invalid("label", "give at most %d bytes of printable text", MaxLabelBytes)
 	case (r.Target == nil || r.OnSatellite) && (r.Satellite < 0 || int(r.Satellite) >= len(c.Satellites)):
 		return invalid("satellite", "there is no satellite %d; give 0 to %d, or a target", r.Satellite, len(c.Satellites)-1)
 	case r.OnSatellite && c.Satellites[r.Satellite].Kind != charter.Imaging:
@@ -59,7 +63,7 @@ func (r *Request) Check(c *charter.Charter) error {
 	case r.Acknowledge < Request_UNSTATED || r.Acknowledge > Request_IN_TURN:
 		return invalid("acknowledge", "give now or in_turn")
 	}
-	return cmp.Or(r.checkImage(), r.checkFleet(c))
+	return cmp.Or(r.checkImage(), r.checkFleet(c), r.checkReplaces())
 }
 
 func checkName(field, name string) error {
@@ -69,13 +73,13 @@ func checkName(field, name string) error {
 	return nil
 }
 
-// checkTimely says if a new request's range is over, or not yet in reach.
-func (l *Ledger) checkTimely(r *Request) error {
+// CheckTimely says if a new request's range is over, or not yet in reach.
+func (r *Request) CheckTimely(now, horizonS int64) error {
 	switch {
-	case r.NotAfter != 0 && r.NotAfter <= l.Now():
-		return invalid("not_after", "it has passed; the mission time is %s", stamp(l.Now()))
-	case r.NotBefore+r.DurationS > l.horizon():
-		return invalid("not_before", "orders reach only to %s for now; send it again nearer its time", stamp(l.horizon()))
+	case r.NotAfter != 0 && r.NotAfter <= now:
+		return invalid("not_after", "it has passed; the mission time is %s", stamp(now))
+	case r.NotBefore+r.DurationS > now+horizonS:
+		return invalid("not_before", "orders reach only to %s for now; send it again nearer its time", stamp(now+horizonS))
 	}
 	return nil
 }
@@ -88,6 +92,8 @@ func (r *Request) Range(now, horizonS int64) escrow.Run {
 	}
 	return allowed
 }
+
+func (r *Request) clone() *Request { return decode(msg.Encode(r), new(Request)) }
 
 // Budget is the energy and storage that a request needs.
 func (r *Request) Budget() charter.Budget {

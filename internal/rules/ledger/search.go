@@ -19,7 +19,8 @@ type Search struct {
 	From      uint64 // as in a Listing
 	Backward  bool
 	Satellite *int
-	States    []msg.State // nil for all
+	States    []msg.State       // nil for all
+	Also      func(*Order) bool // if it is set, the order must pass it too
 	// During, if it is set, must overlap the order's window. For an order that has no window, it
 	// must overlap the range that was asked for.
 	During   *escrow.Run
@@ -142,6 +143,9 @@ func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
 				if o := a.stored(endedPrefix, g.serial); o != nil && s.mayMatch(glanceAt(o, s.HorizonS)) { // it may have been swept
 					g.order = o
 				}
+			}
+			if g.order != nil && s.Also != nil && !s.Also(g.order) {
+				g.order = nil
 			}
 			if !yield(g.serial, g.order) {
 				return

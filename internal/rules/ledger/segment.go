@@ -39,8 +39,8 @@ type Draft struct {
 	Whole bool
 }
 
-// Revision changes whenever a satellite's segment does.
-func (l *Ledger) Revision(satellite int) uint64 { return l.lanes[satellite].revision }
+// LaneRevision changes whenever a satellite's segment does.
+func (l *Ledger) LaneRevision(satellite int) uint64 { return l.lanes[satellite].revision }
 
 // Needed returns the oldest revision of a satellite's segment with which a contact's station could be left in a cut.
 // An older one lacks an order that the contact can take up, and the nation's own stations can't.

@@ -238,10 +238,10 @@ func TestTheHourRewritesOnlySegmentsThatHaveAnOrderToAskAfter(t *testing.T) {
 	w.wait(w.now + 4*hourS)
 	var rewritten [2]int
 	for range 24 {
-		was := [2]uint64{w.nations[0].Revision(0), w.nations[1].Revision(0)}
+		was := [2]uint64{w.nations[0].LaneRevision(0), w.nations[1].LaneRevision(0)}
 		w.wait(w.now + hourS)
 		for n := range was {
-			if w.nations[n].Revision(0) != was[n] {
+			if w.nations[n].LaneRevision(0) != was[n] {
 				rewritten[n]++
 			}
 		}
@@ -259,13 +259,13 @@ func TestAHaltWithdrawsTheSegmentsThatWereWritten(t *testing.T) {
 	}}}}).Err)
 	w.tick(0)
 	l := w.nations[0]
-	revision, before := l.Revision(0), l.Draft(0, w.contact())
+	revision, before := l.LaneRevision(0), l.Draft(0, w.contact())
 	lost := w.accord.Sign(w.keys.Nations[0], &msg.Head{Log: msg.Log_CLAIMS, Position: 1 << 20})
 	w.do(0, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: lost}})
 	if after := l.Draft(0, w.contact()); len(before.Segment.Commands) != 1 || len(after.Segment.Commands) != 0 {
 		t.Fatalf("the segment had %d commands before the halt, and %d after", len(before.Segment.Commands), len(after.Segment.Commands))
 	}
-	if l.Revision(0) == revision {
+	if l.LaneRevision(0) == revision {
 		t.Error("the revision is the same, so the command would still be sent")
 	}
 }

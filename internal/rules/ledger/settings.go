@@ -128,6 +128,8 @@ func (p *Policy) takePart(part Policy_Part, from *Policy) {
 		p.RefusedSatellites = from.RefusedSatellites
 	case Policy_RETENTION_S:
 		p.RetentionS = from.RetentionS
+	case Policy_IN_TURN:
+		p.InTurn = from.InTurn
 	}
 }
 

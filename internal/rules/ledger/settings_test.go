@@ -183,12 +183,12 @@ func TestANewLifesVersionsAreAboveThoseOfAFormerLifeWhoseTimeWasSet(t *testing.T
 	w := acquainted(t)
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_SetTime{SetTime: &ledger.SetTime{To: w.now, Why: "a test"}}}).Err)
 	w.must(w.close(0, new(ledger.Close)))
-	elsewhere, former := w.copyOf(0), w.nations[0].Version()
+	elsewhere, former := w.copyOf(0), w.nations[0].Revision()
 	w.restore(0, store.NewMemory())
 	w.now++
 	w.readBack(0, elsewhere)
-	if w.newLife(0); w.nations[0].Version() <= former {
-		t.Errorf("stations would prefer bookings of version %x to those of %x", former, w.nations[0].Version())
+	if w.newLife(0); w.nations[0].Revision() <= former {
+		t.Errorf("stations would prefer bookings of version %x to those of %x", former, w.nations[0].Revision())
 	}
 	w.must(w.reopen(0, new(ledger.Reopen)))
 	w.restoreMarked(0, w.nations[0].store)

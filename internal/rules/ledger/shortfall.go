@@ -59,7 +59,7 @@ func (l *Ledger) fallShort(ln *lane, r *Request, p Placement, passed []int64, q 
 			p.barren.Add(stretch)
 			continue
 		}
-		for run := range l.freeRuns(ln, start/escrow.HourS, q) {
+		for run := range l.freeRuns(ln, start/escrow.HourS, q, escrow.Run{End: maxTime}) {
 			if starts := r.starts(run).Clip(stretch); starts.Len() > 0 {
 				p.barren.Add(starts)
 			}

@@ -58,7 +58,7 @@ func (s *siege) do(command *ledger.Command) ledger.Result {
 }
 
 func (s *siege) tick() {
-	s.do(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true}}})
+	s.do(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true}}})
 }
 
 func (s *siege) give(g *ledger.Give) ledger.Result {

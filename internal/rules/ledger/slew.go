@@ -14,6 +14,11 @@ func (l *Ledger) ClaimOf(satellite int, window escrow.Run) escrow.Run {
 	return l.lanes[satellite].claim(window)
 }
 
+// ClaimedWithin returns the seconds of a run that the nation's orders take.
+func (l *Ledger) ClaimedWithin(satellite int, run escrow.Run) escrow.Runs {
+	return l.lanes[satellite].claimedWithin(run)
+}
+
 func (ln *lane) claim(window escrow.Run) escrow.Run {
 	return escrow.Run{Start: window.Start - ln.slewS, End: window.End}
 }

@@ -64,7 +64,7 @@ func (l *Ledger) tendSpoilage() (more bool) {
 		}
 	}
 	for looks, orders := spoilageLooks, spoilageOrders; looks > 0 && orders > 0 && l.spoilage.lanes.Len() > 0; {
-		satellite, lostAt := l.spoilage.next(int(l.Version() % uint64(len(l.lanes))))
+		satellite, lostAt := l.spoilage.next(int(l.Revision() % uint64(len(l.lanes))))
 		ln := &l.lanes[satellite]
 		looks -= ln.bookings.Len()
 		if orders -= l.spoilSome(ln, lostAt, orders); orders > 0 {

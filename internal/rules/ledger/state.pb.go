@@ -38,7 +38,7 @@ type Totals struct {
 	Records                   uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
 	NoticeS                   int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
 	Unreachable               []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted                   []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                            // as in the last Tick that was surveyed, but see doubtOldNews
+	Doubted                   []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                            // as in the last Tick that was probed, but see doubtOldNews
 	LastStarts                []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`    // as in the last Tick
 	Backlogged                []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                      // likewise
 	Behind                    []int32                `protobuf:"varint,1360,rep,packed,name=behind,proto3" json:"behind,omitempty"`                             // likewise, but see doubtOldNews
@@ -74,7 +74,7 @@ type Totals struct {
 	BootstrapLife             uint32                 `protobuf:"varint,1160,opt,name=bootstrap_life,json=bootstrapLife,proto3" json:"bootstrap_life,omitempty"`                                    // as in BootstrapRule, or nextLife
 	AllReadFlight             bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"`                                   // every nation has said that it reads closures, orbits and replans
 	OwnReplans                uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`                                              // see Ledger.OwnReplans
-	OldStations               []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`                                    // as in the last survey
+	OldStations               []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`                                    // as in the last probe
 	Term                      uint64                 `protobuf:"varint,1520,opt,name=term,proto3" json:"term,omitempty"`                                                                           // the last batch's
 	UnacknowledgedRevocations [][]byte               `protobuf:"bytes,1530,rep,name=unacknowledged_revocations,json=unacknowledgedRevocations,proto3" json:"unacknowledged_revocations,omitempty"` // the ids of those that the revoked partner's own log has yet to show
 	unknownFields             protoimpl.UnknownFields

@@ -20,7 +20,7 @@ import (
 // Times are hours:minutes:seconds since the start. Nation 0 acts, unless a step
 // has nation=N. The steps are:
 //
-//	order ID [from=T] [by=T] [for=S] [energy=] [storage=] [in_turn] [queue] [count=N]
+//	order ID [from=T] [by=T] [for=S] [energy=] [storage=] [in_turn] [urgent] [queue] [replaces=(ID,...)] [count=N]
 //	cancel ID | list | quota hour=H | audit | wait until=T | retain days=N
 //	give to=N hour=H [id=] [at=T for=S] [energy=] | hear from=N [again]
 //	revoke|grant of=N [claims-hour=H] | certify of=N | fetch-key
@@ -185,9 +185,9 @@ func (s *story) step(a args) error {
 func (s *story) order(n int, a args) error {
 	r := &ledger.Request{
 		Id: a.CmdArgs[0].Key, NotBefore: a.time("from"), NotAfter: a.time("by"), DurationS: a.number("for", 10),
-		EnergyJ: a.number("energy", 100), StorageMb: a.number("storage", 10), Queue: a.HasArg("queue"),
+		EnergyJ: a.number("energy", 100), StorageMb: a.number("storage", 10), Queue: a.HasArg("queue"), Urgent: a.HasArg("urgent"),
 	}
-	if a.HasArg("in_turn") {
+	if a.MaybeScanArgs(a.t, "replaces", &r.Replaces); a.HasArg("in_turn") {
 		r.Acknowledge = ledger.Request_IN_TURN
 	}
 	submit := &ledger.Command{By: "desk", Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}}
@@ -282,6 +282,8 @@ func (s *story) describe(n int, o *ledger.Order) string {
 	add(o.Start != 0, "at %s", s.clock(o.Start))
 	add(o.LaneNumber != 0, "lane number %d", o.LaneNumber)
 	add(o.Mandate > escrow.FirstMandate, "mandate %d", o.Mandate)
+	add(o.Passed != nil, "passed by %s", o.Passed.GetBy())
+	add(o.ReplacedBy != "", "replaced by %s", o.ReplacedBy)
 	add(o.Borrowed, "borrowed")
 	add(o.Cancelling, "cancelling")
 	add(o.Spoiled != 0, "spoiled by %s", o.Spoiled.Word())

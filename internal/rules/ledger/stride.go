@@ -41,7 +41,8 @@ func (l *Ledger) strideFrom(s *stride, ln *lane, window escrow.Run, until int64,
 		}
 	}
 	s.untried = slices.DeleteFunc(s.untried, func(nation int) bool { return slices.Contains(givers, nation) })
-	for _, run := range l.timeOf(q, ln, slot.Hour).Minus(l.book.Moved(slot, s.untried)) {
+	whole := escrow.Hour(slot.Hour)
+	for _, run := range l.timeOf(q, ln, slot.Hour, whole).Minus(l.book.Moved(slot, whole, s.untried)) {
 		if run.Start = max(run.Start, window.Start+1); run.Len() >= window.Len() || run.End == hourEnd {
 			return min(next, run.Start)
 		}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
@@ -30,7 +31,7 @@ const (
 // bound is reached, it goes on with only the orders that can't wait.
 func (l *Ledger) tick(t *Tick) (more bool) {
 	if t.NoticeS != l.totals.NoticeS {
-		l.contactsRevision = l.totals.Revision
+		l.contactsChanged()
 		l.widenLeeways(t.NoticeS)
 	}
 	l.totals.NoticeS, l.totals.Keys, l.totals.MissingKeys = t.NoticeS, t.Keys, t.MissingKeys
@@ -43,16 +44,18 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		l.life.save(l.store)
 	}
 	l.showVoice()
-	if t.Surveyed {
+	if t.Probed {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
-			l.survey(t.Unreachable)
+			l.noteUnreachable(t.Unreachable)
 		}
 		if !slices.Equal(t.OldStations, l.totals.OldStations) {
-			l.totals.OldStations, l.contactsRevision = t.OldStations, l.totals.Revision
+			l.totals.OldStations = t.OldStations
+			l.contactsChanged()
 		}
 	}
-	if !slices.Equal(t.LastStarts, l.totals.LastStarts) { // surveyed or not, since a new leader keeps only those that are fresh
-		l.totals.LastStarts, l.contactsRevision = t.LastStarts, l.totals.Revision
+	if !slices.Equal(t.LastStarts, l.totals.LastStarts) { // probed or not, since a new leader keeps only those that are fresh
+		l.totals.LastStarts = t.LastStarts
+		l.contactsChanged()
 	}
 	for _, s := range t.Sealings {
 		l.store.Set(key(sealingPrefix, uint64(s.Start), uint64(s.Satellite), uint64(s.Station)), msg.Encode(s))
@@ -66,15 +69,20 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	l.markAsStandIn()
 	moreSpoiled := l.tendSpoilage()
 	l.tendQueue()
-	work, pressing, first := tickOrders, pressingOrders, int(l.totals.NextLane)
+	work, pressing, first, basis := tickOrders, pressingOrders, int(l.totals.NextLane), l.restBasis()
 	for i := 0; i < len(l.lanes) && pressing > 0; i++ {
 		ln := &l.lanes[(first+i)%len(l.lanes)]
+		if l.Now() < ln.rest.until && ln.rest.basis == basis {
+			continue
+		}
 		if work > 0 {
 			work -= l.seal(ln, maxTime, work)
 			work -= l.acknowledgeDue(ln, work)
 			work -= l.retire(ln, work)
 			if work == 0 {
 				l.totals.NextLane = int32((ln.satellite + 1) % len(l.lanes))
+			} else {
+				ln.rest = l.restOf(ln)
 			}
 		}
 		if work == 0 {
@@ -130,34 +138,6 @@ func (l *Ledger) nextPass(ln *lane) *Pass {
 		return &Pass{Station: int32(c.Station), Start: c.Start}
 	}
 	return nil
-}
-
-// leastReachS is how far ahead windows are sealed while it is not known which contacts are their last.
-const leastReachS = 6 * escrow.HourS
-
-// reach returns the time before which windows must be sealed now, if each is to have ownChances
-// contacts over the nation's own stations, or over any if it has none there. Later orders stay
-// unsealed, so that the ledger can still cancel them by itself.
-func (l *Ledger) reach(ln *lane) int64 {
-	own, all, spare := 0, 0, int64(0)
-	for c := range l.usable(ln) {
-		if all++; all == ownChances+1 {
-			spare = ln.opens(c)
-		}
-		if l.owns(c) {
-			if own++; own > ownChances {
-				return ln.opens(c)
-			}
-		}
-	}
-	least := l.Now() + leastReachS
-	switch {
-	case all == 0 || own == 0 && all > ownChances:
-		return max(least, spare)
-	case l.totals.ScheduledTo < l.hour()+ScheduleHours: // the rest of the timetables is moments away
-		return max(least, l.totals.ScheduledTo*escrow.HourS)
-	}
-	return maxTime // these may be the last contacts before any window
 }
 
 // acknowledgeDue acknowledges the held orders whose last cutoff has come. No new order could be
@@ -237,10 +217,12 @@ func (l *Ledger) turnHour(was int64) {
 	}
 	l.totals.KeptFromHour = max(l.totals.KeptFromHour, int64(kept))
 	l.forgetDeeds(kept)
+	campaign.Forget(l.store, int64(kept)*escrow.HourS)
 	l.earmarks.forget(l.store, int64(kept))
 	l.forgetArrivals(kept)
 	l.repeatArrivals(was)
 	l.forgetUsage()
+	forgetNews(l.store, l.totals.leastRevision(&Batch{Era: l.Era(), Now: l.Settled() - dayS}))
 	plannedFrom := min(kept, uint64(max(l.NextToSchedule()-ScheduleHours, 0)))
 	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, plannedFrom))
 	l.store.DeleteRange(key(replanPrefix), key(replanPrefix, plannedFrom))

@@ -205,8 +205,10 @@ func (l *Ledger) markOrders() {
 
 // stranded reports whether setting the time back left an order's window beyond the horizon. Once
 // such an order has ended it keeps no place in its lane, even if it ran.
-func (l *Ledger) stranded(o *Order) bool {
-	return o.SetBackTo != 0 && o.Start > o.SetBackTo+l.charter.HorizonS
+func (l *Ledger) stranded(o *Order) bool { return o.stranded(l.charter.HorizonS) }
+
+func (o *Order) stranded(horizonS int64) bool {
+	return o.SetBackTo != 0 && o.Start > o.SetBackTo+horizonS
 }
 
 // untraceable reports whether an earlier boot may have run an order early, by a time that has since

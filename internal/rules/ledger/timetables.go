@@ -184,6 +184,9 @@ func (l *Ledger) indexContacts(contacts []*msg.Contact) {
 		ln, contact := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
 		i, _ := slices.BinarySearchFunc(ln.contacts, contact, Contact.compare)
 		ln.contacts = slices.Insert(ln.contacts, i, contact)
+		if c.Start < ln.rest.looksTo {
+			ln.rest = rest{}
+		}
 	}
 }
 
@@ -192,6 +195,7 @@ func (l *Ledger) reloadContacts() {
 		l.lanes[i].contacts = nil
 	}
 	l.loadContacts(l.store)
+	l.contactsChanged()
 }
 
 func (l *Ledger) loadContacts(r store.Reader) {

@@ -111,7 +111,7 @@ func (l *Ledger) addToken(t *Token, maker string) error {
 	case today >= maxTokensADay:
 		return invalid("name", "the nation has made %d tokens in the last day; try later", maxTokensADay)
 	}
-	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now(), MadeBy: maker, Undated: !l.timed})
+	l.saveToken(&Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: l.Now(), MadeBy: maker, Undated: !l.timed, CancelsOnlyOwn: t.CancelsOnlyOwn})
 	l.note(by, "token", "made %q, with the role %s", t.Name, bytes.ToLower([]byte(t.Role.String())))
 	return nil
 }

@@ -33,7 +33,8 @@ type Admit struct {
 	MustNotWait   bool                   `protobuf:"varint,580,opt,name=must_not_wait,json=mustNotWait,proto3" json:"must_not_wait,omitempty"` // its token has too many orders waiting, so it is turned away unless it can be answered at once
 	Searched      *Bounds                `protobuf:"bytes,600,opt,name=searched,proto3" json:"searched,omitempty"`                             // if the sightings are all that there are in this span
 	Darkness      *Darkness              `protobuf:"bytes,601,opt,name=darkness,proto3" json:"darkness,omitempty"`
-	Sky           uint64                 `protobuf:"fixed64,602,opt,name=sky,proto3" json:"sky,omitempty"` // the Digest of the orbits that were searched
+	Sky           uint64                 `protobuf:"fixed64,602,opt,name=sky,proto3" json:"sky,omitempty"`   // the Digest of the orbits that were searched
+	After         *Request               `protobuf:"bytes,700,opt,name=after,proto3" json:"after,omitempty"` // the last of its desk's batch that an earlier commit left waiting
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +118,13 @@ func (x *Admit) GetSky() uint64 {
 	return 0
 }
 
+func (x *Admit) GetAfter() *Request {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 // Waiting is an order that has no answer yet. It is not saved, and has no serial.
 type Waiting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -127,6 +135,8 @@ type Waiting struct {
 	After         uint64                 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`                                     // the turn of the order that must be decided first, if any
 	Short         bool                   `protobuf:"varint,6,opt,name=short,proto3" json:"short,omitempty"`                                     // it lacked quota on the satellite that it names
 	AllSightings  bool                   `protobuf:"varint,600,opt,name=all_sightings,json=allSightings,proto3" json:"all_sightings,omitempty"` // its range has no others
+	Freed         []*Freed               `protobuf:"bytes,780,rep,name=freed,proto3" json:"freed,omitempty"`
+	Together      *Together              `protobuf:"bytes,781,opt,name=together,proto3" json:"together,omitempty"` // if it waits on behalf of such a batch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +220,151 @@ func (x *Waiting) GetAllSightings() bool {
 	return false
 }
 
+func (x *Waiting) GetFreed() []*Freed {
+	if x != nil {
+		return x.Freed
+	}
+	return nil
+}
+
+func (x *Waiting) GetTogether() *Together {
+	if x != nil {
+		return x.Together
+	}
+	return nil
+}
+
+// Freed names a booking that a grant would cancel.
+type Freed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Start         int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Freed) Reset() {
+	*x = Freed{}
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freed) ProtoMessage() {}
+
+func (x *Freed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freed.ProtoReflect.Descriptor instead.
+func (*Freed) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Freed) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Freed) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *Freed) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+// Together takes a desk's orders, and grants all of them or none. See together.go.
+type Together struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Orders []*Admit               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	// The ledger fills in the rest, while the batch waits.
+	Turn          uint64      `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`      // under which its desk is answered
+	Windows       []*Sighting `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"` // that its first orders could have. The next one is being decided
+	Rounds        uint32      `protobuf:"varint,4,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Together) Reset() {
+	*x = Together{}
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Together) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Together) ProtoMessage() {}
+
+func (x *Together) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Together.ProtoReflect.Descriptor instead.
+func (*Together) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Together) GetOrders() []*Admit {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *Together) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Together) GetWindows() []*Sighting {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+func (x *Together) GetRounds() uint32 {
+	if x != nil {
+		return x.Rounds
+	}
+	return 0
+}
+
 // Decide proposes the outcome of an order that waits.
 type Decide struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -233,7 +388,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +400,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +413,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{2}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Decide) GetTurn() uint64 {
@@ -343,7 +498,7 @@ type Darkness struct {
 
 func (x *Darkness) Reset() {
 	*x = Darkness{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +510,7 @@ func (x *Darkness) String() string {
 func (*Darkness) ProtoMessage() {}
 
 func (x *Darkness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +523,7 @@ func (x *Darkness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Darkness.ProtoReflect.Descriptor instead.
 func (*Darkness) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Darkness) GetNextLight() int64 {
@@ -390,7 +545,7 @@ type Restate struct {
 
 func (x *Restate) Reset() {
 	*x = Restate{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +557,7 @@ func (x *Restate) String() string {
 func (*Restate) ProtoMessage() {}
 
 func (x *Restate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +570,7 @@ func (x *Restate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restate.ProtoReflect.Descriptor instead.
 func (*Restate) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{4}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Restate) GetSerial() uint64 {
@@ -443,7 +598,7 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\x1a\x1finternal/world/msg/uplink.proto\"\xac\x02\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\x1a\x1finternal/world/msg/uplink.proto\"\xdb\x02\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
@@ -451,7 +606,8 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\rmust_not_wait\x18\xc4\x04 \x01(\bR\vmustNotWait\x122\n" +
 	"\bsearched\x18\xd8\x04 \x01(\v2\x15.boreal.ledger.BoundsR\bsearched\x124\n" +
 	"\bdarkness\x18\xd9\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12\x11\n" +
-	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\"\xe8\x01\n" +
+	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\x12-\n" +
+	"\x05after\x18\xbc\x05 \x01(\v2\x16.boreal.ledger.RequestR\x05after\"\xcb\x02\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
@@ -459,7 +615,18 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05short\x18\x06 \x01(\bR\x05short\x12$\n" +
-	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\"\xb5\x03\n" +
+	"\rall_sightings\x18\xd8\x04 \x01(\bR\fallSightings\x12+\n" +
+	"\x05freed\x18\x8c\x06 \x03(\v2\x14.boreal.ledger.FreedR\x05freed\x124\n" +
+	"\btogether\x18\x8d\x06 \x01(\v2\x17.boreal.ledger.TogetherR\btogether\"S\n" +
+	"\x05Freed\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
+	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x97\x01\n" +
+	"\bTogether\x12,\n" +
+	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.AdmitR\x06orders\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\x121\n" +
+	"\awindows\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\awindows\x12\x16\n" +
+	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"\xb5\x03\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
@@ -493,41 +660,48 @@ func file_internal_rules_ledger_waiting_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_waiting_proto_rawDescData
 }
 
-var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Admit)(nil),    // 0: boreal.ledger.Admit
 	(*Waiting)(nil),  // 1: boreal.ledger.Waiting
-	(*Decide)(nil),   // 2: boreal.ledger.Decide
-	(*Darkness)(nil), // 3: boreal.ledger.Darkness
-	(*Restate)(nil),  // 4: boreal.ledger.Restate
-	(*Request)(nil),  // 5: boreal.ledger.Request
-	(*Sighting)(nil), // 6: boreal.ledger.Sighting
-	(*Bounds)(nil),   // 7: boreal.ledger.Bounds
-	(*Promised)(nil), // 8: boreal.ledger.Promised
-	(*Missing)(nil),  // 9: boreal.ledger.Missing
-	(msg.Reason)(0),  // 10: boreal.Reason
+	(*Freed)(nil),    // 2: boreal.ledger.Freed
+	(*Together)(nil), // 3: boreal.ledger.Together
+	(*Decide)(nil),   // 4: boreal.ledger.Decide
+	(*Darkness)(nil), // 5: boreal.ledger.Darkness
+	(*Restate)(nil),  // 6: boreal.ledger.Restate
+	(*Request)(nil),  // 7: boreal.ledger.Request
+	(*Sighting)(nil), // 8: boreal.ledger.Sighting
+	(*Bounds)(nil),   // 9: boreal.ledger.Bounds
+	(*Promised)(nil), // 10: boreal.ledger.Promised
+	(*Missing)(nil),  // 11: boreal.ledger.Missing
+	(msg.Reason)(0),  // 12: boreal.Reason
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
-	5,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
-	6,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
-	7,  // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
-	3,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
-	5,  // 4: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
-	6,  // 5: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
-	6,  // 6: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	8,  // 7: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
-	9,  // 8: boreal.ledger.Decide.passed_over:type_name -> boreal.ledger.Missing
-	6,  // 9: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 10: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	3,  // 11: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	10, // 12: boreal.ledger.Decide.lack:type_name -> boreal.Reason
-	9,  // 13: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	10, // 14: boreal.ledger.Restate.lack:type_name -> boreal.Reason
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
+	8,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
+	9,  // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
+	5,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
+	7,  // 4: boreal.ledger.Admit.after:type_name -> boreal.ledger.Request
+	7,  // 5: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
+	8,  // 6: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
+	2,  // 7: boreal.ledger.Waiting.freed:type_name -> boreal.ledger.Freed
+	3,  // 8: boreal.ledger.Waiting.together:type_name -> boreal.ledger.Together
+	0,  // 9: boreal.ledger.Together.orders:type_name -> boreal.ledger.Admit
+	8,  // 10: boreal.ledger.Together.windows:type_name -> boreal.ledger.Sighting
+	8,  // 11: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
+	10, // 12: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
+	11, // 13: boreal.ledger.Decide.passed_over:type_name -> boreal.ledger.Missing
+	8,  // 14: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	11, // 15: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	5,  // 16: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	12, // 17: boreal.ledger.Decide.lack:type_name -> boreal.Reason
+	11, // 18: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	12, // 19: boreal.ledger.Restate.lack:type_name -> boreal.Reason
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
@@ -543,7 +717,7 @@ func file_internal_rules_ledger_waiting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_waiting_proto_rawDesc), len(file_internal_rules_ledger_waiting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

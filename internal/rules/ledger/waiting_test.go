@@ -126,3 +126,20 @@ func TestATokenThatFillsTheWaitlistShutsNoOtherOut(t *testing.T) {
 		t.Errorf("the flood went on: %v", last)
 	}
 }
+
+func TestTheForecastHearsOfABurstOrASmallBatchButNotOfAPlan(t *testing.T) {
+	for _, c := range []struct {
+		orders, heard int
+		batch         bool
+	}{{100, 100, false}, {10, 10, true}, {100, 0, true}} {
+		w, heard := newWorld(t), 0
+		var commands []*ledger.Command
+		for i := range c.orders {
+			commands = append(commands, admitting(&ledger.Request{Id: fmt.Sprint(i), DurationS: 1}, c.batch && i > 0))
+		}
+		w.onOutcome = func(_ int, outcome *ledger.Outcome) { heard += len(outcome.Demand) }
+		if w.apply(0, commands...); heard != c.heard {
+			t.Errorf("%+v: it heard of %d", c, heard)
+		}
+	}
+}

@@ -174,7 +174,7 @@ func (w *world) tick(n int) {
 		commands = append(commands, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})
 	}
 	_, missing := nation.Keyless(nation.keys)
-	tick := &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: max(nation.noticeS, 5), Surveyed: true, Unreachable: nation.unreachable, Behind: nation.behind, Keys: nation.keys, MissingKeys: missing}}}
+	tick := &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: max(nation.noticeS, 5), Probed: true, Unreachable: nation.unreachable, Behind: nation.behind, Keys: nation.keys, MissingKeys: missing}}}
 	for results := w.apply(n, append(commands, tick)...); results[len(results)-1].More; {
 		results = w.apply(n, tick)
 	}

@@ -103,3 +103,23 @@ func (v View) betterNextHour(slot escrow.Slot, d ledger.Demand) bool {
 	}
 	return !fitsDeal(slot.Hour) && fitsDeal(slot.Hour+1) && !v.hasBorrowed(self, slot)
 }
+
+// AllOf returns the wants for all that some lenders have of a sighting and just after it, with the budget to fill it with more such orders.
+func (m *Market) AllOf(d ledger.Demand, lenders Nations) Wants {
+	const regionS = 200 // in which a satellite flies on over some 1,500 km of other places
+	wants, claims := Wants{}, escrow.Run{Start: d.Range.Start - d.SlewS, End: d.Range.End + regionS}
+	if !m.supply.mayHaveSeconds(d, lenders) {
+		return nil
+	}
+	for hour := range claims.Hours() {
+		slot := escrow.Slot{Satellite: d.Satellite, Hour: hour}
+		for nation, h := range m.timedPool(slot, lenders).holders {
+			from := Source{nation, slot}
+			if time := h.time.Within(claims).Minus(h.asked.Time); len(time) > 0 && lenders.Has(nation) && !m.supply.view.NearFloor(from) {
+				budget := escrow.Least(h.budget, escrow.Scale(d.Budget, time.Len(), d.SlewS+d.DurationS))
+				wants[from] = Want{Bundle: escrow.Bundle{Time: time, Budget: budget}}
+			}
+		}
+	}
+	return wants
+}

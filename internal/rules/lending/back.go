@@ -33,7 +33,7 @@ func (v View) TopUps(satellite int) (gifts []*ledger.Give) {
 			continue
 		}
 		for lender := range l.Charter().Nations {
-			cushion := v.cushion(lender, satellite)
+			cushion := v.cushion(lender, slot)
 			lacking := escrow.Excess(cushion, v.freeBudget(lender, slot))
 			if escrow.Covers(escrow.Scale(cushion, lackingPercent, 100), lacking) || !v.canRepay(lender, satellite) {
 				continue

@@ -1,12 +1,15 @@
 // Package lending decides whom to ask for quota, and what to give when asked.
 //
-// Package control decides when. An order that is short is booked against all that the nation and its partners
+// Package control decides when. An order that lacks quota is booked against all that the nation and its partners
 // have free (supply.go, market.go), and the partners' part is asked for (take.go). It may have all that a lender
 // has free, down to the ledger's floor. Each answer says exactly what is left (quote.go).
 //
 // Quota should be there before the order is, so a nation also asks ahead for what its forecast lacks (forecast.go,
-// ahead.go). Against such a guess, lenders keep what they expect to need, and a cushion until the borrower's
-// last call (give.go). Borrowers fill the cushions again, and return what goes unused (back.go).
+// ahead.go). Against such a guess, a lender keeps what it expects to need, and a "cushion": a little energy and storage
+// for an unexpected order of its own (give.go). It gives that up only on a "last call", an ask which says that the borrower's
+// next orders would find nothing else. Borrowers fill the cushions again, and return what goes unused (back.go).
+//
+// Every nation hears every deed, so deeds are kept few: a borrower empties one lender before it turns to the next.
 //
 // Nothing here can break a promise: the ledger gives only what is free, whatever
 // this package says. A wrong guess costs a refusal or a wait. The package has no
@@ -83,14 +86,19 @@ func (v View) lends(lender, borrower, satellite int) bool {
 		!slices.Contains(terms.GetRefusedPartners(), int32(borrower)) && !slices.Contains(terms.GetRefusedSatellites(), int32(satellite))
 }
 
+// dealt is a nation's share of a slot's budget.
+func (v View) dealt(nation int, slot escrow.Slot) charter.Budget {
+	return v.Ledger.Charter().DealtBudget(slot.Satellite, nation, slot.Hour)
+}
+
 // hasLent reports whether a nation holds less of a slot's budget than its share.
 func (v View) hasLent(nation int, slot escrow.Slot) bool {
-	return !escrow.Covers(v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation), v.Ledger.Charter().Share(slot.Satellite, nation))
+	return !escrow.Covers(v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation), v.dealt(nation, slot))
 }
 
 // hasBorrowed reports whether a nation holds more of a slot's budget than its share.
 func (v View) hasBorrowed(nation int, slot escrow.Slot) bool {
-	return !escrow.Covers(v.Ledger.Charter().Share(slot.Satellite, nation), v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation))
+	return !escrow.Covers(v.dealt(nation, slot), v.Ledger.Book().Balance(slot.Satellite, slot.Hour, nation))
 }
 
 // freeBudget is the energy and storage that a nation holds and has not claimed:
@@ -113,14 +121,23 @@ func (v View) freeTime(nation int, slot escrow.Slot) escrow.Runs {
 	if nation == v.Ledger.Nation() {
 		return v.Ledger.Free(slot.Satellite, slot.Hour).Time
 	}
-	held := v.Ledger.Book().Held(slot.Satellite, slot.Hour, nation)
-	if v.mirrors(nation) {
-		held = held.Minus(v.Mirror.Claimed(nation, slot.Satellite, slot.Hour))
+	return v.unclaimed(nation, slot, v.Ledger.Book().Held(slot.Satellite, slot.Hour, nation))
+}
+
+// unclaimed returns the free part of the seconds that a partner holds.
+func (v View) unclaimed(partner int, slot escrow.Slot, held escrow.Runs) escrow.Runs {
+	if len(held) > 0 && v.mirrors(partner) {
+		if claimed := v.Mirror.Claimed(partner, slot.Satellite, slot.Hour); len(claimed) > 0 {
+			held = held.Minus(claimed)
+		}
 	}
 	if closed := v.Ledger.Closed(slot.Satellite); closed != nil {
 		held = held.Minus(closed)
 	}
-	return held.Within(escrow.Run{Start: v.Ledger.Now(), End: escrow.Hour(slot.Hour).End})
+	if hour := escrow.Hour(slot.Hour); hour.Start < v.Ledger.Now() {
+		return held.Within(escrow.Run{Start: v.Ledger.Now(), End: hour.End})
+	}
+	return held
 }
 
 func (v View) capacity(satellite int) charter.Budget {
@@ -130,15 +147,15 @@ func (v View) capacity(satellite int) charter.Budget {
 // cushion is what a nation keeps of each hour for its own next few orders, which would
 // otherwise wait to have their quota back. Unlike its reserve, it is given up once
 // a borrower has used everything else. Every nation works it out alike.
-func (v View) cushion(nation, satellite int) charter.Budget {
-	few := escrow.Scale(v.capacity(satellite), cushionPerMille, 1000)
-	third := escrow.Scale(v.Ledger.Charter().Share(satellite, nation), 1, 3)
-	return escrow.Most(v.Ledger.Reserve(satellite, nation), escrow.Least(few, third))
+func (v View) cushion(nation int, slot escrow.Slot) charter.Budget {
+	few := escrow.Scale(v.capacity(slot.Satellite), cushionPerMille, 1000)
+	third := escrow.Scale(v.dealt(nation, slot), 1, 3)
+	return escrow.Most(v.Ledger.Reserve(slot, nation), escrow.Least(few, third))
 }
 
 // spareBudget is what a nation has free above its cushion.
 func (v View) spareBudget(nation int, slot escrow.Slot) charter.Budget {
-	return escrow.Excess(v.freeBudget(nation, slot), v.cushion(nation, slot.Satellite))
+	return escrow.Excess(v.freeBudget(nation, slot), v.cushion(nation, slot))
 }
 
 // lendableBudget is what a nation has free above its reserve, and so includes its cushion.
@@ -152,7 +169,10 @@ func (v View) lendableBudget(nation int, slot escrow.Slot) charter.Budget {
 
 // spareTime is a nation's free seconds, less its reserve.
 func (v View) spareTime(nation int, slot escrow.Slot) escrow.Runs {
-	free := v.freeTime(nation, slot)
+	return v.lessReserve(nation, slot, v.freeTime(nation, slot))
+}
+
+func (v View) lessReserve(nation int, slot escrow.Slot, free escrow.Runs) escrow.Runs {
 	if v.terms(nation).GetReservePercent() == 0 {
 		return free
 	}

@@ -17,3 +17,6 @@ func (s Nations) Plus(other Nations) Nations { return Nations{s[0] | other[0], s
 
 // Minus returns the nations of s that are not in other.
 func (s Nations) Minus(other Nations) Nations { return Nations{s[0] &^ other[0], s[1] &^ other[1]} }
+
+// Remove takes a nation out of the set.
+func (s *Nations) Remove(nation int) { s[nation/64] &^= 1 << (nation % 64) }

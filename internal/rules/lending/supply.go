@@ -14,6 +14,7 @@ type Supply struct {
 	slots map[escrow.Slot]*stock
 	// arrived has deeds to the nation that are on their way into its ledger.
 	arrived map[escrow.Slot][]*escrow.Deed
+	reads   int
 }
 
 // A stock is the supply of one slot, by nation.
@@ -24,6 +25,7 @@ type stock struct {
 	borrowing Nations          // those that hold more than their shares, and so are about to use what they have
 	willing   Nations
 	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
+	held      []escrow.Runs            // claimed or not; nil until a partner's seconds are needed
 	times     map[int]escrow.Runs      // those that have been needed
 }
 
@@ -38,6 +40,9 @@ func (v View) Supply(arrived []*escrow.Deed) *Supply {
 	return s
 }
 
+// Reads counts how often it has looked up what one nation has of one slot. Each takes a microsecond or two.
+func (s *Supply) Reads() int { return s.reads }
+
 // Willing reports whether a partner's terms and mandate would let it lend from a slot.
 func (s *Supply) Willing(from Source) bool { return s.stock(from.Slot).willing.Has(from.Lender) }
 
@@ -47,6 +52,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 	}
 	v, l := s.view, s.view.Ledger
 	self, nations := l.Nation(), len(l.Charter().Nations)
+	s.reads += nations
 	st := &stock{budgets: make([]charter.Budget, nations), cushions: make([]charter.Budget, nations)}
 	s.slots[slot], st.budgets[self] = st, v.freeBudget(self, slot)
 	if l.Uncleared(slot.Satellite, slot.Hour) {
@@ -62,9 +68,8 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		if v.hasBorrowed(partner, slot) {
 			st.borrowing.Add(partner)
 		}
-		room := v.likelyHeadroom(Source{partner, slot})
 		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.
-		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (st.borrowing.Has(partner) || room != nil) {
+		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (st.borrowing.Has(partner) || v.NearFloor(Source{partner, slot})) {
 			continue
 		}
 		st.willing.Add(partner)
@@ -72,9 +77,9 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		// turns to, unless to have back what we lent.
 		free, said := v.freeBudget(partner, slot), v.Memory.said(l.Now(), Source{partner, slot})
 		if said == noLack || !s.ahead && v.hasLent(self, slot) {
-			st.budgets[partner] = escrow.Excess(free, v.cushion(partner, slot.Satellite))
+			st.budgets[partner] = escrow.Excess(free, v.cushion(partner, slot))
 		}
-		if room != nil {
+		if room := v.likelyHeadroom(Source{partner, slot}); room != nil {
 			if st.headrooms == nil {
 				st.headrooms = map[int]*ledger.Headroom{}
 			}
@@ -105,9 +110,12 @@ func (s *Supply) time(slot escrow.Slot, nation int) escrow.Runs {
 			time = time.Minus(s.view.Ledger.Claimed(slot.Satellite, slot.Hour).Time)
 		}
 	case st.willing.Has(nation):
-		time = s.view.spareTime(nation, slot)
+		if st.held == nil {
+			st.held = s.view.Ledger.Book().HeldByAll(slot)
+		}
+		time = s.view.lessReserve(nation, slot, s.view.unclaimed(nation, slot, st.held[nation]))
 	}
-	if st.times == nil {
+	if s.reads++; st.times == nil {
 		st.times = map[int]escrow.Runs{}
 	}
 	st.times[nation] = time

@@ -226,8 +226,7 @@ func (m *Mirror) Used(nation, satellite int, hour int64) Use {
 	sh := m.shelves[nation]
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	u := m.peek(sh, hour).taken[int32(satellite)].use
-	return Use{max(u.Seconds, 0), max(u.EnergyJ, 0), max(u.StorageMB, 0)}
+	return m.peek(sh, hour).taken[int32(satellite)].use.notNegative()
 }
 
 // Claimed returns which seconds of one hour of one satellite a nation has claimed.

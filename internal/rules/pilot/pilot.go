@@ -1,7 +1,7 @@
 // Package pilot says which nation speaks for a satellite, what form a blackout or an outage must have, and whether
 // fresh elements can be believed. The ground and the satellites use the same rules.
 //
-// Nothing that a pilot says moves quota. A false word can cost orders, but never makes two overlap or one run twice.
+// Nothing that a pilot says moves quota. A lie can cost orders, but never makes two overlap or one run twice.
 package pilot
 
 import (

@@ -5,7 +5,7 @@
 // and the thief of one machine can sign none.
 //
 // The exception is a change that brings in a new charter key, with the certificate of its grant. It may reclaim the
-// roster: follow any version, with no replica's signature. That is the way back from a thief who had more.
+// roster: follow any version, with no replica's signature. That is the way back from a thief who had most keys.
 //
 // change.go checks one change, and this file chooses among chains. fleet.go lets the changes of the fleet travel with them. spec/roster.pml is the model.
 package roster

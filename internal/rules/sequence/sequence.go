@@ -2,7 +2,7 @@
 //
 // It promises that no place gets two rulings while fewer than a third of the nations lie, and that a
 // place gets one whenever a quorum is in touch and wants the same. What a ruling says, its subject, is
-// only bytes here. While a third or more are lost, fewer may lie: see lost.go.
+// only bytes here. While a third or more have lost their ledgers, fewer may lie: see lost.go.
 //
 // The algorithm is Tendermint's, without a proposer. In each numbered ballot a nation PREPAREs one subject. It COMMITs
 // a subject once a quorum has prepared it, unless it has left that ballot, and a quorum's COMMITs are the ruling. A

@@ -11,7 +11,8 @@
 // the uptimes of the nation's stations show it to have lost (stations.go). If no replica has a kept
 // clock, they believe the machines only once nobody else has told them the time (cold.go).
 //
-// Nothing waits for a partner, but for a moment after a leap or such a start, and partners can't move a kept clock by themselves.
+// Partners can't move a kept clock by themselves. The nation waits for them only for a moment, after a leap or such a start.
+// thaw.go holds decisions back after a sign that the replica was frozen.
 package timekeeping
 
 import (

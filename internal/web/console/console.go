@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"embed"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"path"
 	"strings"
@@ -33,22 +34,25 @@ var static embed.FS
 // contentTypes doesn't depend on the host's tables, as package mime does.
 var contentTypes = map[string]string{
 	".html": "text/html; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8",
-	".json": "application/json", ".svg": "image/svg+xml",
+	".json": "application/json", ".svg": "image/svg+xml", ".txt": "text/plain; charset=utf-8",
 }
 
 type file struct {
 	content []byte
 	etag    string
+	gzipped bool // the large ones are kept as they are sent; every browser takes gzip
 }
 
 // files waits for the first visitor, since most processes never have one.
 var files = sync.OnceValue(func() map[string]file {
 	files := map[string]file{}
-	entries, _ := static.ReadDir("static") // what is embedded can always be read
-	for _, entry := range entries {
-		content, _ := static.ReadFile("static/" + entry.Name())
-		files[entry.Name()] = file{content, fmt.Sprintf(`"%.12x"`, sha256.Sum256(content))}
-	}
+	_ = fs.WalkDir(static, "static", func(name string, _ fs.DirEntry, _ error) error {
+		if content, err := static.ReadFile(name); err == nil { // otherwise it is a folder
+			name, gzipped := strings.CutSuffix(strings.TrimPrefix(name, "static/"), ".gz")
+			files[name] = file{content, fmt.Sprintf(`"%.12x"`, sha256.Sum256(content)), gzipped}
+		}
+		return nil
+	})
 	return files
 })
 
@@ -65,6 +69,9 @@ func Handler(w http.ResponseWriter, r *http.Request) {
 	}
 	header := w.Header()
 	header.Set("Content-Type", contentTypes[path.Ext(name)])
+	if f.gzipped {
+		header.Set("Content-Encoding", "gzip")
+	}
 	header.Set("Content-Security-Policy", policy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cross-Origin-Opener-Policy", "same-origin")

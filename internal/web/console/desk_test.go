@@ -9,7 +9,7 @@ import (
 func TestTheDeskSaysOnlyWhatIsTrue(t *testing.T) {
 	b := signedIn(t)
 	b.eval(t, "location.hash = 'map?lon=15&lat=82'")
-	b.see(t, "#opportunities .more", "There are no more in the next 12 hours.")
+	b.see(t, "#opportunities .more", "These are the first 40.")
 	// Orders wait for window.gate, and are lost while window.down. The status is laid over with window.seeming.
 	b.eval(t, `(real => window.fetch = async (path, options) => {
 		if (path.startsWith('/v1/status')) return Response.json({ ...await (await real(path, options)).json(), ...window.seeming });
@@ -65,6 +65,30 @@ func TestTheDeskSaysOnlyWhatIsTrue(t *testing.T) {
 		b.see(t, "body[data-sent='1,true']", "") // the node took it for the same order
 	})
 
+	t.Run("tomorrow can be booked, and Back finds the form as it was left", func(t *testing.T) {
+		b.eval(t, "window.ending = null")
+		tomorrow := b.eval(t, "import('./live.js').then(({ now, stamp }) => stamp(now() + 86400).slice(0, 10))")
+		b.set(t, "not_before", tomorrow+"T10:00")
+		b.set(t, "not_after", tomorrow+"T20:00")
+		b.see(t, "#opportunities tr:first-child .time", tomorrow[5:]+" 1")
+		b.see(t, "#opportunities .more", "There are no more in those times")
+		b.press(t, "tr.own button", kb.Enter)
+		b.see(t, ".facts", "Window"+tomorrow[5:]+" 1")
+		b.press(t, "main", "3")
+		b.see(t, ".list", "")
+		b.eval(t, "history.back()")
+		b.see(t, ".lane", "Later orders can still run before it.")
+		b.expect(t, "['not_before', 'duration_s'].map(name => document.forms[0].elements[name].value)", tomorrow+"T10:00,2")
+		b.expect(t, "document.documentElement.scrollWidth <= 1280 && document.getElementById('top').clientHeight < 60", "true")
+	})
+
+	t.Run("no cancellation is offered once the window has opened", func(t *testing.T) {
+		b.see(t, ".order header", "Cancel order")
+		b.eval(t, "window.ending = { state: 'on_board', window: { start: '2020-01-01T00:00:00Z' } }")
+		b.see(t, "[data-state=on_board]", "")
+		b.expect(t, "document.querySelector('.order header').textContent.includes('Cancel')", "false")
+	})
+
 	t.Run("alarms name what is down, and promise no run without a station", func(t *testing.T) {
 		b.eval(t, "window.seeming = { raft: { replicas: 3, down: [2] }, stations_down: [0], silent_satellites: [1] }")
 		b.see(t, ".alarm", "Replica 2 can’t be counted on. One more failure stops the nation.")
@@ -75,6 +99,13 @@ func TestTheDeskSaysOnlyWhatIsTrue(t *testing.T) {
 		b.see(t, ".alarm.grave", "Cut off")
 		b.see(t, ".alarm.grave", "No station can be reached")
 		b.expect(t, "document.getElementById('alarms').textContent.includes('and run')", "false")
+	})
+
+	t.Run("a replica that falls silent names the others", func(t *testing.T) {
+		b.eval(t, "void (window.fetch = () => Promise.reject(new Error('it is down')))")
+		b.see(t, ".alarm", "Not live")
+		b.expect(t, "import('./live.js').then(({ live }) => live.replicas.push({ ...live.replicas[0], api: 'sibling.test:1' }) && live.replicas[0].api === location.host)", "true")
+		b.see(t, ".alarm a[href='//sibling.test:1/console/']", "")
 	})
 	b.expect(t, "trouble", "")
 }

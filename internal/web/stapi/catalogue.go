@@ -1,15 +1,19 @@
 // Package stapi translates between Boreal's own API and the Sensor Tasking API,
 // version 0.1.0. It keeps nothing and decides nothing: a STAPI order is an
-// ordinary order with a target, and package web serves both.
+// ordinary order with a target, or a campaign, and package web serves both APIs.
 package stapi
 
-import "time"
+import (
+	"net/url"
+	"strings"
+	"time"
+)
 
 const (
 	version = "0.1.0"
 	classes = "https://stapi.example.com/v" + version + "/"
 
-	// Product is the id of the only product: an image of a point.
+	// Product is the id of the product that is an image of a point.
 	Product = "imaging"
 
 	// The media types of documents.
@@ -39,6 +43,11 @@ func (s Site) get(rel, path, mediaType string) Link {
 	return Link{Rel: rel, Href: string(s) + path, Type: mediaType}
 }
 
+// inAPI leads to something in Boreal's own API that STAPI lacks.
+func (s Site) inAPI(method, kind, id, rel string) Link {
+	return Link{Rel: rel, Href: strings.TrimSuffix(string(s), "/stapi") + "/v1/" + kind + "/" + url.PathEscape(id) + "/" + rel, Type: JSON, Method: method}
+}
+
 func (s Site) post(rel, path string, body any) Link {
 	return Link{Rel: rel, Href: string(s) + path, Type: JSON, Method: "POST", Body: body}
 }
@@ -66,23 +75,28 @@ func (s Site) Landing(nation string, now time.Time) Document {
 	}
 }
 
-// Products lists the one product.
+// Products lists both products.
 func (s Site) Products() Document {
-	return Document{"products": []Document{s.Product()}, "links": []Link{s.get("self", "/products", JSON)}}
+	return Document{"products": []Document{s.Product(), s.CampaignProduct()}, "links": []Link{s.get("self", "/products", JSON)}}
 }
 
-// Product describes the product.
+// Product describes the image of a point.
 func (s Site) Product() Document {
+	return s.product(Product, ProductConformance(), "An image of a point",
+		"Some seconds on the first imager that sees a point, and on which the nation has or can borrow quota.")
+}
+
+func (s Site) product(id string, conformance Document, title, description string) Document {
+	path := "/products/" + id
 	return Document{
 		"type": "Collection", "stapi_type": "Product", "stapi_version": version,
-		"id": Product, "title": "An image of a point", "license": "proprietary", "keywords": []string{"imaging"},
-		"description": "Some seconds on the first imager that sees a point, and on which the nation has or can borrow quota.",
-		"conformsTo":  ProductConformance()["conformsTo"],
+		"id": id, "title": title, "license": "proprietary", "keywords": []string{"imaging"},
+		"description": description, "conformsTo": conformance["conformsTo"],
 		"links": []Link{
-			s.get("self", productPath, JSON), s.get("conformance", productPath+"/conformance", JSON),
-			s.get("queryables", productPath+"/queryables", JSON), s.get("order-parameters", productPath+"/order-parameters", JSON),
-			s.get("orders", productPath+"/orders", GeoJSON),
-			s.post("opportunities", productPath+"/opportunities", nil), s.post("create-order", productPath+"/orders", nil),
+			s.get("self", path, JSON), s.get("conformance", path+"/conformance", JSON),
+			s.get("queryables", path+"/queryables", JSON), s.get("order-parameters", path+"/order-parameters", JSON),
+			s.get("orders", path+"/orders", GeoJSON),
+			s.post("opportunities", path+"/opportunities", nil), s.post("create-order", path+"/orders", nil),
 		},
 	}
 }
@@ -104,13 +118,15 @@ func OrderParameters() Document {
 		"duration_s":        whole(1, "Seconds of imaging. Left out: 4"),
 		"energy_j":          whole(0, "Left out: 200 for each second"),
 		"storage_mb":        whole(0, "Left out: 100 for each second"),
-		"acknowledge":       choice("When it takes its place in the nation's lane. Left out: now", "now", "in_turn"),
+		"acknowledge":       choice("When it takes its place in the nation's lane. Left out: now, unless the nation's policy says in_turn", "now", "in_turn"),
+		"priority":          choice("An urgent order may go ahead of others in the lane. Left out: routine", "routine", "urgent"),
 		"if_short":          choice("What to do if quota can't be had. Left out: refuse", "refuse", "queue"),
 		"attempt":           whole(0, "To try a retryable rejection again, send the same order and Idempotency-Key with a higher one. Left out: 0"),
 		"sensor":            choice("The kind of imager. Left out: any", "optical", "radar"),
 		"min_sun_deg":       degrees(0, 90, "The sun's least elevation for an optical image. Left out: 10"),
 		"max_off_nadir_deg": degrees(1, 45, "The widest angle from straight down. Left out: 45"),
 		"prefer":            choice("Which window to take. Left out: earliest", "earliest", "best_angle"),
+		"label":             Document{"type": "string", "description": "By which orders that belong together are found"},
 		"note":              Document{"type": "string", "description": "Free text, which never leaves the nation"},
 	})
 }

@@ -74,7 +74,7 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 		"product_id": Product, "created": created, "status": statuses[len(statuses)-1], "opportunity_properties": opportunity, "search_parameters": search,
 		"order_parameters": withLimits(o.Image, Document{
 			"duration_s": o.DurationS, "energy_j": o.EnergyJ, "storage_mb": o.StorageMB,
-			"acknowledge": cmp.Or(o.Acknowledge, client.Now), "if_short": o.IfShort, "note": o.Note, "attempt": o.Attempt,
+			"acknowledge": cmp.Or(o.Acknowledge, client.Now), "priority": cmp.Or(o.Priority, client.Routine), "if_short": o.IfShort, "note": o.Note, "label": o.Label, "attempt": o.Attempt,
 		}),
 		"retryable": o.Retryable,
 	}
@@ -92,7 +92,7 @@ func (s Site) Order(o client.Order, horizon time.Duration) Document {
 	}
 	return Document{
 		"type": "Feature", "stapi_type": "Order", "stapi_version": version, "id": o.ID, "geometry": pointAt(*o.Target), "bbox": boxAt(*o.Target), "properties": properties,
-		"links": []Link{s.get("self", orderPath(o.ID), GeoJSON), s.get("monitor", orderPath(o.ID)+"/statuses", JSON)},
+		"links": []Link{s.get("self", orderPath(o.ID), GeoJSON), s.get("monitor", orderPath(o.ID)+"/statuses", JSON), s.inAPI("POST", "orders", o.ID, "cancel")},
 	}
 }
 
@@ -112,7 +112,10 @@ func (s Site) Orders(page client.Page[client.Order], limit int, horizon time.Dur
 // Statuses is one page of an order's history, newest first. A cursor counts from
 // the oldest, so it stays good while the history grows.
 func (s Site) Statuses(o client.Order, cursor string, limit int) (Document, error) {
-	statuses := statusesOf(o)
+	return s.statusPage(o.ID, statusesOf(o), cursor, limit)
+}
+
+func (s Site) statusPage(id string, statuses []status, cursor string, limit int) (Document, error) {
 	if cursor != "" {
 		end, err := strconv.Atoi(cursor)
 		if err != nil || end < 1 || end > len(statuses) {
@@ -125,7 +128,7 @@ func (s Site) Statuses(o client.Order, cursor string, limit int) (Document, erro
 		next, statuses = strconv.Itoa(older), statuses[older:]
 	}
 	slices.Reverse(statuses)
-	return Document{"statuses": statuses, "links": s.pageLinks(orderPath(o.ID)+"/statuses", JSON, next, limit)}, nil
+	return Document{"statuses": statuses, "links": s.pageLinks(orderPath(id)+"/statuses", JSON, next, limit)}, nil
 }
 
 func (s Site) pageLinks(path, mediaType, next string, limit int) []Link {

@@ -38,9 +38,9 @@ func TestIntervals(t *testing.T) {
 	}
 }
 
-func TestOrdersAreAcknowledgedNowUnlessTheySayOtherwise(t *testing.T) {
+func TestOrdersAreAcknowledgedByTheNationsDefaultUnlessTheySayOtherwise(t *testing.T) {
 	r, err := ParseOrder(body(`"../.."`, `, "order_parameters": {"duration_s": 10, "storage_mb": 0}`), "")
-	if err != nil || r.Acknowledge != client.Now || r.EnergyJ != 0 || r.ZeroEnergy || r.StorageMB != 0 || !r.ZeroStorage {
+	if err != nil || r.Acknowledge != "" || r.EnergyJ != 0 || r.ZeroEnergy || r.StorageMB != 0 || !r.ZeroStorage {
 		t.Errorf("got %+v, %v", r, err)
 	}
 	if r, err := ParseOrder(body(`"../.."`, `, "order_parameters": {"acknowledge": "in_turn"}`), ""); err != nil || r.Acknowledge != client.InTurn {

@@ -1,5 +1,6 @@
 // Package antenna schedules one nation's antennas, an hour at a time, giving
-// them first to the satellites that the nation has not seen for longest.
+// them first to the satellites that the nation has not seen for longest. A nation
+// that is dealt pieces serves before those the satellites on which its next pieces lie.
 //
 // It promises that every contact lies inside a pass, that an antenna serves one
 // satellite at a time, and that the nation never has two contacts with one
@@ -45,6 +46,7 @@ func Timetable(hour int64, contacts []Contact) *msg.Timetable {
 // A Planner plans for one nation. It is safe for concurrent use.
 type Planner struct {
 	nation      int
+	charter     *charter.Charter
 	fleet       []charter.Satellite
 	satellites  []*orbit.Propagator
 	sites       []orbit.Site
@@ -55,7 +57,7 @@ type Planner struct {
 
 // NewPlanner prepares to schedule the stations that a nation has in the charter.
 func NewPlanner(c *charter.Charter, nation int) *Planner {
-	p := &Planner{nation: nation, fleet: c.Satellites}
+	p := &Planner{nation: nation, charter: c, fleet: c.Satellites}
 	for _, satellite := range c.Satellites {
 		p.satellites = append(p.satellites, orbit.NewPropagator(satellite.Orbit))
 	}
@@ -105,6 +107,7 @@ func (p *Planner) Hour(hour int64, earlier []Contact) []Contact {
 	for i := range p.satellites {
 		waiting[i] = i
 		passes[i] = p.passes(i, plan.start, plan.end)
+		plan.urgency[i] = p.urgency(i, hour, plan.lastSeen[i])
 	}
 	// Everyone has a turn before anyone has a second, which is also the order of
 	// who has been unseen longest.
@@ -129,6 +132,7 @@ type plan struct {
 	lots       []uint64 // by satellite: who goes first of those unseen equally long
 	free       [][]span // by site: when each of its antennas is free
 	lastSeen   []int64  // by satellite: the end of its latest contact, or 0
+	urgency    []int64  // by satellite: see Planner.urgency
 	contacts   []Contact
 }
 
@@ -142,7 +146,7 @@ func (p *Planner) resume(hour int64, earlier []Contact) *plan {
 	pl := &plan{
 		start: hour * 3600, end: (hour + 1) * 3600, stations: p.stations,
 		free: make([][]span, len(p.sites)), lastSeen: make([]int64, len(p.satellites)),
-		lots: drawLots(p.nation, hour, len(p.satellites)),
+		lots: drawLots(p.nation, hour, len(p.satellites)), urgency: make([]int64, len(p.satellites)),
 	}
 	for site, antennas := range p.antennas {
 		for antenna := range antennas {
@@ -173,11 +177,11 @@ func drawLots(nation int, hour int64, satellites int) []uint64 {
 	return lots
 }
 
-// longestUnseen breaks ties differently each hour, so that no satellite is always
+// longestUnseen yields only to urgency. It breaks ties differently each hour, so that no satellite is always
 // last, and in each nation. Nations that have too few antennas to see the whole
 // fleet in an hour would otherwise all go round it in step.
 func (pl *plan) longestUnseen(a, b int) int {
-	return cmp.Or(cmp.Compare(pl.lastSeen[a], pl.lastSeen[b]), cmp.Compare(pl.lots[a], pl.lots[b]))
+	return cmp.Or(cmp.Compare(pl.urgency[b], pl.urgency[a]), cmp.Compare(pl.lastSeen[a], pl.lastSeen[b]), cmp.Compare(pl.lots[a], pl.lots[b]))
 }
 
 // book gives a satellite its earliest contact of at least leastS, if it can.
@@ -203,8 +207,9 @@ func (pl *plan) book(satellite int, passes []orbit.Pass, leastS int64) bool {
 	free := &pl.free[bestSite][bestSpan]
 	rest := span{free.antenna, best.End + slewS, free.end}
 	free.end = best.Start - slewS
-	pl.free[bestSite] = append(pl.free[bestSite], rest)
-	pl.lastSeen[satellite] = best.End
+	// In a large fleet most satellites find no room, and each would look at every scrap.
+	pl.free[bestSite] = slices.DeleteFunc(append(pl.free[bestSite], rest), func(s span) bool { return s.end-s.start < shortestS })
+	pl.lastSeen[satellite], pl.urgency[satellite] = best.End, 0
 	pl.contacts = append(pl.contacts, best)
 	return true
 }

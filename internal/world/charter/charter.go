@@ -2,7 +2,7 @@
 // and whose each second, joule and megabyte is before anything is lent.
 //
 // It promises that the deal gives every second of a satellite to exactly one
-// nation, that shares never sum to more than a budget, and that both are
+// nation, that an hour's shares never sum to more than its budget, and that both are
 // functions of the charter alone, so that nations agree on them without
 // talking. Times are Unix seconds of mission time. Nations, stations and
 // satellites are indexes from 0. Only loading and saving touch a disk.
@@ -21,7 +21,7 @@ import (
 )
 
 // Version is the format of charter that this program reads and writes.
-// It also names the deal that follows from a charter.
+// With SmallShares, it also names the deal that follows from a charter.
 const Version = release.Charter
 
 // A Charter is safe for concurrent use while nobody changes it. The deal and
@@ -39,6 +39,7 @@ type Charter struct {
 	DownlinkBitS int64
 	CutoffS      int64 // how long before a contact its plan is sealed
 	HorizonS     int64 // how far ahead an order may reach
+	SmallShares  SmallShares
 
 	Signatures [][]byte // of the fingerprint, by nation; nil where one is missing
 	// Rosters is an encoded msg.Rosters, with which a process can start under a key that the founders didn't list.
@@ -57,6 +58,8 @@ type Nation struct {
 	Share    int64             // its weight among the nations
 	Key      ed25519.PublicKey // signs its feeds and votes, beside any later key, and commands under its first mandate
 	Replicas []Replica
+
+	Witnesses []int // nil: the next in the charter. Read them by Charter.Witnesses
 }
 
 // A Replica is one process of a nation's control node.
@@ -144,22 +147,6 @@ func ParseKind(name string) (Kind, error) {
 
 // Majority is the least number of nations that is more than half of them.
 func (c *Charter) Majority() int { return len(c.Nations)/2 + 1 }
-
-// MostWitnesses keeps a deed's countersignatures small, however large the Accord.
-const MostWitnesses = 6
-
-// Witnesses returns the nations that countersign a giver's deeds: the next six in the charter's
-// order, going round, or all the others if there are fewer. No ruling changes them.
-func (c *Charter) Witnesses(giver int) []int {
-	witnesses := make([]int, min(len(c.Nations)-1, MostWitnesses))
-	for i := range witnesses {
-		witnesses[i] = (giver + 1 + i) % len(c.Nations)
-	}
-	return witnesses
-}
-
-// Quorum is how many of its giver's witnesses must countersign a deed: more than half.
-func (c *Charter) Quorum() int { return min(len(c.Nations)-1, MostWitnesses)/2 + 1 }
 
 // NewSky flies the charter's fleet. A Sky caches, so make one and share it.
 func (c *Charter) NewSky() *orbit.Sky {

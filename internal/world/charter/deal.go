@@ -1,11 +1,7 @@
 package charter
 
 import (
-	"cmp"
 	"iter"
-	"math/bits"
-	"slices"
-	"sort"
 	"sync/atomic"
 )
 
@@ -15,16 +11,27 @@ type Block struct {
 	Nation     int
 }
 
-// Share is a nation's part of a satellite's budget for each hour. It is
-// rounded down, so the shares never sum to more than the budget.
-func (c *Charter) Share(satellite, nation int) Budget {
-	budget := c.Satellites[satellite].Budget
-	return Budget{c.Part(nation, budget.EnergyJ), c.Part(nation, budget.StorageMB)}
+// DealtBudget is what a nation is dealt of one hour's energy and storage. An hour is a time divided by 3600.
+// Each nation's is rounded down, so they never sum to more than the satellite's budget.
+func (c *Charter) DealtBudget(satellite, nation int, hour int64) Budget {
+	model := &c.Satellites[satellite]
+	if rotation := c.pattern(model).rotation; rotation != nil {
+		return rotation.budget(model.Budget, satellite, nation, hour)
+	}
+	return c.Share(satellite, nation)
 }
 
-// Part is what a nation's share comes to of any amount, rounded down.
-func (c *Charter) Part(nation int, whole int64) int64 {
-	return whole * c.Nations[nation].Share / c.dealt().totalShares
+// Share is a nation's part of a satellite's budget in the average hour. With Pieces the hours
+// differ, so whatever decides who holds what must go by DealtBudget.
+func (c *Charter) Share(satellite, nation int) Budget {
+	budget, share, total := c.Satellites[satellite].Budget, c.Nations[nation].Share, c.dealt().totalShares
+	return Budget{budget.EnergyJ * share / total, budget.StorageMB * share / total}
+}
+
+// Part is what a nation is sure of among some bytes of a contact's uplink, rounded down.
+func (c *Charter) Part(nation int, bytes int64) int64 {
+	d := c.dealt()
+	return bytes * d.uplinkWeights[nation] / d.totalUplinkWeight
 }
 
 // UplinkBytes is what a contact of some length can carry, for all owners together.
@@ -52,35 +59,24 @@ func (c *Charter) Dealt(satellite, nation int, from, to int64) iter.Seq[Block] {
 const everyNation = -1
 
 func (c *Charter) walk(satellite, nation int, from, to int64, yield func(Block) bool) {
-	if from >= to {
-		return
-	}
-	if len(c.Nations) == 1 {
-		yield(Block{Start: from, End: to})
-		return
-	}
-	round := c.dealt().round(&c.Satellites[satellite])
-	blocks := round.blocks
-	if nation != everyNation {
-		blocks = round.byNation[nation]
-	}
-	into := ((from-round.phase(satellite))%round.lengthS + round.lengthS) % round.lengthS
-	next := sort.Search(len(blocks), func(i int) bool { return blocks[i].End > into })
-	for origin := from - into; ; origin, next = origin+round.lengthS, 0 {
-		for _, block := range blocks[next:] {
-			start, end := origin+block.Start, origin+block.End
-			if start >= to || !yield(Block{max(start, from), min(end, to), block.Nation}) {
-				return
-			}
-		}
+	if p := c.pattern(&c.Satellites[satellite]); p.rotation != nil {
+		p.rotation.walk(satellite, nation, from, to, yield)
+	} else {
+		p.round.walk(nation, p.round.phase(satellite), from, to, yield)
 	}
 }
 
 // deal is what the shares come to.
 type deal struct {
-	shares      []int64
-	totalShares int64
-	rounds      [2][maxSlewS + 1]atomic.Pointer[round] // by kind and slew, once needed
+	shares, uplinkWeights          []int64
+	totalShares, totalUplinkWeight int64
+	patterns                       [2][maxSlewS + 1]atomic.Pointer[pattern] // by kind and slew, once needed
+}
+
+// A pattern says how a satellite is dealt: by a rotation if it has one, and otherwise by a round.
+type pattern struct {
+	rotation *rotation
+	round    round
 }
 
 func (c *Charter) dealt() *deal {
@@ -92,96 +88,31 @@ func (c *Charter) dealt() *deal {
 		d.shares = append(d.shares, nation.Share)
 		d.totalShares += nation.Share
 	}
+	d.uplinkWeights, d.totalUplinkWeight = uplinkWeights(c.SmallShares, d.shares, d.totalShares)
 	c.deal.Store(d)
 	return d
 }
 
-// round returns a satellite's pattern of blocks. They are longer by its slew: each must hold a slew and a typical
-// order, or a nation that is cut off could place nothing.
-func (d *deal) round(s *Satellite) *round {
-	kept := &d.rounds[s.Kind][s.SlewS]
-	if r := kept.Load(); r != nil {
-		return r
+func (c *Charter) pattern(s *Satellite) *pattern {
+	d := c.dealt()
+	kept := &d.patterns[s.Kind][s.SlewS]
+	if p := kept.Load(); p != nil {
+		return p
 	}
-	usualS, leastS := int64(20), int64(10)
-	if s.Kind == Relay {
-		usualS, leastS = 60, 60
+	p := new(pattern)
+	if c.SmallShares == Pieces {
+		p.rotation = newRotation(d, s)
 	}
-	kept.Store(new(newRound(d.shares, usualS+s.SlewS, leastS+s.SlewS)))
-	return kept.Load()
+	if p.rotation == nil {
+		usualS, leastS := s.blockLengths()
+		p.round = newRound(d.shares, usualS, leastS)
+	}
+	kept.Store(p)
+	return p
 }
 
-// A round is the pattern of blocks that repeats for ever. Each nation's seconds
-// in it are exactly in proportion to its share.
-type round struct {
-	lengthS  int64
-	blocks   []Block // from second 0 of the round
-	byNation [][]Block
+// forgetDerived has the deal and the fingerprint worked out afresh.
+func (c *Charter) forgetDerived() {
+	c.deal.Store(nil)
+	c.fingerprint.Store(nil)
 }
-
-// newRound lays out blocks of about usualS. With more than seven nations they are shorter, so
-// that each nation's turn still comes as often, but none is ever shorter than leastS.
-//
-// A large share gets more blocks rather than longer ones. Longer ones would keep every other
-// nation waiting through whole overflights.
-func newRound(shares []int64, usualS, leastS int64) round {
-	nations := int64(len(shares))
-	blockS := max(leastS, min(usualS, usualS*7/nations))
-
-	var unit, units int64
-	for _, share := range shares {
-		unit = gcd(unit, share)
-	}
-	for _, share := range shares {
-		units += share / unit
-	}
-	unitS := max(ceilDiv(leastS, slices.Min(shares)/unit), ceilDiv(blockS*nations, units))
-
-	// A nation's turn i of n is due (i + 1/2) / n of the way through the round.
-	type turn struct {
-		nation        int
-		i, n, lengthS int64
-	}
-	var turns []turn
-	for nation, share := range shares {
-		seconds := share / unit * unitS
-		n := max(1, seconds/blockS)
-		for i := range n {
-			turns = append(turns, turn{nation, i, n, seconds*(i+1)/n - seconds*i/n})
-		}
-	}
-	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare((2*a.i+1)*b.n, (2*b.i+1)*a.n) })
-
-	// Begin at a change of nation, so that no block straddles two rounds.
-	last := turns[len(turns)-1].nation
-	first := max(0, slices.IndexFunc(turns, func(t turn) bool { return t.nation != last }))
-
-	r := round{byNation: make([][]Block, nations)}
-	for _, t := range slices.Concat(turns[first:], turns[:first]) {
-		if len(r.blocks) == 0 || r.blocks[len(r.blocks)-1].Nation != t.nation {
-			r.blocks = append(r.blocks, Block{Start: r.lengthS, Nation: t.nation})
-		}
-		r.lengthS += t.lengthS
-		r.blocks[len(r.blocks)-1].End = r.lengthS
-	}
-	for _, block := range r.blocks {
-		r.byNation[block.Nation] = append(r.byNation[block.Nation], block)
-	}
-	return r
-}
-
-// phase spreads satellites over the round by the golden ratio, so that at any
-// moment each nation holds about its share of any run of satellites.
-func (r *round) phase(satellite int) int64 {
-	phase, _ := bits.Mul64(uint64(satellite)*0x9E3779B97F4A7C15, uint64(r.lengthS))
-	return int64(phase)
-}
-
-func gcd(a, b int64) int64 {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
-}
-
-func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }

@@ -16,15 +16,18 @@ func draft(t rapid.TB, size Size) *Charter {
 }
 
 // anyShares draws an Accord whose satellites 0 to 4 image and 5 relays.
-func anyShares(t *rapid.T) *Charter {
+func anyShares(t *rapid.T, way SmallShares) *Charter {
 	most := rapid.SampledFrom([]int64{1, 5, 100, maxShare}).Draw(t, "most")
 	shares := rapid.SliceOfN(rapid.Int64Range(1, most), 1, 40).Draw(t, "shares")
-	return draft(t, Size{Nations: len(shares), Shares: shares, Stations: 1, Satellites: 6})
+	if way == Pieces { // so that sometimes every share is small
+		shares = slices.Repeat(shares, rapid.SampledFrom([]int{1, 1, maxNations / len(shares)}).Draw(t, "copies"))
+	}
+	return draft(t, Size{Nations: len(shares), Shares: shares, Stations: 1, Satellites: 6, SmallShares: way})
 }
 
 func TestEverySecondHasOneHolderHoweverItIsAsked(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c, satellite := anyShares(t), rapid.IntRange(0, 5).Draw(t, "satellite")
+		c, satellite := anyShares(t, rapid.SampledFrom([]SmallShares{Spread, Pieces}).Draw(t, "way")), rapid.IntRange(0, 5).Draw(t, "satellite")
 		from := rapid.Int64Range(-5000, 4e9).Draw(t, "from")
 		to := from + rapid.Int64Range(0, 5000).Draw(t, "length")
 		next, last := from, -1
@@ -54,10 +57,10 @@ func TestEverySecondHasOneHolderHoweverItIsAsked(t *testing.T) {
 
 func TestQuotaFollowsSharesAndEveryBlockFitsATypicalOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c, satellite := anyShares(t), rapid.IntRange(4, 5).Draw(t, "satellite")
+		c, satellite := anyShares(t, Spread), rapid.IntRange(4, 5).Draw(t, "satellite")
 		kind := c.Satellites[satellite].Kind
 		from := c.Start.Unix()
-		roundS := c.dealt().round(&Satellite{Kind: kind}).lengthS
+		roundS := c.pattern(&Satellite{Kind: kind}).round.lengthS
 		var sum Budget
 		for nation := range c.Nations {
 			var seconds int64
@@ -110,7 +113,12 @@ func TestEachNationHoldsItsShareOfTheFleetAtAnyMoment(t *testing.T) {
 }
 
 func TestDealtDoesNotAllocate(t *testing.T) {
-	c := draft(t, Size{})
+	for _, c := range []*Charter{draft(t, Size{}), draft(t, unequalSize)} {
+		checkDealtDoesNotAllocate(t, c)
+	}
+}
+
+func checkDealtDoesNotAllocate(t *testing.T, c *Charter) {
 	var seconds int64
 	allocations := testing.AllocsPerRun(10, func() {
 		for block := range c.Dealt(17, 3, 1000, 9000) {

@@ -26,6 +26,7 @@ type document struct {
 	DownlinkBitS int64                 `yaml:"downlink_bit_s"`
 	CutoffS      int64                 `yaml:"cutoff_s"`
 	HorizonS     int64                 `yaml:"horizon_s"`
+	SmallShares  SmallShares           `yaml:"small_shares,omitempty"`
 	Nations      []nationEntry         `yaml:"nations"`
 	Stations     []stationEntry        `yaml:"stations,omitempty"`
 	Models       map[string]modelEntry `yaml:"models,omitempty"`
@@ -36,6 +37,7 @@ type document struct {
 type nationEntry struct {
 	Name      string         `yaml:"name"`
 	Share     int64          `yaml:"share"`
+	Witnesses []string       `yaml:"witnesses,omitempty,flow"`
 	Key       encoded        `yaml:"key"`
 	Signature encoded        `yaml:"signature,omitempty"`
 	Replicas  []replicaEntry `yaml:"replicas"`
@@ -140,7 +142,7 @@ func decode(text []byte) (*Charter, error) {
 
 func (d *document) charter() (*Charter, error) {
 	c := &Charter{
-		Rosters: d.Rosters,
+		Rosters: d.Rosters, SmallShares: d.SmallShares,
 		Version: d.Version, Name: d.Name, Start: d.Start.UTC(),
 		UplinkBitS: d.UplinkBitS, DownlinkBitS: d.DownlinkBitS, CutoffS: d.CutoffS, HorizonS: d.HorizonS,
 	}
@@ -154,6 +156,9 @@ func (d *document) charter() (*Charter, error) {
 		}
 		c.Nations = append(c.Nations, nation)
 		c.Signatures = append(c.Signatures, n.Signature)
+	}
+	if err := d.findWitnesses(c); err != nil {
+		return nil, err
 	}
 	for i, s := range d.Stations {
 		nation, err := c.FindNation(s.Nation)
@@ -195,7 +200,7 @@ func (d *document) charter() (*Charter, error) {
 
 func (c *Charter) document() (*document, error) {
 	d := &document{
-		Rosters: c.Rosters,
+		Rosters: c.Rosters, SmallShares: c.SmallShares,
 		Version: c.Version, Name: c.Name, Start: c.Start.UTC(), Models: map[string]modelEntry{},
 		UplinkBitS: c.UplinkBitS, DownlinkBitS: c.DownlinkBitS, CutoffS: c.CutoffS, HorizonS: c.HorizonS,
 	}
@@ -237,7 +242,7 @@ func (c *Charter) document() (*document, error) {
 		}
 		d.Satellites = append(d.Satellites, satelliteEntry{s.Name, names[m], pilot, s.Address, orbitEntry(s.Orbit), encoded(s.Key), s.SealKey})
 	}
-	return d, nil
+	return d, d.nameWitnesses(c)
 }
 
 // Marshal is the charter's text, as Save writes it.

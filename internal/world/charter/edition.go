@@ -14,7 +14,7 @@ const AddedStations = 32
 func (c *Charter) Edition() *Charter {
 	e := &Charter{
 		Version: c.Version, Name: c.Name, Start: c.Start, Satellites: c.Satellites, Signatures: c.Signatures,
-		UplinkBitS: c.UplinkBitS, DownlinkBitS: c.DownlinkBitS, CutoffS: c.CutoffS, HorizonS: c.HorizonS,
+		UplinkBitS: c.UplinkBitS, DownlinkBitS: c.DownlinkBitS, CutoffS: c.CutoffS, HorizonS: c.HorizonS, SmallShares: c.SmallShares,
 		Nations: slices.Clone(c.Nations), Stations: slices.Clone(c.Stations), grownBy: c.grownBy, launched: c.launched,
 	}
 	for i := range e.Nations {

@@ -15,8 +15,8 @@ import (
 )
 
 func TestEverySiteIsOnLandAndFarFromTheEquator(t *testing.T) {
-	const coastDeg = 0.2                                           // the outlines are no finer
-	text, err := os.ReadFile("../../web/console/static/land.json") // Natural Earth's, in steps of a tenth of a degree
+	const coastDeg = 0.2                           // the outlines are no finer
+	text, err := os.ReadFile("testdata/land.json") // Natural Earth's, in steps of a tenth of a degree
 	var outlines [][]float64
 	if err != nil || json.Unmarshal(text, &outlines) != nil {
 		t.Fatal("no outlines:", err)

@@ -23,6 +23,10 @@ type Size struct {
 	// Physical asks for the physical fleet: the same orbits and budgets, but with
 	// sensors, slew and least costs, and with stations on land.
 	Physical bool
+	// RoundTrip, if given, has each nation name its nearest partners as witnesses.
+	RoundTrip func(a, b int) time.Duration
+	// SmallShares defaults to Pieces, if any share is small.
+	SmallShares SmallShares
 }
 
 // Reference is Draft with fresh keys. The caller fills in the addresses that it
@@ -58,7 +62,7 @@ func Draft(size Size) (*Charter, error) {
 	}
 
 	c := &Charter{
-		Version: Version, Name: "Boreal Accord", Start: size.Start.UTC(),
+		Version: Version, Name: "Boreal Accord", Start: size.Start.UTC(), SmallShares: size.SmallShares,
 		UplinkBitS: 32_000, DownlinkBitS: 800_000_000, CutoffS: 90, HorizonS: 72 * 3600,
 	}
 	if size.Start.IsZero() {
@@ -84,9 +88,13 @@ func Draft(size Size) (*Charter, error) {
 		name := fmt.Sprintf("%s-%d", [...]string{Imaging: "imager", Relay: "relay"}[kind], i)
 		c.Satellites = append(c.Satellites, NewSatellite(name, kind, referenceOrbit(i, kind, c.Start)))
 	}
+	if size.RoundTrip != nil {
+		c.NameNearestWitnesses(size.RoundTrip)
+	}
 	if size.Physical {
 		c.makePhysical()
 	}
+	c.DefaultToPieces()
 	return c, nil
 }
 

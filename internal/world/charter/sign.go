@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -17,6 +18,9 @@ func (c *Charter) Fingerprint() [32]byte {
 		return *sum
 	}
 	var t transcript
+	if c.SmallShares != "" { // a charter without the field keeps its fingerprint
+		t.text("small shares", string(c.SmallShares))
+	}
 	t.text("boreal charter")
 	t.text(c.Name)
 	t.whole(int64(c.Version), c.Start.Unix(), c.UplinkBitS, c.DownlinkBitS, c.CutoffS, c.HorizonS)
@@ -46,6 +50,7 @@ func (c *Charter) Fingerprint() [32]byte {
 			t.whole(int64(i), int64(c.Pilot(i)), int64(s.Sensor), s.SlewS, s.LeastRate.EnergyJ, s.LeastRate.StorageMB)
 		}
 	}
+	t.witnesses(c.Nations)
 	sum := sha256.Sum256(t)
 	c.fingerprint.Store(&sum)
 	return sum
@@ -91,13 +96,17 @@ func (c *Charter) Sign(nation int, key ed25519.PrivateKey) error {
 	if len(key) != ed25519.PrivateKeySize || !c.Nations[nation].Key.Equal(key.Public()) {
 		return fmt.Errorf("this isn't the key that the charter lists for %s", c.Nations[nation].Name)
 	}
-	c.deal.Store(nil)
-	c.fingerprint.Store(nil)
+	c.forgetDerived()
 	for len(c.Signatures) < len(c.Nations) {
 		c.Signatures = append(c.Signatures, nil)
 	}
 	c.Signatures[nation] = ed25519.Sign(key, c.signed())
 	return nil
+}
+
+// HasSignatures reports whether any nation has signed the charter, as it stands or as it once was.
+func (c *Charter) HasSignatures() bool {
+	return slices.ContainsFunc(c.Signatures, func(signature []byte) bool { return len(signature) > 0 })
 }
 
 // Unsigned names the nations that have not signed the charter as it stands.

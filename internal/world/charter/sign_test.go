@@ -49,7 +49,11 @@ func eachField(path string, value reflect.Value, visit func(path string)) {
 }
 
 func TestSignaturesCoverEverythingButAddresses(t *testing.T) {
-	c, _ := signed(t, Size{Nations: 2, Stations: 2, Satellites: 2})
+	c, keys := signed(t, Size{Nations: 2, Stations: 2, Satellites: 2})
+	c.Nations[1].Witnesses = []int{0}
+	if err := keys.SignAll(c); err != nil {
+		t.Fatal(err)
+	}
 	c.Rosters = []byte{0}
 	eachField("", reflect.ValueOf(c).Elem(), func(path string) {
 		c.fingerprint.Store(nil)

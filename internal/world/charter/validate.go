@@ -45,12 +45,16 @@ func (c *Charter) validate(p *problems) error {
 	p.within(where, "downlink_bit_s", c.DownlinkBitS, 1, maxAmount)
 	p.within(where, "cutoff_s", c.CutoffS, 0, 3600)
 	p.within(where, "horizon_s", c.HorizonS, 3600, maxSpanS)
+	if err := c.SmallShares.Check(); err != nil {
+		p.add(where, "%w", err)
+	}
 	p.within(where, "the number of nations", int64(len(c.Nations)), 1, maxNations)
 	p.within(where, "the number of stations", int64(len(c.Stations)), 1, maxStations)
 	p.within(where, "the number of satellites", int64(len(c.Satellites)), 1, MaxSatellites)
 	for i, nation := range c.Nations {
 		p.nation(fmt.Sprintf("nation %d (%s)", i, nation.Name), nation)
 	}
+	p.witnesses(c)
 	for i, station := range c.Stations {
 		p.station(fmt.Sprintf("station %d (%s)", i, station.Name), station, len(c.Nations))
 	}

@@ -15,7 +15,7 @@ func TestTheDealChangesOnlyWithTheVersion(t *testing.T) {
 	start := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	digest := sha256.New()
 	for _, size := range []Size{{Nations: 3}, {Nations: 7}, {Nations: 10}, {Nations: 32}, {Nations: 4, Shares: []int64{1, 2, 5, 200}}} {
-		size.Start, size.Satellites, size.Stations = start, 6, size.Nations
+		size.Start, size.Satellites, size.Stations, size.SmallShares = start, 6, size.Nations, Spread
 		c := draft(t, size)
 		for satellite := range c.Satellites {
 			fmt.Fprintln(digest, c.Share(satellite, 0))

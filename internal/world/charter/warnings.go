@@ -17,6 +17,9 @@ func (c *Charter) Warnings() (warnings []string) {
 		if !slices.ContainsFunc(c.Stations, func(s Station) bool { return s.Nation == i }) {
 			warnings = append(warnings, nation.Name+" has no station, so it can task nothing while it is cut off")
 		}
+		if c.SmallShares != Pieces && small(Imaging, nation.Share, c.dealt().totalShares) {
+			warnings = append(warnings, nation.Name+"'s share is spread so thinly that it can task little while it is cut off; a new charter can have `small_shares: pieces`")
+		}
 		for _, replica := range nation.Replicas {
 			if replica.Address == "" || replica.API == "" {
 				unaddressed++

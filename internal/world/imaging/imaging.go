@@ -99,8 +99,7 @@ func (s Search) Sightings(from, to int64) iter.Seq[orbit.Opportunity] {
 		}
 		// The range is widened so that the margin is taken from a sighting's own ends, and not from the range's.
 		for whole := range s.Sky.SightingsWithin(s.cones(), s.LonDeg, s.LatDeg, from-MarginS, to+MarginS) {
-			o := s.trim(whole)
-			if o.Start, o.End = max(o.Start, from), min(o.End, to, s.Charter.Satellites[o.Satellite].ServesUntil()); o.Start < o.End {
+			if o := s.useful(whole, from, to); o.Start < o.End {
 				place, _ := slices.BinarySearchFunc(held, o, Compare)
 				held = slices.Insert(held, place, o)
 			}
@@ -147,6 +146,13 @@ func (s Search) pastNight(from, to int64) int64 {
 		return min(dawn, to)
 	}
 	return to
+}
+
+// useful returns the part of a pass, between from and to, in which any window would do. It may be inside out.
+func (s Search) useful(whole orbit.Opportunity, from, to int64) orbit.Opportunity {
+	o := s.trim(whole)
+	o.Start, o.End = max(o.Start, from), min(o.End, to, s.Charter.Satellites[o.Satellite].ServesUntil())
+	return o
 }
 
 // trim takes the margins off a sighting, and what is too dark.

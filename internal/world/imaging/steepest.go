@@ -35,14 +35,23 @@ func (s Search) SteepestThenWhole(from, to, durationS int64, mostParts int) iter
 	worstFirst := func(a, b rankedPart) int { return cmp.Or(cmp.Compare(b.angleDeg, a.angleDeg), Compare(b.pass, a.pass)) }
 	return func(yield func(orbit.Opportunity) bool) {
 		var parts []rankedPart
-		for o := range s.Sightings(from, to) {
-			if o.End-o.Start >= durationS {
-				_, deg := s.Sky.Nearest(middles(o), s.LonDeg, s.LatDeg)
-				parts = append(parts, rankedPart{o, deg, deg + closeDeg})
+		// Days have thousands of passes, and most orders need only the few that go nearly overhead. So those are found first.
+		knownDeg, limitsDeg := -1.0, []float64{2, 10, math.Inf(1)}
+		hasNext := func() bool {
+			for ; len(limitsDeg) > 0 && (len(parts) == 0 || parts[len(parts)-1].angleDeg > knownDeg+closeDeg); knownDeg, limitsDeg = limitsDeg[0], limitsDeg[1:] {
+				for o := range s.reaching(limitsDeg[0], from, to) {
+					if o.End-o.Start < durationS {
+						continue
+					}
+					if _, deg := s.Sky.Nearest(middles(o), s.LonDeg, s.LatDeg); knownDeg < deg && deg <= limitsDeg[0] {
+						parts = append(parts, rankedPart{o, deg, deg + closeDeg})
+					}
+				}
+				slices.SortFunc(parts, worstFirst)
 			}
+			return len(parts) > 0
 		}
-		slices.SortFunc(parts, worstFirst)
-		for count := 0; len(parts) > 0; count++ {
+		for count := 0; hasNext(); count++ {
 			part := parts[len(parts)-1]
 			parts = parts[:len(parts)-1]
 			o := part.pass
@@ -57,6 +66,23 @@ func (s Search) SteepestThenWhole(from, to, durationS int64, mostParts int) iter
 				part.angleDeg += max(closeDeg, (part.angleDeg-part.bestDeg)/4)
 				place, _ := slices.BinarySearchFunc(parts, part, worstFirst)
 				parts = slices.Insert(parts, place, part)
+			}
+		}
+	}
+}
+
+// reaching yields at least those of the Sightings that come within an angle of straight down, in any order.
+func (s Search) reaching(deg float64, from, to int64) iter.Seq[orbit.Opportunity] {
+	const secondDeg = 2.5 // more than the angle changes in a second, so that such a pass lasts that long within the narrow cone
+	narrow, cones := s, s.cones()
+	if narrow.MaxOffNadirDeg = deg + secondDeg; narrow.MaxOffNadirDeg >= s.MaxOffNadirDeg {
+		return s.Sightings(from, to)
+	}
+	return func(yield func(orbit.Opportunity) bool) {
+		for core := range s.Sky.SightingsWithin(narrow.cones(), s.LonDeg, s.LatDeg, s.pastNight(from, to)-MarginS, to+MarginS) {
+			cone, _ := cones(core.Satellite, core.Start)
+			if o := s.useful(s.Sky.Widen(core, s.LonDeg, s.LatDeg, cone), from, to); o.Start < o.End && !yield(o) {
+				return
 			}
 		}
 	}

@@ -59,6 +59,9 @@ const (
 	// From the ledger, for an order that was granted on a promised deed.
 	Reason_LOAN_UNCONFIRMED Reason = 520 // that did not count before the window came
 	Reason_RETIRED          Reason = 640 // from the ledger: the partners have retired the satellite by then
+	// From the ledger, for a refusal that is due to another order.
+	Reason_NOT_REPLACEABLE Reason = 780 // one that it would replace is unknown, or can no longer be cancelled
+	Reason_BATCH_REFUSED   Reason = 781 // one in its all-or-nothing batch has no window
 	// From the satellite.
 	Reason_STALE_EPOCH     Reason = 9
 	Reason_NOT_HOLDER      Reason = 10
@@ -109,6 +112,8 @@ var (
 		622:  "NEW_ORBIT",
 		520:  "LOAN_UNCONFIRMED",
 		640:  "RETIRED",
+		780:  "NOT_REPLACEABLE",
+		781:  "BATCH_REFUSED",
 		9:    "STALE_EPOCH",
 		10:   "NOT_HOLDER",
 		11:   "OVER_BUDGET",
@@ -154,6 +159,8 @@ var (
 		"NEW_ORBIT":             622,
 		"LOAN_UNCONFIRMED":      520,
 		"RETIRED":               640,
+		"NOT_REPLACEABLE":       780,
+		"BATCH_REFUSED":         781,
 		"STALE_EPOCH":           9,
 		"NOT_HOLDER":            10,
 		"OVER_BUDGET":           11,
@@ -1806,7 +1813,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
 	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
-	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xef\x05\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\x99\x06\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1839,7 +1846,9 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x0eSTATION_OUTAGE\x10\xed\x04\x12\x0e\n" +
 	"\tNEW_ORBIT\x10\xee\x04\x12\x15\n" +
 	"\x10LOAN_UNCONFIRMED\x10\x88\x04\x12\f\n" +
-	"\aRETIRED\x10\x80\x05\x12\x0f\n" +
+	"\aRETIRED\x10\x80\x05\x12\x14\n" +
+	"\x0fNOT_REPLACEABLE\x10\x8c\x06\x12\x12\n" +
+	"\rBATCH_REFUSED\x10\x8d\x06\x12\x0f\n" +
 	"\vSTALE_EPOCH\x10\t\x12\x0e\n" +
 	"\n" +
 	"NOT_HOLDER\x10\n" +

@@ -10,6 +10,21 @@ func NewCone(offNadirDeg float64) Cone {
 	return Cone{math.Sin(offNadirDeg * degree), math.Cos(offNadirDeg * degree)}
 }
 
+// passesBy is true only if a place is surely too far to one side of a satellite's track for a cone, throughout a step. It needs no
+// SGP4: only the satellite's directions in the middle of that step and the next, and its greatest height in radii of the Earth.
+func passesBy(during, next [3]float32, height float64, place vector, cone Cone) bool {
+	const slack = 0.2 * degree // more than the Earth's spin bends a track
+	sinSlant := height * cone.sin
+	if !(sinSlant < 1) {
+		return false
+	}
+	sinReach := sinSlant*cone.cos - math.Sqrt(1-square(sinSlant))*cone.sin
+	a := vector{float64(during[0]), float64(during[1]), float64(during[2])}
+	b := vector{float64(next[0]), float64(next[1]), float64(next[2])}
+	normal := vector{a.y*b.z - a.z*b.y, a.z*b.x - a.x*b.z, a.x*b.y - a.y*b.x}
+	return square(normal.dot(place)) > square(sinReach+slack)*normal.dot(normal)*place.dot(place)
+}
+
 // mayReach is false if a place is surely outside a cone throughout a step. It lifts the place to the satellite's
 // height, and measures from there to the straight line between the step's ends. That costs about as much as one look,
 // where finding the peak of a near miss takes eighteen.

@@ -23,7 +23,13 @@ func TestTheScreenPassesEveryStepThatHasAView(t *testing.T) {
 		for at := step * stepS; at <= (step+1)*stepS; at++ {
 			sees = sees || tr.margin(&camera, at) >= 0
 		}
-		switch may := tr.mayReach(camera.place, cone, step); {
+		direction := func(step int64) [3]float32 {
+			position, _ := tr.at(step*stepS + stepS/2)
+			d := position.unit()
+			return [3]float32{float32(d.x), float32(d.y), float32(d.z)}
+		}
+		aside := passesBy(direction(step), direction(step+1), tr.propagator.greatestHeight(), camera.place, cone)
+		switch may := !aside && tr.mayReach(camera.place, cone, step); {
 		case sees && !may:
 			t.Fatalf("at %.0f km, %+v was screened out", altitudeKm, cone)
 		case sees:

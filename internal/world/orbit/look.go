@@ -52,6 +52,13 @@ func (s *Sky) Narrow(o Opportunity, lonDeg, latDeg, maxOffNadirDeg float64) Oppo
 	return Opportunity{o.Satellite, bisect(o.Start-1, peak, sees), bisect(peak, o.End+1, func(t int64) bool { return !sees(t) }) - 1}
 }
 
+// Widen undoes Narrow: it returns the whole of a pass, within a cone that is no narrower than a part of it was found in.
+func (s *Sky) Widen(part Opportunity, lonDeg, latDeg float64, cone Cone) Opportunity {
+	tr, camera := s.trackOf(part.Satellite), cameraView(lonDeg, latDeg)
+	camera.cosCone = cone.cos
+	return Opportunity{part.Satellite, tr.opened(&camera, part.Start), tr.closing(&camera, part.End)}
+}
+
 func (s *Sky) trackOf(satellite int) track {
 	tr := track{propagator: s.satellites[satellite]}
 	if i, found := slices.BinarySearch(s.imagers, satellite); found {

@@ -186,7 +186,7 @@ func (s *Sky) appendStep(found []Opportunity, wanted func(int, int64) (Cone, boo
 	directions := s.snapshot(step).directions
 	for i := s.nextNear(directions, camera, 0); i < len(directions); i = s.nextNear(directions, camera, i+1) {
 		cone, ok := wanted(s.imagers[i], after)
-		if !ok {
+		if !ok || passesBy(directions[i], s.snapshot(step + 1).directions[i], s.satellites[s.imagers[i]].greatestHeight(), camera.place, cone) {
 			continue
 		}
 		tr := track{propagator: s.satellites[s.imagers[i]], shared: s.knots[i*sharedKnots:][:sharedKnots]}

@@ -107,11 +107,22 @@ func (tr *track) opening(v *view, after, by int64) (int64, bool) {
 	return bisect(after, by, func(t int64) bool { return tr.margin(v, t) >= 0 }), true
 }
 
+// longestViewS is beyond any near-Earth pass. It stops a search on absurd elements.
+const longestViewS = 5 * 3600
+
+// opened is the first second of the view that holds at end.
+func (tr *track) opened(v *view, end int64) int64 {
+	seen, before := end, stepOf(end-1)*stepS
+	for before > end-longestViewS && tr.margin(v, before) >= 0 {
+		seen, before = before, before-stepS
+	}
+	return bisect(before, seen, func(t int64) bool { return tr.margin(v, t) >= 0 })
+}
+
 // closing is the last second of the view that holds at start.
 func (tr *track) closing(v *view, start int64) int64 {
-	const longestS = 5 * 3600 // beyond any near-Earth pass; stops a search on absurd elements
 	seen, next := start, (stepOf(start)+1)*stepS
-	for next < start+longestS && tr.margin(v, next) >= 0 {
+	for next < start+longestViewS && tr.margin(v, next) >= 0 {
 		seen, next = next, next+stepS
 	}
 	return bisect(seen, next, func(t int64) bool { return tr.margin(v, t) < 0 }) - 1
@@ -136,8 +147,8 @@ func (p *Propagator) nearCos(v *view) float64 {
 	if p.err != nil {
 		return 2
 	}
-	const slackKm, slack = 100, 0.5 * degree // for perturbations, and for the vertical's tilt
-	height := (p.a0*(1+p.e0)*modelRadiusKm + slackKm) / poleKm
+	const slack = 0.5 * degree // for the vertical's tilt
+	height := p.greatestHeight()
 	offNadir := math.Asin(math.Sqrt(1-square(v.sinMask)) / height)
 	if v.cosCone > 0 {
 		offNadir = min(offNadir, math.Acos(v.cosCone))
@@ -145,4 +156,10 @@ func (p *Propagator) nearCos(v *view) float64 {
 	reach := math.Asin(min(1, height*math.Sin(offNadir))) - offNadir
 	fastestRadS := p.n0/60*math.Sqrt((1+p.e0)/cube(1-p.e0)) + spinRadS
 	return math.Cos(min(math.Pi, reach+fastestRadS*stepS/2+slack))
+}
+
+// greatestHeight bounds the satellite's distance from the Earth's centre, in polar radii.
+func (p *Propagator) greatestHeight() float64 {
+	const slackKm = 100 // for perturbations
+	return (p.a0*(1+p.e0)*modelRadiusKm + slackKm) / poleKm
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,7 +15,7 @@ import (
 // their keys, which Pebble takes fastest. Its reads share one iterator: Pebble's
 // own Get builds a new one each time, and skips the last level's filters.
 //
-// Flush it before the batch is committed or closed.
+// Flush it before the batch is committed or closed, or else Commit it.
 type Buffer struct {
 	to      batch
 	writes  []write
@@ -24,7 +25,7 @@ type Buffer struct {
 }
 
 type write struct {
-	key, value []byte
+	key, value string // of one allocation
 	deletes    bool
 }
 
@@ -40,7 +41,7 @@ func NewBuffer(b *pebble.Batch) *Buffer {
 
 func (b *Buffer) Get(key []byte) ([]byte, bool) {
 	if i, ok := b.written[string(key)]; ok {
-		return bytes.Clone(b.writes[i].value), !b.writes[i].deletes
+		return []byte(b.writes[i].value), !b.writes[i].deletes
 	}
 	if f, ok := b.ahead[string(key)]; ok {
 		return bytes.Clone(f.value), f.ok
@@ -91,6 +92,9 @@ func (b *Buffer) ReadAhead(db *pebble.DB, keys [][]byte) {
 	}
 	read(0, each)
 	readers.Wait()
+	if len(b.writes) == 0 { // most that is read is then written, along with a record
+		b.writes, b.written = make([]write, 0, 3*len(keys)), make(map[string]int, 3*len(keys))
+	}
 	b.ahead = make(map[string]found, len(keys))
 	for i, key := range keys {
 		b.ahead[string(key)] = results[i]
@@ -98,18 +102,18 @@ func (b *Buffer) ReadAhead(db *pebble.DB, keys [][]byte) {
 }
 
 func (b *Buffer) Set(key, value []byte) {
-	both := slices.Concat(key, value)
+	both := string(key) + string(value)
 	b.put(write{key: both[:len(key)], value: both[len(key):]})
 }
 
-func (b *Buffer) Delete(key []byte) { b.put(write{key: bytes.Clone(key), deletes: true}) }
+func (b *Buffer) Delete(key []byte) { b.put(write{key: string(key), deletes: true}) }
 
 func (b *Buffer) put(w write) {
-	if i, ok := b.written[string(w.key)]; ok {
+	if i, ok := b.written[w.key]; ok {
 		b.writes[i] = w
 		return
 	}
-	b.written[string(w.key)] = len(b.writes)
+	b.written[w.key] = len(b.writes)
 	b.writes = append(b.writes, w)
 }
 
@@ -134,18 +138,34 @@ func (b *Buffer) afterFlush(scan iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []
 }
 
 // Flush passes all writes on to the batch. The buffer can be used again.
-func (b *Buffer) Flush() {
+func (b *Buffer) Flush() { b.flushTo(b.to.to) }
+
+// Commit commits the batch's writes and the buffer's, as one. It spares the buffer's the batch's index, which nobody will read any more.
+func (b *Buffer) Commit(db *pebble.DB, options *pebble.WriteOptions) error {
+	plain := db.NewBatch()
+	defer plain.Close()
+	if err := plain.Apply(b.to.to, nil); err != nil {
+		return err
+	}
+	b.flushTo(plain)
+	return plain.Commit(options)
+}
+
+func (b *Buffer) flushTo(to *pebble.Batch) {
 	if b.lookups != nil {
 		must(b.lookups.Close())
 		b.lookups = nil
 	}
-	slices.SortFunc(b.writes, func(v, w write) int { return bytes.Compare(v.key, w.key) })
+	slices.SortFunc(b.writes, func(v, w write) int { return strings.Compare(v.key, w.key) })
 	for _, w := range b.writes {
 		if w.deletes {
-			b.to.Delete(w.key)
-		} else {
-			b.to.Set(w.key, w.value)
+			must(to.Delete([]byte(w.key), nil))
+			continue
 		}
+		set := to.SetDeferred(len(w.key), len(w.value))
+		copy(set.Key, w.key)
+		copy(set.Value, w.value)
+		must(set.Finish())
 	}
 	b.writes, b.ahead = b.writes[:0], nil
 	clear(b.written)

@@ -25,6 +25,8 @@ const (
 	mostWait, longestPace = 2 * time.Second, 5 * time.Second
 	// sweepEvery is half of a notice. That is often enough, because contacts open three notices before their cutoffs.
 	sweepEvery = 500 * time.Millisecond
+	// looksAtOnce is how many satellites with nothing due a step may pass. Each step waits for the ledger, behind a batch of orders.
+	looksAtOnce = 128
 )
 
 // A View is what the leader knows at one moment. It must not change during a step.
@@ -121,7 +123,7 @@ type sent struct {
 	lateAt           time.Duration // mostWait after a rush was first put off, or 0
 }
 
-// Step takes in one event, and returns what to do. It works on one satellite, and drafts at most one segment.
+// Step takes in one event, and returns what to do. It books for one satellite, and drafts at most one segment.
 func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Action) {
 	l := view.Ledger
 	if signed, ok := event.(Signed); !ok {
@@ -131,15 +133,18 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 		if len(b.round) == 0 {
 			return nil
 		}
-		b.satellite, b.round = b.round[0], b.round[1:]
-		b.due = b.findDue(now, view)
+		b.due = nil
+		for looks := min(len(b.round), looksAtOnce); looks > 0 && len(b.due) == 0; looks-- {
+			b.satellite, b.round = b.round[0], b.round[1:]
+			b.due = b.findDue(now, view)
+		}
 	} else if b.lanes[b.satellite].signed = signed; signed.Segment == nil {
 		b.due = nil
 	} else { // it goes even if the lane has changed again, or a busy lane would never be sent
 		actions = append(actions, b.book(now))
 	}
 	for ln := &b.lanes[b.satellite]; len(b.due) > 0; actions = append(actions, b.book(now)) {
-		contact, revision := b.due[0].Contact, l.Revision(b.satellite)
+		contact, revision := b.due[0].Contact, l.LaneRevision(b.satellite)
 		if b.due[0].rush && b.spent(now) {
 			for _, due := range b.due {
 				was := ln.sent[due.Contact]
@@ -149,7 +154,7 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 			break
 		}
 		if ln.revision != revision || ln.signed.Segment == nil || !l.Fits(ln.draft, contact) {
-			ln.revision, ln.version, ln.draft, ln.signed = revision, l.Version(), l.Draft(b.satellite, contact), Signed{}
+			ln.revision, ln.version, ln.draft, ln.signed = revision, l.Revision(), l.Draft(b.satellite, contact), Signed{}
 			sign := Sign{Draft: ln.draft}
 			if !ln.draft.Whole {
 				sign.Larger = l.Larger(b.satellite, contact)
@@ -211,7 +216,7 @@ func (b *Booker) startRound(now time.Duration, view View) {
 	}
 	for i := range b.lanes {
 		satellite := (b.rushed + 1 + i) % len(b.lanes) // they take turns at the budget
-		if ln := &b.lanes[satellite]; sweep || ln.supplied != 1+l.Revision(satellite) || ln.opensAt <= l.Now() {
+		if ln := &b.lanes[satellite]; sweep || ln.supplied != 1+l.LaneRevision(satellite) || ln.opensAt <= l.Now() {
 			b.round = append(b.round, satellite)
 		}
 	}
@@ -222,7 +227,7 @@ func (b *Booker) startRound(now time.Duration, view View) {
 // a new stream, in case the station has lost its plan.
 func (b *Booker) findDue(now time.Duration, view View) []dueContact {
 	l, ln := view.Ledger, &b.lanes[b.satellite]
-	revision := l.Revision(b.satellite)
+	revision := l.LaneRevision(b.satellite)
 	ln.supplied, ln.opensAt = 1+revision, l.OpensMore(b.satellite)
 	maps.DeleteFunc(ln.sent, func(c ledger.Contact, _ sent) bool { return c.End <= l.Now() })
 	var due, rushed []dueContact

@@ -35,7 +35,7 @@ func newRig(t testing.TB, size charter.Size, hours int64) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.do(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Surveyed: true}}})
+	r.do(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true}}})
 	var earlier []antenna.Contact
 	for hour := c.Start.Unix() / escrow.HourS; hours > 0; hour, hours = hour+1, hours-1 {
 		contacts := antenna.NewPlanner(c, 0).Hour(hour, earlier)

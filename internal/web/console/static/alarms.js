@@ -1,5 +1,6 @@
 // What nobody in the room may miss, each with what still works.
 
+import { h } from './dom.js';
 import { failures } from './api.js';
 import { isCutOff, isStale, live } from './live.js';
 import { length, nationName, plural, satelliteName, sentence, stationName, together } from './words.js';
@@ -12,7 +13,7 @@ export function alarms() {
   if (isStale()) {
     return [{
       level: 'grave', title: 'Not live', what: 'This replica has stopped answering, so all that is shown is out of date.',
-      works: 'the nation’s other replicas, if they are up. Each serves this console.',
+      works: otherReplicas(),
     }];
   }
   const raised = [];
@@ -115,4 +116,10 @@ function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, sta
     });
   }
   return raised;
+}
+
+// The links carry no token, since the browser can't check who answers at a roster's address.
+function otherReplicas() {
+  const links = live.replicas.filter(({ api }) => api && api !== location.host).map(({ api }) => [' ', h('a', { href: `//${api}/console/` }, api)]);
+  return links.length > 0 && ['the nation’s other replicas, if they are up. Sign in at', links];
 }

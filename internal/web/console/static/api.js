@@ -25,19 +25,20 @@ export const newWriteId = () => crypto.getRandomValues(new Uint32Array(4)).join(
 
 const describe = (method, path, text) => `${method} ${path} ${text}`;
 
-async function call(path, options, id) {
+// id is a write's own, if it has one. It is null for a request that needs none.
+async function call(path, options, { id, timeoutMs = 8000, read = response => response.json() } = {}) {
   const secret = token.get();
   // The id keeps a copy of a write from taking effect again, whether a proxy makes it or a second press.
-  const request = options?.method && describe(options.method, path, options.body);
+  const request = options?.method && id !== null && describe(options.method, path, options.body);
   if (request && unanswered?.request !== request) unanswered = { request, id: newWriteId() };
   const write = request && { 'Boreal-Write-Id': id ?? unanswered.id };
   let response, body;
   try {
     response = await fetch(`/v1/${path}`, {
-      ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(8000 + Math.floor((options?.body?.length ?? 0) / 4)), // a file may go at 4 kB/s
+      ...options, cache: 'no-store', credentials: 'omit', signal: AbortSignal.timeout(timeoutMs + Math.floor((options?.body?.length ?? 0) / 4)), // a file may go at 4 kB/s
       headers: { 'Authorization': `Bearer ${secret}`, 'Content-Type': 'application/json', 'Boreal-Time': Math.floor(Date.now() / 1000), ...write },
     });
-    body = await response.json();
+    body = await (response.ok ? read(response) : response.json());
   } catch {
     throw new Problem(0, 'this replica does not answer');
   }
@@ -49,8 +50,13 @@ async function call(path, options, id) {
 
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
-export const send = (method, path, body, id) => call(path, { method, body: JSON.stringify(body) }, id);
+export const getSlowly = (path, parameters, read) => call(`${path}?${query(parameters)}`, {}, { timeoutMs: 600000, read });
+export const download = (path, parameters) => getSlowly(path, parameters, response => response.blob());
+export const send = (method, path, body, id) => call(path, { method, body: JSON.stringify(body) }, { id });
 export const post = (path, body = {}, id) => send('POST', path, body, id);
+
+// submit is post for a request that saves nothing, or whose body names what it saves. So the last write keeps its id for a second press.
+export const submit = (path, body) => post(path, body, null);
 
 const isRepeat = (method, path, body) => unanswered?.request === describe(method, path, JSON.stringify(body));
 
@@ -72,6 +78,12 @@ export async function castVote(path, body, nation) {
   else throw new Problem(409, 'this press only repeated an earlier one, and cast no vote');
 }
 
+// refusal is for a catch: it returns a final no, and throws anything else on.
+export function refusal(problem) {
+  if (!problem.final) throw problem;
+  return problem;
+}
+
 // A page may end early, even empty, so only its next says whether there is more.
 // list returns every item, and its limit is only the size of a page. onPage sees all else that a page says.
 export async function list(path, parameters, { most = Infinity, onPage } = {}) {
@@ -88,6 +100,8 @@ export async function list(path, parameters, { most = Infinity, onPage } = {}) {
 
 // first returns as many items as its limit says, if there are so many.
 export const first = (path, parameters) => list(path, parameters, { most: parameters.limit });
+
+export const freshID = stem => `${stem}-${Array.from(crypto.getRandomValues(new Uint8Array(6)), byte => byte.toString(16).padStart(2, '0')).join('')}`;
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 

@@ -1,14 +1,17 @@
 // The tasking desk: from a place to its opportunities, to an order and its receipt.
 
 import { first, list, poll } from './api.js';
-import { field, form, h, panel, select, show, table } from './dom.js';
-import { mayTask, now, remember, seconds, stamp, tick } from './live.js';
+import { field, form, h, keepForm, numberField, panel, select, show, table, timeField, timeOf } from './dom.js';
+import { imagingOf, imagingOptions } from './imaging.js';
+import { address, mayTask, now, remember, seconds, stamp, tick } from './live.js';
+import { finder } from './map/finder.js';
 import { followOrder } from './order.js';
 import * as outbox from './outbox.js';
+import { openSet } from './set.js';
 import { badge, degrees, place, satelliteLink, sentence, spaced, time } from './words.js';
 
-const firstReach = { rows: 40, spanS: 12 * 3600, words: 'in the next 12 hours' };
-const wholeReach = { spanS: 366 * 86400, words: 'as far as orders reach' }; // the node stops at its horizon
+const pageRows = 40;
+const yearS = 366 * 86400; // the node stops at its horizon
 const soonestS = 300; // nothing sooner leaves time for a cutoff and a pass
 const availabilities = { own: 'our quota', borrow: 'would borrow', none: 'can’t be had' };
 const lacks = {
@@ -16,34 +19,41 @@ const lacks = {
   behind_lane: 'behind the lane', lane_full: 'lane is full', no_key: 'no key', not_visible: 'too brief', revoked: 'revoked', uncleared: 'not cleared',
 };
 
-// openDesk returns the function that picks a place. It tells scene what to mark.
-export function openDesk(root, parameters, scene, signal) {
-  const number = (name, label, value, min, max, step) => field(label, h('input', { name, type: 'number', required: true, value, min, max, step }));
-  const optional = (name, label, placeholder) => field(label, h('input', { name, type: 'number', min: 0, max: 2e9, placeholder }));
-  const angle = (name, label, placeholder, min, max) => field(label, h('input', { name, type: 'number', min, max, step: 'any', placeholder }));
-  const request = form('request', values => pick([+values.lon, +values.lat]),
-    number('lat', 'Latitude', parameters.lat, -90, 90, 'any'), number('lon', 'Longitude', parameters.lon, -180, 180, 'any'),
-    field('Acknowledge', select({ name: 'acknowledge' }, [['now', 'now'], ['in_turn', 'in turn']])),
-    number('duration_s', 'Seconds', 4, 1, 3600), optional('energy_j', 'Energy, J', '200 a second'), optional('storage_mb', 'Storage, MB', '100 a second'),
-    field('Sensor', select({ name: 'sensor' }, [['', 'any'], ['optical', 'optical'], ['radar', 'radar']])),
-    angle('min_sun_deg', 'Least sun, °', 10, 0, 90), angle('max_off_nadir_deg', 'Widest angle, °', 45, 1, 45),
-    field('Prefer', select({ name: 'prefer' }, [['', 'earliest'], ['best_angle', 'best angle']])),
-    field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' })),
-    field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), h('button', 'Search'));
+const lanes = {
+  '': 'Our orders on a satellite run in sequence, as a lane. “Now”, the usual policy, closes it until this window. “In turn” leaves it open.',
+  now: 'It takes the next place in our lane, so later routine orders on its satellite must run after it. For a far window, choose in turn.',
+  in_turn: 'It keeps its window, and joins our lane only when its turn comes. Later orders can still run before it.',
+  urgent: 'It may go ahead of our other orders on its satellite. They keep their windows.',
+};
+
+// openDesk returns the function that picks a place. It has map mark the place, go to it, and follow a satellite.
+export function openDesk(root, parameters, signal, map) {
+  const coordinate = (label, name, most) => numberField(label, name, { required: true, value: parameters[name], min: -most, max: most, step: 'any' });
+  const lane = h('p.dim.lane');
+  const request = form('request', values => pick([+values.lon, +values.lat]), finder(goTo),
+    h('div.fields',
+      coordinate('Latitude', 'lat', 90), coordinate('Longitude', 'lon', 180), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
+    h('div.fields.halves', timeField('From, UTC (blank: now)', 'not_before'), timeField('Until (blank: any time)', 'not_after')),
+    h('div.fields', field('Acknowledge', select({ name: 'acknowledge' }, [['', 'by policy'], ['now', 'now'], ['in_turn', 'in turn']])),
+      field('Priority', select({ name: 'priority' }, [['', 'routine'], ['urgent', 'urgent']])),
+      field('Replaces', h('input', { name: 'replaces', placeholder: 'orders’ ids', autocomplete: 'off' }))), lane,
+    imagingOptions(field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), field('Label', h('input', { name: 'label', maxlength: 64 }))), h('button', 'Search'));
+  keepForm(request);
   const found = h('div.scroll', { id: 'opportunities' }), where = h('span.readout'), detail = h('section.panel.order', { hidden: true });
   const unanswered = h('div.outbox', { role: 'status' });
+  const set = h('div.outbox.set', { role: 'status' }), addToSet = openSet(set, () => search());
   tick(signal, 100, () => show(unanswered, outbox.describe()));
-  root.append(panel('desk', 'Task a place', [request, unanswered]), detail, panel('found', 'Opportunities', found, where));
+  root.append(panel('desk', 'Task a place', [request, unanswered, set]), detail, panel('found', 'Opportunities', found, where));
 
-  let from, searchedFor, id = parameters.order, reach = firstReach;
+  let chosen, from, searchedFor, id = parameters.order, rows = pageRows;
   const inputs = request.elements;
-  const needs = () => Object.fromEntries(['duration_s', 'energy_j', 'storage_mb', 'sensor', 'min_sun_deg', 'max_off_nadir_deg', 'prefer']
-    .map(name => inputs[name]).filter(({ value }) => value).map(({ name, type, value }) => [name, type === 'number' ? +value : value]));
+  const needs = () => ({ ...imagingOf(request), priority: inputs.priority.value || undefined });
   // Each row offers what it was found for, so none may outlast a change of this.
-  const question = () => JSON.stringify([scene.target, needs(), request.checkValidity()]);
-  const keep = () => remember('map', { lon: scene.target?.[0], lat: scene.target?.[1], order: id });
+  const question = () => JSON.stringify([chosen, inputs.not_before.value, inputs.not_after.value, needs(), request.checkValidity()]);
+  const keep = () => remember('map', { lon: chosen?.[0], lat: chosen?.[1], order: id });
   const watch = followOrder(detail, signal, order => {
-    [id, scene.followed] = [order?.id, order?.satellite];
+    id = order?.id;
+    map.follow(order?.satellite);
     keep();
   });
 
@@ -58,11 +68,14 @@ export function openDesk(root, parameters, scene, signal) {
   });
 
   async function find(isWanted) {
-    const { target } = scene;
+    const target = chosen, notBefore = timeOf(inputs.not_before), notAfter = timeOf(inputs.not_after);
     if (!target || !request.checkValidity()) return;
     // Rows must not slide from under a hand that is about to order.
     if (!from || !found.matches(':hover, :focus-within')) from = now() + soonestS;
-    const wanted = { lon: target[0], lat: target[1], from: stamp(from), to: stamp(from + reach.spanS), ...needs() }, asked = reach;
+    const startS = Math.max(from, seconds(notBefore) || 0), endS = seconds(notAfter) || startS + yearS;
+    if (endS <= startS) return show(found, h('p.empty.wrong', `Give an end after ${time(stamp(startS))}.`));
+    const wanted = { lon: target[0], lat: target[1], from: stamp(startS), to: stamp(endS), ...needs() };
+    const asked = { rows, words: notBefore || notAfter ? 'in those times, as far as orders reach' : 'as far as orders reach' };
     const opportunities = await first('opportunities', { ...wanted, limit: asked.rows + 1 });
     const briefer = opportunities.length || wanted.duration_s === 1 ? [] : await list('opportunities', { ...wanted, duration_s: 1, limit: 1000 });
     if (!isWanted()) return;
@@ -70,15 +83,16 @@ export function openDesk(root, parameters, scene, signal) {
     const longestS = briefer.reduce((most, o) => Math.max(most, seconds(o.end) - seconds(o.start)), 0);
     const none = longestS ? `Imagers see this place for at most ${longestS} s at a time ${asked.words}. Ask for fewer seconds.`
       : `No imager sees this place ${asked.words}.${wanted.sensor === 'optical' ? ' An optical one needs the sun, and radar doesn’t.' : ''}`;
-    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
+    show(found, table(['Starts', 'Satellite', '#Best angle', 'Availability', '', ''], opportunities.slice(0, asked.rows).map(o => row(o, target)), none),
       h('p.empty.more', hasMore ? `These are the first ${asked.rows}. ` : opportunities.length > 0 && `There are no more ${asked.words}. `,
-        (hasMore || asked === firstReach) && h('button', { onclick: lookFurther }, 'Look further')));
+        hasMore && h('button', { onclick: lookFurther }, 'Look further'),
+        mayTask() && h('a', { href: address('campaigns', { lon: target[0], lat: target[1] }) }, 'Order it further ahead, or again and again')));
     // The soonest are often out of reach. Start just above the first that isn't.
     if (isFirst) found.querySelector('tr.own, tr.borrow')?.previousElementSibling?.scrollIntoView({ container: 'nearest' });
   }
 
   function lookFurther() {
-    reach = { ...wholeReach, rows: reach.rows + firstReach.rows };
+    rows += pageRows;
     search();
   }
 
@@ -91,25 +105,46 @@ export function openDesk(root, parameters, scene, signal) {
       h('td', badge(o.availability, o.availability === 'none' && lack ? lack : availabilities[o.availability])),
       h('td.number', mayTask() && h('button', {
         onclick: () => order(o, target), 'aria-label': `Order at ${time(o.start)}, ${availabilities[o.availability]}`,
-      }, o.availability === 'none' ? 'Try' : 'Order')));
+      }, o.availability === 'none' ? 'Try' : 'Order')),
+      h('td.add', mayTask() && h('button', {
+        onclick: () => add(o, target),
+        title: 'Add to a set, for a dry run or to order all or none', 'aria-label': `Add ${time(o.start)} to the set`,
+      }, '+')));
+  }
+
+  const requestFor = (o, target) => ({
+    satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(), replaces: inputs.replaces.value.match(/[^\s,]+/g) ?? undefined,
+    acknowledge: inputs.acknowledge.value || undefined, if_short: inputs.if_short.value, note: inputs.note.value, label: inputs.label.value,
+  });
+
+  function add(o, target) {
+    if (!request.reportValidity()) return;
+    watch(null);
+    addToSet(requestFor(o, target));
   }
 
   async function order(o, target) {
     if (!request.reportValidity()) return;
     watch(null);
-    const answer = await outbox.send({
-      satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(),
-      acknowledge: inputs.acknowledge.value, if_short: inputs.if_short.value, note: inputs.note.value,
-    });
+    const answer = await outbox.send('orders', { id: outbox.newID(), ...requestFor(o, target) });
+    if (answer?.window) inputs.replaces.value = '';
+    request.dispatchEvent(new Event('input'));
     if (answer) watch(answer.id);
     search();
   }
 
+  function goTo(point) {
+    pick(point);
+    map.goTo(point);
+  }
+
   function pick(point) {
-    scene.target = point;
-    [inputs.lon.value, inputs.lat.value] = scene.target;
-    [from, reach] = [null, firstReach];
-    show(where, place(scene.target));
+    chosen = point;
+    map.mark(chosen);
+    [inputs.lon.value, inputs.lat.value] = chosen;
+    request.dispatchEvent(new Event('input'));
+    [from, rows] = [null, pageRows];
+    show(where, place(chosen));
     keep();
     searchAnew();
   }
@@ -122,12 +157,14 @@ export function openDesk(root, parameters, scene, signal) {
   }
 
   request.addEventListener('change', () => {
+    show(lane, lanes[inputs.priority.value || inputs.acknowledge.value]);
     const typed = [+inputs.lon.value, +inputs.lat.value];
-    if (request.checkValidity() && `${typed}` !== `${scene.target}`) pick(typed);
-    else if (scene.target && question() !== searchedFor) searchAnew();
+    if (request.checkValidity() && `${typed}` !== `${chosen}`) pick(typed);
+    else if (chosen && question() !== searchedFor) searchAnew();
   });
   show(found, h('p.empty', 'Click the map, or give a place above, to see when it can be imaged and on whose quota.'));
-  if (request.checkValidity()) pick([+parameters.lon, +parameters.lat]);
+  show(lane, lanes[inputs.priority.value || inputs.acknowledge.value]);
+  if (request.checkValidity()) pick([+inputs.lon.value, +inputs.lat.value]);
   watch(id);
   return pick;
 }

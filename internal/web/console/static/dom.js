@@ -78,7 +78,14 @@ export function table(headings, rows, empty) {
 }
 
 export const panel = (name, title, body, ...tools) => h(`section.panel.${name}`, h('header', h('h2', title), tools), body);
-export const field = (label, control) => h('label', h('span', label), control);
+export const legend = (attributes, keys) => h('div.legend', attributes, Object.entries(keys).map(([kind, text]) => h('span', h('i', { class: kind }), text)));
+export const fact = (name, ...value) => [h('dt', name), h('dd', value)];
+export const field = (label, control, kind) => h('label', { class: kind }, h('span', label), control);
+export const numberField = (label, name, attributes) => field(label, h('input', { name, type: 'number', ...attributes }));
+
+// The input has no zone of its own, so it is read as mission time, which is UTC.
+export const timeField = (label, name, kind) => field(label, h('input', { name, type: 'datetime-local', max: '2999-12-31T23:59' }), kind);
+export const timeOf = ({ value }) => value ? `${value}:00Z` : undefined;
 
 // Options are [value, text]. If the chosen one goes, the browser takes the first, so a list that can shrink needs an empty one there.
 export const select = (attributes, options, chosen) =>
@@ -90,3 +97,15 @@ export const form = (name, submit, ...parts) => h(`form.${name}`, {
     submit(Object.fromEntries(new FormData(event.currentTarget)));
   },
 }, parts);
+
+// keep puts values with the page's entry in the browser's history, where Back finds them. Unlike its address, they go into no bookmark.
+export const keep = values => history.replaceState({ ...history.state, ...values }, '');
+
+// keepForm fills a form in as it was left, and keeps what is typed from now on.
+export function keepForm(element) {
+  for (const [name, value] of history.state?.form ?? []) {
+    element.elements[name].value = value;
+    element.elements[name].dispatchEvent(new Event('change', { bubbles: true }));
+  }
+  for (const type of ['input', 'change']) element.addEventListener(type, () => element.isConnected && keep({ form: [...new FormData(element)] }));
+}

@@ -6,7 +6,7 @@ const historyLength = 60;
 const staleAfterMs = 6000;
 
 export const live = {
-  me: null, status: null, satellites: [], stations: [],
+  me: null, status: null, satellites: [], stations: [], replicas: [],
   rates: [], // for each nation, its orders a wall second, at each of the last polls
   lab: null, // under `boreal up`, for administrators
 };
@@ -21,6 +21,7 @@ export async function connect() {
 export function follow(signal) {
   poll(signal, 1000, readStatus);
   poll(signal, 2000, readStations);
+  poll(signal, 30000, async () => { live.replicas = (await list('rosters')).find(({ nation }) => nation === live.status.nation).replicas; });
   poll(signal, 5000, async () => { live.satellites = await list('satellites'); });
 }
 
@@ -72,7 +73,7 @@ export const mayAdminister = () => live.me?.role === 'administer';
 export const address = (page, parameters = {}) => `#${page}?${query(parameters)}`.replace(/\?$/, '');
 
 // remember keeps a page's choices in its address, for reloads and bookmarks.
-export const remember = (page, parameters) => history.replaceState(null, '', address(page, parameters));
+export const remember = (page, parameters) => history.replaceState(history.state, '', address(page, parameters));
 
 // tick calls draw now and then, for what changes with the clock alone.
 export function tick(signal, everyMs, draw) {

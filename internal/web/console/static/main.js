@@ -3,6 +3,8 @@
 import * as accord from './accord.js';
 import { alarms } from './alarms.js';
 import { pause, token } from './api.js';
+import * as balance from './balance.js';
+import * as campaigns from './campaigns.js';
 import { field, form, h, show } from './dom.js';
 import * as flight from './flight.js';
 import { openLab } from './lab.js';
@@ -17,7 +19,7 @@ import * as satellite from './satellite.js';
 import { nationName, sentence, tint } from './words.js';
 
 // Each has a title, and an open(root, parameters, signal) that lasts until signal aborts.
-const pages = { map, satellite, orders, passes, accord, roster, flight, fleet };
+const pages = { map, satellite, orders, passes, accord, roster, flight, fleet, campaigns, balance };
 const part = id => document.getElementById(id);
 
 let session = new AbortController();
@@ -94,7 +96,7 @@ function drawFrame() {
   show(part('top'),
     h('h1', { style: tint(nation) }, h('img', { src: 'mark.svg', alt: '' }), 'Boreal', h('strong', nationName(nation))),
     h('nav', Object.entries(pages).map(([name, page], i) =>
-      h('a', { href: `#${name}`, 'aria-current': name === current && 'page', 'aria-keyshortcuts': i + 1 }, h('kbd', i + 1), page.title))),
+      h('a', { href: `#${name}`, 'aria-current': name === current && 'page', 'aria-keyshortcuts': (i + 1) % 10 }, h('kbd', (i + 1) % 10), page.title))),
     h('a.lamps', { href: '#accord', 'aria-label': 'Who is reachable' }, nations().map(n =>
       h('span', { class: linkTo(n), style: tint(n), title: `${nationName(n)}: ${linkWords[linkTo(n)]}` }, nationName(n).slice(0, 3)))),
     h('div.clock', h('time', clock.slice(11, 19)), h('small', `${clock.slice(0, 10)} · ${speed ? `${speed}×` : 'stopped'}`)),
@@ -112,8 +114,12 @@ function drawFrame() {
 // Digits go to pages, and the up and down arrows through a table's rows.
 function onKey(event) {
   if (!live.me || event.ctrlKey || event.metaKey || event.altKey || event.target.matches('input, select, textarea')) return;
-  const page = Object.keys(pages)[event.key - 1];
+  const page = Object.keys(pages)['1234567890'.indexOf(event.key)];
   if (page) location.hash = page;
+  if (event.key === '/' && part('find')) {
+    event.preventDefault();
+    part('find').focus();
+  }
   const step = { ArrowDown: 'nextElementSibling', ArrowUp: 'previousElementSibling' }[event.key];
   const control = step && event.target.closest('tr')?.[step]?.querySelector('a, button');
   if (control) {

@@ -1,9 +1,9 @@
 // One order, as it stands and how it got there.
 
 import { get, poll, post } from './api.js';
-import { h, show } from './dom.js';
-import { address, mayTask } from './live.js';
-import { badge, degrees, energy, failure, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
+import { fact, h, show } from './dom.js';
+import { address, mayTask, now, seconds } from './live.js';
+import { badge, degrees, energy, failure, limits, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -23,9 +23,13 @@ export const orderLink = order => h('a', { href: address('orders', { order: orde
 // An order that expired for one of these reasons is not known not to have run.
 export const mayHaveRun = order => ['no_record', 'cut_short'].includes(order.reason);
 
+// No cancellation can reach a satellite once the window has opened.
+const hasOpened = order => order.window && seconds(order.window.start) <= now();
+
 export const stateOf = order => [
   badge(order.state), mayHaveRun(order) && badge('doubt', order.ran === 'partly' ? 'ran partly' : 'may have run'), order.state === 'executed' && order.reason && badge('doubt', spaced(order.reason)),
   order.retryable && badge('doubt', 'for now'), order.borrowed && badge('borrow', 'borrowed'), order.cancelling && !endings.includes(order.state) && badge('cancelling'), order.spoiled && badge('doubt', `spoiled: ${order.spoiled.replaceAll('_', ' ')}`), order.overdue && badge('overdue'),
+  order.priority === 'urgent' && badge('doubt', 'urgent'),
   order.satellite_silent && badge('lost', 'satellite silent'),
   order.data?.state === 'down' && badge('own', 'data down'), order.data?.state === 'lost' && badge('lost', 'data lost'),
 ];
@@ -64,18 +68,18 @@ export function followOrder(root, signal, onChange) {
 
   function tryAgain() {
     const { target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt = 0 } = order;
-    const { sensor, min_sun_deg, max_off_nadir_deg, prefer } = order;
+    const { sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    write('orders', { ...request, sensor, min_sun_deg, max_off_nadir_deg, prefer }, now => now.attempt > attempt);
+    write('orders', { ...request, label: order.label, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces }, now => now.attempt > attempt);
   }
 
   function draw() {
     root.hidden = !id && !complaint;
     show(root,
       h('header', h('h2', 'Order'), h('span.readout.id', id),
-        order && mayTask() && !endings.includes(order.state) && !order.cancelling && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
-        order?.retryable && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
+        order && mayTask() && !endings.includes(order.state) && !order.cancelling && !hasOpened(order) && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
+        order?.retryable && !order.all_or_nothing && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
         h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×')),
       h('div.scroll', complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order)));
   }
@@ -89,11 +93,6 @@ export function followOrder(root, signal, onChange) {
   return watch;
 }
 
-const limits = order => [
-  order.sensor, 'min_sun_deg' in order && `sun at least ${order.min_sun_deg}°`, order.max_off_nadir_deg && `at most ${order.max_off_nadir_deg}° off nadir`,
-  order.prefer && spaced(order.prefer),
-].filter(Boolean).join(', ');
-
 function whereabouts({ state, expected, came, partial, why }) {
   const through = ({ at, station }) => `${time(at)}, through ${stationName(station)}`;
   const due = expected ? `expected by ${through(expected)}` : 'no contact is planned for it yet';
@@ -104,7 +103,6 @@ function whereabouts({ state, expected, came, partial, why }) {
 function describe(order) {
   const history = order.history ?? [];
   const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
-  const fact = (name, ...value) => [h('dt', name), h('dd', value)];
   return [
     h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), order.advice ?? meanings[order.state],
       order.satellite_silent && ' Its satellite has stopped answering, so it runs only if that comes back in time.'),
@@ -117,11 +115,20 @@ function describe(order) {
       order.data && fact('Data', whereabouts(order.data)),
       order.attempt && fact('Tried again', plural(order.attempt, 'time')),
       fact('Satellite', satelliteLink(order.satellite), order.lane_number > 0 && `, number ${order.lane_number} in the lane`),
+      order.campaign && fact('Campaign', h('a', { href: address('campaigns', { campaign: order.campaign }) }, order.campaign)),
+      order.closes_lane_until && fact('Lane', `closed to routine orders until ${time(order.closes_lane_until)}`),
+      order.went_ahead_of && fact('Ahead of', `${plural(order.went_ahead_of, 'order')}, with no window changed`),
+      order.delayed_by && fact('Delayed', 'by ', orderLink({ id: order.delayed_by.order }), `. An urgent order could have started at ${time(order.delayed_by.could_start)}`),
+      order.passed && fact('Passed by', orderLink({ id: order.passed.by })),
+      order.replaces && fact(order.window ? 'Replaces' : 'Would replace', order.replaces.map(id => [orderLink({ id }), ' '])),
+      order.replaced_by && fact('Replaced by', orderLink({ id: order.replaced_by })),
       order.target && fact('Target', place(order.target)),
       order.view && fact('View', `${degrees(order.view.off_nadir_deg)} off nadir, with the sun at ${degrees(order.view.sun_elevation_deg)}`),
       limits(order) && fact('Limits', limits(order)),
       fact('Needs', `${energy(order.energy_j)}, ${storage(order.storage_mb)}`, order.slew_s && `, ${order.slew_s} s to slew`),
       order.window && fact('Fencing', `mandate ${order.mandate}, epoch ${order.epochs?.map(stretch => stretch.epoch).join(', ') ?? 0}`),
+      fact('Sent by', order.desk),
+      order.label && fact('Label', h('bdi', order.label)),
       order.note && fact('Note', h('bdi.note', order.note))),
     h('ol.history', history.map(event => h('li', h('time', time(event.at)), h('b', spaced(event.state)),
       h('span', `by ${event.by}`, event.pass && `, pass over ${stationName(event.pass.station)}`, event.why !== order.advice && event.why && `. ${event.why}`)))),

@@ -1,65 +1,85 @@
-// Orders that have no answer yet. Each is sent until it has one, whichever page is open. Its id makes a repeat harmless.
+// Orders, sets and campaigns that have no answer yet. Each is sent until it has one, whichever page is open. Its ids make a repeat harmless.
 
-import { get, pause, post, token } from './api.js';
+import { freshID, get, pause, submit, token } from './api.js';
 import { h } from './dom.js';
 import { live, now, seconds } from './live.js';
-import { satelliteName, sentence, time } from './words.js';
+import { satelliteName, sentence, time, together } from './words.js';
 
 const entries = new Set();
-const recalled = 200; // answered orders
+const recalled = 200; // answered ones
 
-// The tab keeps the orders that it has sent, so that a reload neither drops one nor forgets that it was made.
+// For each path: what it saves, and how to read that back as its answer.
+const kinds = {
+  orders: { noun: 'order', find: ({ id }) => get(`orders/${id}`) },
+  batches: { noun: 'set', find: async ({ orders }) => ({ results: await Promise.all(orders.map(async ({ id }) => ({ order: await get(`orders/${id}`) }))) }) },
+  campaigns: { noun: 'campaign', find: ({ id }) => get(`campaigns/${encodeURIComponent(id)}`) },
+};
+const partsOf = body => body.orders ?? [body];
+const idOf = body => partsOf(body)[0].id;
+const isRefusal = answer => (answer.results?.[0].order ?? answer).state === 'refused';
+
+// The tab keeps what it has sent, so that a reload neither drops a request nor forgets that it was made.
 const sent = () => JSON.parse(sessionStorage.getItem('sent')) ?? [];
-const forget = id => sessionStorage.setItem('sent', JSON.stringify(sent().filter(({ body }) => body.id !== id)));
+const isOther = (old, { body }) => JSON.stringify(old.body) !== JSON.stringify(body);
+const forget = entry => sessionStorage.setItem('sent', JSON.stringify(sent().filter(old => isOther(old, entry))));
 
-function note(body, answered) {
-  const others = sent().filter((old, i, all) => old.body.id !== body.id && (!old.answered || i >= all.length - recalled));
-  sessionStorage.setItem('sent', JSON.stringify([...others, { body, answered, by: live.me?.name }]));
+function note(entry, answered) {
+  const others = sent().filter((old, i, all) => isOther(old, entry) && (!old.answered || i >= all.length - recalled));
+  sessionStorage.setItem('sent', JSON.stringify([...others, { path: entry.path, body: entry.body, answered, by: live.me?.name }]));
 }
 
 // A pass that is under way starts later at each search, so its start says nothing.
-const wish = request => JSON.stringify({ ...request, id: undefined, not_before: undefined });
-const sighting = ({ satellite, target, not_after }) => `${satellite} ${target} ${not_after}`;
+const wish = body => JSON.stringify(partsOf(body).map(request => ({ ...request, id: undefined, not_before: request.geometry && request.not_before })));
+const subject = ({ geometry, satellite, target, not_after }) => geometry ? JSON.stringify(geometry) : `${satellite} ${target} ${not_after}`;
 
-// send returns the order as it was saved. Without one it returns nothing, and describe says why until the next is sent.
-// A request that is still on its way is joined. Another image of the same place in the same pass takes a confirmation.
-export async function send(request) {
+export const newID = () => freshID('console');
+
+// send returns the answer, once what it asks for is saved. Otherwise it returns nothing, and describe says why until the next is sent.
+// A request that is still on its way is joined. Another image of the same place in the same pass, or another campaign for the same area,
+// takes a confirmation. Without that, send returns only the id of the earlier one.
+export async function send(path, body) {
   for (const entry of entries) if (entry.over || entry.secret !== token.get()) entries.delete(entry);
-  const pending = [...entries].find(({ body }) => wish(body) === wish(request));
+  const pending = [...entries].find(entry => entry.path === path && wish(entry.body) === wish(body));
   if (pending) return pending.answer;
-  const earlier = sent().findLast(({ body }) => sighting(body) === sighting(request));
-  if (earlier && !confirm(`This place was ordered in this pass already, as ${earlier.body.id}. Order a second image?`)) return { id: earlier.body.id };
-  const id = `console-${Array.from(crypto.getRandomValues(new Uint8Array(6)), byte => byte.toString(16).padStart(2, '0')).join('')}`;
-  return start({ id, ...request }, false);
+  const earlier = findEarlier(partsOf(body));
+  const question = earlier && (earlier.geometry ? `This area was ordered already, as ${earlier.id}. Start a second campaign?`
+    : `This place was ordered in this pass already, as ${earlier.id}. Order a second image?`);
+  return earlier && !confirm(question) ? { id: earlier.id } : start(path, body, false);
 }
 
-// resume goes on with the orders that this token had on their way when the page was left.
+function findEarlier(requests) {
+  const all = sent().flatMap(({ body }) => partsOf(body)), replaced = [...all, ...requests].flatMap(({ replaces = [] }) => replaces);
+  return all.findLast(old => !replaced.includes(old.id) && requests.some(request => subject(request) === subject(old)));
+}
+
+// resume goes on with what this token had on its way when the page was left.
 export function resume() {
-  const isUnderWay = id => [...entries].some(entry => entry.body.id === id && !entry.over);
-  for (const { body, answered, by } of sent()) if (!answered && by === live.me.name && !isUnderWay(body.id)) start(body, true);
+  const isUnderWay = old => [...entries].some(entry => !isOther(old, entry) && !entry.over);
+  for (const old of sent()) if (!old.answered && old.by === live.me.name && !isUnderWay(old)) start(old.path ?? 'orders', old.body, true);
 }
 
-function start(body, inDoubt) {
-  const entry = { body, inDoubt, secret: token.get(), trouble: null, over: false };
+function start(path, body, inDoubt) {
+  const entry = { path, body, inDoubt, secret: token.get(), trouble: null, over: false };
   entries.add(entry);
-  note(body, false);
-  return entry.answer = deliver(entry).then(order => {
+  note(entry, false);
+  return entry.answer = deliver(entry).then(answer => {
     entry.over = true;
-    if (order) entries.delete(entry);
-    if (order && order.state !== 'refused') note(body, true);
-    else if (order || token.get() === entry.secret) forget(body.id);
-    return order;
+    if (answer) entries.delete(entry);
+    if (answer && !isRefusal(answer)) note(entry, true);
+    else if (answer || token.get() === entry.secret) forget(entry);
+    return answer;
   });
 }
 
 async function deliver(entry) {
   for (let { inDoubt } = entry; token.get() === entry.secret; await pause(1000)) {
     try {
-      return await post('orders', entry.body);
+      return await submit(entry.path, entry.body);
     } catch (problem) {
       const isNo = problem.final || problem.code === 'halted';
-      inDoubt ||= !isNo && problem.status !== 429;
-      entry.trouble = `${sentence(problem.message)} ${inDoubt ? 'The order may have been saved all the same.' : 'It was not saved.'}`;
+      // If something else has its id, no attempt can have been saved.
+      inDoubt = problem.code !== 'id_reused' && (inDoubt || !isNo && problem.status !== 429);
+      entry.trouble = `${sentence(problem.message)} ${inDoubt ? `The ${kinds[entry.path].noun} may have been saved all the same.` : 'It was not saved.'}`;
       if (isNo && !inDoubt) return;
       if (problem.final) return lookFor(entry);
       entry.trouble += ' Trying again…';
@@ -67,12 +87,12 @@ async function deliver(entry) {
   }
 }
 
-// A no to a repeat doesn't show that an earlier attempt changed nothing: that may still be on its way, until the order's time has passed.
+// A no to a repeat doesn't show that an earlier attempt changed nothing: that may still be on its way, until its time has passed.
 async function lookFor(entry) {
   for (; token.get() === entry.secret; await pause(1000)) {
-    const hasPassed = now() > seconds(entry.body.not_after);
+    const hasPassed = partsOf(entry.body).every(({ not_after }) => now() > seconds(not_after));
     try {
-      return await get(`orders/${entry.body.id}`);
+      return await kinds[entry.path].find(entry.body);
     } catch (problem) {
       if (problem.status !== 404 || !hasPassed) continue;
       entry.trouble = 'It was not saved, and its time has passed.';
@@ -81,5 +101,8 @@ async function lookFor(entry) {
   }
 }
 
+const nameOf = body => body.geometry ? `Campaign ${body.id}`
+  : together(partsOf(body).map(({ satellite, not_before }) => `${satelliteName(satellite)} at ${time(not_before)}`));
+
 export const describe = () => [...entries].filter(entry => entry.secret === token.get()).map(({ body, trouble }) =>
-  h('p', { 'data-key': body.id, class: trouble && 'wrong', title: body.id }, h('b', `${satelliteName(body.satellite)} at ${time(body.not_before)}: `), trouble ?? 'Sending…'));
+  h('p', { 'data-key': idOf(body), class: trouble && 'wrong', title: idOf(body) }, h('b', `${nameOf(body)}: `), trouble ?? 'Sending…'));

@@ -5,7 +5,8 @@ import { address, live, now, partner, seconds, stamp, stationOf } from './live.j
 
 const palette = ['#5ab8f5', '#f0a35c', '#b79bf7', '#74d69a', '#f287b7', '#dcd66b', '#5fd9d4'];
 
-export const colour = nation => palette[nation] ?? `hsl(${nation * 137.5 % 360} 65% 70%)`;
+export const colour = (nation, percent = 100) => palette[nation] ? palette[nation] + Math.round(2.55 * percent).toString(16).padStart(2, '0')
+  : `hsla(${nation * 137.5 % 360}, 65%, 70%, ${percent / 100})`;
 export const tint = nation => ({ '--nation': colour(nation) });
 export const nationName = nation => (partner(nation) ?? live.status).name ?? `Nation ${nation}`;
 export const satelliteName = satellite => live.satellites[satellite]?.name ?? `satellite ${satellite}`;
@@ -22,11 +23,11 @@ export const together = names => new Intl.ListFormat('en-GB').format(names);
 export const sentence = text => text.charAt(0).toUpperCase() + text.slice(1).replace(/[^.]$/, '$&.');
 
 const scaled = (amount, units) => {
-  const step = amount < 1e3 ? 0 : amount < 1e6 ? 1 : 2;
+  const step = amount < 1e3 ? 0 : amount < 1e6 ? 1 : amount < 1e9 ? 2 : 3;
   return `${+(amount / 1000 ** step).toPrecision(3)} ${units[step]}`;
 };
-export const energy = energyJ => scaled(energyJ, ['J', 'kJ', 'MJ']);
-export const storage = storageMB => scaled(storageMB, ['MB', 'GB', 'TB']);
+export const energy = energyJ => scaled(energyJ, ['J', 'kJ', 'MJ', 'GJ']);
+export const storage = storageMB => scaled(storageMB, ['MB', 'GB', 'TB', 'PB']);
 
 // time leaves the date out if it is today's.
 export function time(text) {
@@ -59,3 +60,11 @@ export const doubt = why => why && h('span.dim', ` The list may be incomplete: $
 
 // noAnswer stands where an empty list, or an old one, would pass for the truth.
 export const noAnswer = 'Can’t tell until this replica has answered.';
+
+export const cost = ({ duration_s, energy_j, storage_mb }) => `${length(duration_s)}, ${energy(energy_j)}, ${storage(storage_mb)}`;
+
+// limits says what an order or a campaign asked of its images.
+export const limits = asked => [
+  asked.sensor, 'min_sun_deg' in asked && `sun at least ${asked.min_sun_deg}°`, asked.max_off_nadir_deg && `at most ${asked.max_off_nadir_deg}° off nadir`,
+  asked.prefer && spaced(asked.prefer),
+].filter(Boolean).join(', ');

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// An OrderFile is a file of orders, to be checked.
+type OrderFile struct {
+	Text     string   `json:"text" doc:"CSV with a header, GeoJSON points, or one JSON order after another"`
+	Defaults *Request `json:"defaults,omitempty" doc:"For what a row leaves out. Its id is not used"`
+	Ignore   []string `json:"ignore,omitempty" doc:"Columns or properties that are no field of an order"`
+}
+
+// A CheckedFile has a file's orders only if it has no problems.
+type CheckedFile struct {
+	Orders   []Request    `json:"orders"`
+	Problems []RowProblem `json:"problems"`
+}
+
+// A RowProblem is what is wrong with one order of a file.
+type RowProblem struct {
+	Row    int    `json:"row" doc:"Its place among the orders, from 0"`
+	Where  string `json:"where" doc:"Such as line 7"`
+	Detail string `json:"detail"`
+}
+
+// CheckFile reads a file of up to 2 MiB and 20,000 orders, and checks each order in it. It saves nothing.
+func (c *Client) CheckFile(ctx context.Context, file OrderFile) (CheckedFile, error) {
+	return fetch[CheckedFile](ctx, c, call{method: http.MethodPost, path: "/v1/order-files", body: &file, bulk: true, ownIDs: true})
+}
+
+// Cancellations are up to MaxBatch orders to cancel, each by itself.
+type Cancellations struct {
+	IDs []string `json:"ids" maxItems:"1000"`
+}
+
+// CancelBatch is Cancel for several orders. It returns one result for each.
+func (c *Client) CancelBatch(ctx context.Context, ids []string) ([]Result, error) {
+	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/cancellations", body: Cancellations{ids}, bulk: true})
+	return answer.Results, err
+}
+
+// A Format is one in which orders can be exported.
+type Format string
+
+const (
+	CSV     Format = "csv"
+	GeoJSON Format = "geojson"
+)
+
+// IncompleteHeader is an export's Page.Incomplete.
+const IncompleteHeader = "Boreal-Incomplete"
+
+// Export writes all the orders that a filter matches, whatever its Paging. If the ledger may lack some, it
+// then returns [ErrIncomplete]. After any other error, w has only part of them.
+func (c *Client) Export(ctx context.Context, filter OrderFilter, format Format, w io.Writer) error {
+	response, err := c.stream(ctx, isReady, filter.query().text("format", string(format)).on("/v1/export"))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if _, err := io.Copy(w, response.Body); err != nil {
+		return err
+	}
+	if why := response.Header.Get(IncompleteHeader); why != "" {
+		return fmt.Errorf("%w: %s", ErrIncomplete, why)
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"accord.example/boreal/client"
+)
+
+// filterFlags pick some of the nation's orders.
+type filterFlags struct {
+	filter    client.OrderFilter
+	satellite optionalNumber
+	span      spanFlags
+	box       string
+	states    func() []client.State
+}
+
+var filterNames = []string{"satellite", "campaign", "label", "note", "desk", "box", "state", "from", "until"}
+
+func (f *filterFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.Var(&f.satellite, "satellite", "only on this satellite")
+	flags.StringVar(&f.filter.Campaign, "campaign", "", "only those of the campaign with this `id`")
+	flags.StringVar(&f.filter.Label, "label", "", "only with this label")
+	flags.Func("note", "only with this `text` in the note, in any case", func(text string) error {
+		if f.filter.Note = text; text == "" {
+			return errors.New("it is empty; give a value, or leave the flag out")
+		}
+		return nil
+	})
+	flags.StringVar(&f.filter.Desk, "desk", "", "only those sent with the token of this `name`")
+	flags.StringVar(&f.box, "box", "", "only with a target between these degrees of `west,south,east,north`")
+	f.states = stateFlag(cmd)
+	f.span.addTo(cmd)
+}
+
+func (f *filterFlags) build(ctx context.Context, d *desk) (filter client.OrderFilter, err error) {
+	filter = f.filter
+	filter.Satellite, filter.States = f.satellite.value, f.states()
+	if f.box != "" {
+		box, err := client.ParseBox(f.box)
+		if err != nil {
+			return filter, err
+		}
+		filter.Box = &box
+	}
+	filter.From, filter.To, err = d.span(ctx, f.span)
+	return filter, err
+}
+
+func orderExportCommand() *cobra.Command {
+	var f filterFlags
+	cmd := &cobra.Command{Use: "export", Short: "Write orders as CSV or GeoJSON, oldest first", Example: "  boreal order export --label ports > ports.csv"}
+	f.addTo(cmd)
+	format := cmd.Flags().String("format", "csv", "csv or geojson")
+	offerWords(cmd, "format", "csv", "geojson")
+	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
+		filter, err := f.build(ctx, d)
+		if err != nil {
+			return err
+		}
+		if d.asJSON && !cmd.Flags().Changed("format") {
+			*format = string(client.GeoJSON)
+		}
+		return d.Export(ctx, filter, client.Format(*format), patientWriter{d.out, d})
+	})
+}
+
+// A patientWriter gives its desk another timeout whenever more comes.
+type patientWriter struct {
+	io.Writer
+	desk *desk
+}
+
+func (w patientWriter) Write(p []byte) (int, error) {
+	w.desk.patience.Stop() // a pager may take its time
+	defer w.desk.patience.Reset(w.desk.timeout)
+	return w.Writer.Write(p)
+}
+
+func orderCancelCommand() *cobra.Command {
+	var f filterFlags
+	cmd := &cobra.Command{
+		Use: "cancel (ID... | FILTER...)", Short: "Cancel orders; one that is already sealed may still run", Args: cobra.ArbitraryArgs,
+		Example: "  boreal order cancel a1\n  boreal order cancel --label ports",
+	}
+	f.addTo(cmd)
+	return atDesk(cmd, func(ctx context.Context, d *desk, ids []string) (err error) {
+		if filtered := slices.ContainsFunc(filterNames, cmd.Flags().Changed); filtered == (len(ids) > 0) {
+			return errors.New("give either ids, or filters such as --label")
+		}
+		d.findReplica(ctx)
+		if len(ids) == 1 {
+			return d.cancelOne(ctx, ids[0])
+		} else if len(ids) == 0 {
+			if ids, err = d.openOrders(ctx, &f); err != nil {
+				return err
+			}
+		}
+		return d.cancelAll(ctx, ids)
+	})
+}
+
+func (d *desk) openOrders(ctx context.Context, f *filterFlags) (ids []string, _ error) {
+	filter, err := f.build(ctx, d)
+	if err != nil {
+		return nil, err
+	}
+	if filter.States == nil {
+		filter.States = []client.State{client.Queued, client.Held, client.Accepted, client.Sealed, client.OnBoard}
+	}
+	var granted []string // they go last, or the queued ones would be granted what they free
+	for order, err := range d.AllOrders(ctx, filter) {
+		switch d.patience.Reset(d.timeout); {
+		case err != nil:
+			return nil, err
+		case order.State == client.Queued:
+			ids = append(ids, order.ID)
+		case !order.State.Ended():
+			granted = append(granted, order.ID)
+		}
+	}
+	if ids = append(ids, granted...); ids == nil {
+		return nil, errors.New("no open order matches, so none was cancelled")
+	}
+	return ids, nil
+}
+
+func (d *desk) cancelAll(ctx context.Context, ids []string) error {
+	answers, err := inBatches(d, "cancelling", ids, client.MaxBatch, func(id string) string { return id }, func(some []string, _ func(int)) ([]client.Result, error) { return d.CancelBatch(ctx, some) })
+	if err != nil {
+		err = fmt.Errorf("after %d orders: %w; it is safe to repeat the command", len(answers), err)
+	}
+	return d.showAnswers(answers, err, "were not cancelled", func(r client.Result) bool {
+		return r.Order == nil || r.Order.State.Ended() && r.Order.Ran != client.RanNo
+	})
+}

@@ -1,0 +1,46 @@
+package control_test
+
+import (
+	"testing"
+
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// The batch wants more than all nations have, so its orders take the nation's own quota, then loans, and then are refused.
+func TestABatchForOnePlaceFillsEverySightingWithFewSearches(t *testing.T) {
+	for _, image := range []*ledger.Image{nil, {BestAngle: true}} {
+		const sightings, inEach = 24, 10
+		a := newAccordOf(t, 2)
+		var batch []*ledger.Request
+		for range 400 {
+			r := a.place(sightings, a.Charter.Satellites[0].Budget.EnergyJ/inEach)
+			r.Image, r.DurationS, batch = image, 2, append(batch, r)
+		}
+		for i, s := range a.sightings { // one satellite in each hour, so that no floor binds
+			s.Start += int64(i-i/3) * 3600
+			s.End = s.Start + 90
+		}
+		desks := a.send(0, true, batch...)
+		a.await(desks...)
+		for i, d := range desks {
+			if d.granted() != (i < sightings*inEach) {
+				t.Fatalf("with %v, order %d is %v", image, i, d.Order)
+			}
+		}
+		if a.sights > 10 {
+			t.Errorf("with %v, it took %d looks at the sky", image, a.sights)
+		}
+	}
+}
+
+func TestAnOrderWhoseEverySightingIsBehindItsLaneIsRefusedInOneCommit(t *testing.T) {
+	a := newAccordOf(t, 2)
+	r, last := a.place(1, 0), a.Request(5, 0)
+	last.NotBefore, last.Acknowledge = a.sightings[0].End, ledger.Request_NOW
+	a.Submit(0, last)
+	admit := &ledger.Admit{Request: r, Sightings: a.sightings, Searched: &ledger.Bounds{Latest: a.Now + a.Charter.HorizonS}, Sky: a.Nations[0].Ledger.Sky().Digest()}
+	if result := a.Apply(0, &ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}); result.Order.GetReason() != msg.Reason_BEHIND_LANE {
+		t.Errorf("it got %+v", result)
+	}
+}

@@ -1,0 +1,40 @@
+package control
+
+// When a crisis begins, orders for places take up pass after pass, faster than the pace lets asks out. The forecast can't help, since it
+// goes by satellite, and each pass is another's. But an order's other sightings show which passes come next, so its asks take those in too.
+
+import (
+	"accord.example/boreal/internal/rules/ledger"
+)
+
+// A surge is surgeOrders for places that wait for loans. Each of those guesses at passesAhead more.
+const surgeOrders, passesAhead = 8, 2
+
+// stockUp follows the booking of an order that needs a loan. In a surge it guesses at the next of the order's other chances.
+func (p *pass) stockUp(w *waiter, chances []ledger.Demand) {
+	b, left := p.broker, passesAhead
+	if !w.booking.Sighted || w.turn == 0 || p.awaitingLoans() < surgeOrders {
+		return
+	}
+	for _, d := range p.behindBookings(chances) {
+		if left == 0 || !d.Short() || b.asks.guessing(d.Satellite, b.arrived) {
+			continue
+		}
+		if wants := p.left.AllOf(d, p.lenders(w, likely)); len(wants) > 0 {
+			b.asks.add(nil, wants, guess)
+			left--
+		}
+	}
+}
+
+// awaitingLoans counts the orders for places that are booked, and still lack some quota.
+func (p *pass) awaitingLoans() (orders int) {
+	for _, some := range [...][]*waiter{p.broker.line, p.lined} {
+		for _, w := range some {
+			if w.state == booked && !w.ready && w.booking.Sighted {
+				orders++
+			}
+		}
+	}
+	return orders
+}

@@ -1,0 +1,106 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/web/orderfile"
+)
+
+const (
+	// cancelsPerCommit lets other desks' orders get in between.
+	cancelsPerCommit = 128
+	// These bound the memory that a file of very short rows can take, since each row gets the defaults.
+	maxFileRows, maxFileOptionsBytes = 20_000, 2 << 10
+)
+
+func (s *server) mountBulk(r *router) {
+	serveLarge(r, route{pattern: "POST /v1/order-files", id: "check-order-file", role: client.Read, gate: s.areaGate, maxBodyBytes: maxBodyBytes, onlyReads: true, tag: "orders",
+		summary: "Read and check a file of orders", details: "It saves nothing. Send the orders that it returns in batches."},
+		"Its orders, or what is wrong with each bad row", s.checkFile)
+	serve(r, route{pattern: "POST /v1/cancellations", id: "cancel-orders", role: client.Task, gate: s.batchGate, maxBodyBytes: 2 * maxChangeBytes, tag: "orders",
+		summary: "Cancel up to 1,000 orders", details: "Each gets the result that it would by itself. After an error, send them all again."}, s.cancelOrders)
+	s.mountExport(r)
+}
+
+func (s *server) checkFile(ctx context.Context, file *client.OrderFile) (checked client.CheckedFile, _ error) {
+	if options, _ := json.Marshal(client.OrderFile{Defaults: file.Defaults, Ignore: file.Ignore}); len(options) > maxFileOptionsBytes {
+		return checked, tooLarge.say("defaults and ignore may have %d bytes together", maxFileOptionsBytes)
+	}
+	rows, err := orderfile.Read(*file, maxFileRows)
+	if err != nil {
+		return checked, invalid.say("%v", err)
+	}
+	err = s.browse(ctx, func(archive ledger.Archive) error {
+		for i, row := range rows {
+			if row.Err == nil {
+				row.Err = s.checkRow(archive, &row.Order)
+			}
+			if checked.Orders = append(checked.Orders, row.Order); row.Err != nil {
+				checked.Problems = append(checked.Problems, client.RowProblem{Row: i, Where: row.Where, Detail: row.Err.Error()})
+			}
+		}
+		return nil
+	})
+	if checked.Problems != nil {
+		checked.Orders = nil
+	}
+	return checked, err
+}
+
+// checkRow lets an order that is saved pass, though its time has: its file may be being sent again.
+func (s *server) checkRow(archive ledger.Archive, order *client.Request) error {
+	request, wrong := checkRequest(s.node.Edition(), order)
+	if wrong != nil {
+		return wrong
+	}
+	if err := request.CheckTimely(s.node.Now(), s.charter.HorizonS); err != nil && archive.Find(order.ID) == nil {
+		return err
+	}
+	return nil
+}
+
+var errNotCancelled = alreadyDone.say("this write has ended, and did not cancel this order: send a new one")
+
+// cancelOrders leaves its write open, for once to end.
+func (s *server) cancelOrders(ctx context.Context, in *struct{ Body client.Cancellations }) (answer client.Results, _ error) {
+	var results []ledger.Result
+	for ids := range slices.Chunk(in.Body.IDs, cancelsPerCommit) {
+		var commands []*ledger.Command
+		for _, id := range ids {
+			commands = append(commands, &ledger.Command{By: callerOf(ctx).Name, Does: &ledger.Command_Cancel{Cancel: id}})
+		}
+		results = append(results, s.node.DoAll(ctx, commands)...)
+	}
+	absence := sync.OnceValue(func() func(noun, id string) *problem { return s.judgeAbsence(ctx) })
+	for i, result := range results {
+		var wrong *problem
+		switch order := result.Order; {
+		case errors.Is(result.Err, ledger.ErrNotFound), result.Err == nil && order == nil:
+			wrong = absence()("order", in.Body.IDs[i])
+		case result.Err != nil:
+			wrong = explain(result.Err)
+		case !order.State.Ended() && !order.Cancelling: // the ledger has skipped a late copy
+			wrong = errNotCancelled
+		default:
+			view := s.shown(order, viewOrder(order, s.nation, s.node.Now()))
+			answer.Results = append(answer.Results, client.Result{Status: http.StatusOK, Order: &view})
+			continue
+		}
+		// Every result in an answer is final, since the write then ends.
+		if wrong.Code == client.CodeHalted {
+			return answer, wrong
+		} else if wrong.Status >= http.StatusTooManyRequests {
+			return answer, unavailable.say("%s; some may be cancelled, so send them all again", wrong.Detail)
+		}
+		answer.Results = append(answer.Results, wrong.result())
+	}
+	return answer, nil
+}

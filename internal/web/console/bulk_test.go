@@ -1,0 +1,32 @@
+package console_test
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp/kb"
+)
+
+func TestASpreadsheetIsOrderedFoundExportedAndCancelled(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'orders'")
+	b.see(t, "#send-file", "")
+	b.set(t, "file_label", "ports")
+	b.upload(t, "bad.csv", "Satellite;Note\n1;fine\n99;lost\n")
+	b.see(t, ".outcome", "Line 3: satellite: there is no number 99")
+	b.set(t, "way", "urgent")
+	// The first batch is saved, but its answer is lost.
+	b.eval(t, `(real => window.fetch = (path, options) => real(path, options).then(answer =>
+		path === '/v1/batches' && !window.lost ? Promise.reject(window.lost = new Error('it is lost')) : answer))(fetch)`)
+	b.upload(t, "good.csv", "Satellite;Note;Label\n1;=1+1;\n2;harbour;\n3;other;roads\n")
+	b.see(t, ".outcome", "3 accepted")
+	b.set(t, "label", "ports")
+	b.see(t, ".list tr:nth-child(2):last-child", "=1+1")
+	b.see(t, ".list tr:nth-child(2):last-child", "urgent")
+
+	b.eval(t, "void (URL.createObjectURL = blob => (blob.text().then(text => document.body.dataset.saved = text), '#orders'), HTMLAnchorElement.prototype.click = () => {})")
+	b.press(t, "#csv", kb.Enter)
+	b.see(t, `body[data-saved*=",'=1+1"]:not([data-saved*=roads]) .tools:not([inert]) #csv`, "")
+	b.press(t, "#cancel-all", kb.Enter)
+	b.see(t, ".outcome", "2 cancel")
+	b.expect(t, "trouble", "")
+}

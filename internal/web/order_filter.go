@@ -1,0 +1,44 @@
+package web
+
+import (
+	"cmp"
+	"strings"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/rules/campaign"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+)
+
+// OrderFilterQuery narrows a list or an export of the nation's orders.
+type OrderFilterQuery struct {
+	Satellite pick   `query:"satellite"`
+	Campaign  string `query:"campaign" maxLength:"128" doc:"Made by the campaign with this id"`
+	Label     string `query:"label" maxLength:"128" doc:"With exactly this label"`
+	Note      string `query:"note" maxLength:"512" doc:"With this somewhere in the note, in any case"`
+	Desk      string `query:"desk" maxLength:"128" doc:"Sent with the token of this name"`
+	Box       string `query:"box" maxLength:"128" doc:"With a target within west,south,east,north"`
+	StateQuery
+	SpanQuery
+	Newest bool `query:"newest" doc:"Newest first"`
+}
+
+func (s *server) searchFor(q OrderFilterQuery) (ledger.Search, *problem) {
+	search := ledger.Search{Backward: q.Newest, Satellite: q.Satellite.pointer(), States: q.states(), HorizonS: s.charter.HorizonS}
+	from, to, wrong := q.span(0, endOfTime)
+	if !q.From.IsZero() || !q.To.IsZero() {
+		search.During = &escrow.Run{Start: from, End: to}
+	}
+	box, err := client.ParseBox(q.Box)
+	if q.Box != "" && err != nil {
+		wrong = invalid.about("box", "%v", err)
+	}
+	note := strings.ToLower(q.Note)
+	search.Also = func(o *ledger.Order) bool {
+		r := o.Request
+		return (q.Campaign == "" || q.Campaign == campaign.Of(r.Id)) && (q.Label == "" || q.Label == r.Label) && (q.Desk == "" || q.Desk == o.Desk()) &&
+			(note == "" || strings.Contains(strings.ToLower(r.Note), note)) &&
+			(q.Box == "" || r.Target != nil && box.Contains(client.Point{r.Target.LonDeg, r.Target.LatDeg}))
+	}
+	return search, cmp.Or(wrong, q.Satellite.check("satellite", len(s.node.Edition().Satellites)))
+}

@@ -1,0 +1,75 @@
+package orderfile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"accord.example/boreal/client"
+)
+
+// read returns a file's orders as JSON, or its errors.
+func read(file client.OrderFile) (said string) {
+	rows, err := Read(file, 3)
+	if err != nil {
+		return err.Error()
+	}
+	for _, row := range rows {
+		if row.Err != nil {
+			said += fmt.Sprint(row.Where, ": ", row.Err)
+		} else {
+			said += string(encode(row.Order))
+		}
+	}
+	return said
+}
+
+func TestEveryWayOfSavingAFileGivesTheSameOrdersAndIDs(t *testing.T) {
+	file := client.OrderFile{Defaults: &client.Request{DurationS: 9, Label: "ports", Note: "unused"}, Ignore: []string{"owner"}}
+	file.Text = `{"target": [18.9, -69.6], "not_before": "2027-01-02T03:04:00Z", "note": "a, b", "acknowledge": "in_turn"}`
+	want := read(file)
+	if !strings.Contains(want, `"duration_s":9`) || !strings.Contains(want, `"label":"ports"`) || !strings.Contains(want, `"note":"a, b"`) {
+		t.Fatalf("the defaults made it %s", want)
+	}
+	for _, file.Text = range []string{
+		"lon,lat,not_before,note,acknowledge\n18.9,-69.6,2027-01-02T03:04:00Z,\"a, b\",in_turn",
+		"\ufeffsep=;\r\nPorts, January;;\r\n;;\r\nLatitude;Longitude;Not before;Name;Acknowledge;Owner;Duration (s);\r\n−69,6; 18,90 ;2027/1/2 3:04;a, b;In turn;me;;\r\n;;;\r\n",
+		"LAT\tLNG\tsatellite\tnot-before\tnotes\tacknowledge\r-69.6\t1.89E+01\t\t2027-01-02 04:04 +01:00\ta, b\tIN_TURN\r",
+		"X|Latitude (deg)|not_before|note|acknowledge\n18.9°|69,6° S|Jan 2, 2027 3:04 am|a, b|in_turn",
+		`{"type": "FeatureCollection", "features": [{"type": "Feature", "geometry": {"type": "Point", "coordinates": [18.9, -69.6, 12]},
+			"properties": {"name": "a, b", "owner": 1, "satellite": null, "not_before": "2027-01-02 03:04", "acknowledge": "in_turn"}}]}`,
+	} {
+		if got := read(file); got != want {
+			t.Errorf("%q gave\n%s, want\n%s", file.Text, got, want)
+		}
+	}
+	if file.Defaults.Label = "again"; read(file)[:20] == want[:20] {
+		t.Error("another label gave the same id")
+	}
+}
+
+func TestWhatIsWrongIsNamedByItsLine(t *testing.T) {
+	const order = `{"id": "a", "satellite": 5.0}`
+	for text, want := range map[string]string{
+		"\n": "holds no order", "satellite\n": "holds no order", "1,2\n3,4": "it has no header",
+		"[" + order + "]": "no list around them", order + ",\n" + order: "line 1 is not valid JSON",
+		order + "\n\n" + `{"energy_j": "8"}`: "line 3: energy_j: give a whole number",
+		"title\nsatellite,not_aftr\n1,":      `line 2: an order has no field "not_aftr"`,
+		"lat,lon,Latitude\n1,2,3":            "two columns give the lat",
+		"lat,lon\n\n69,6,18,9":               `line 3: "18" is in column 3, which has no name`,
+		"lat,lon\n1":                         "line 2: give both", "lat,lon\nNaN,1": `line 2: lat: "NaN" is not a number`,
+		"satellite,note,not_before\n1,\"a\nb\",\n1,,01/02/2027": `line 4: not_before: "01/02/2027" must have its year first`,
+		"satellite;energy\n1;1.000":                             `line 2: energy_j: "1.000" is ambiguous`,
+		"satellite\n1\n2\n3\n4":                                 "over 3 orders",
+		"satellite,duration\n1,0":                               "line 2: duration_s: give at least 1",
+		"lat,lon\n18 E,69 N":                                    `line 2: lat: "18 E" is not a number`,
+		"satellite\n1.5":                                        "line 2: satellite: give a whole number",
+		"id,satellite\na,1\na,2":                                `line 3: id: line 2 has "a" too`,
+		"satellite,note\n1,\"open\n2,b":                         "line 2",
+		`{"type": "Feature", "geometry": null}`:                 "feature 1: its geometry is not a Point",
+	} {
+		if got := read(client.OrderFile{Text: text}); !strings.Contains(got, want) {
+			t.Errorf("%q gave %s, want %s", text, got, want)
+		}
+	}
+}
