@@ -288,3 +288,9 @@ A second model, which wrote neither, read both changes and ran their seeds with 
 
 `TestAnAccordSpreadOverMachinesIsCutOnScheduleAndAudited` demands all that it did. Its workload has gained a history of 300 orders, a leader's death and a station's pause, which it must find in the record.
 Its clock starts after 55 s instead of 40, since the history is booked before that.
+
+## The node, with the desk back
+
+- 567762f6's `TestAllPartsOfABatchBorrowInOneRoundTripAndAreDecidedInTurn` is now `TestAllPartsOfABatchBorrowAtOnceAndAreDecidedInTurn`. It allowed 30 ms beyond a loan of two crossings,
+  and allows 30 beyond today's three. It takes 123 ms, and two parts in turn would take twice that.
+- Its two tests of earmarks at a witness did not come back, and nor did the code that they tested.

@@ -9,7 +9,7 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 )
 
-func TestAllPartsOfABatchBorrowInOneRoundTripAndAreDecidedInTurn(t *testing.T) {
+func TestAllPartsOfABatchBorrowAtOnceAndAreDecidedInTurn(t *testing.T) {
 	inVirtualTime(t, 4, 1, func(a *virtualAccord) {
 		var requests []*ledger.Request
 		for i := range int64(batchCommands + 100) {
@@ -18,7 +18,7 @@ func TestAllPartsOfABatchBorrowInOneRoundTripAndAreDecidedInTurn(t *testing.T) {
 		}
 		began := time.Now()
 		orders, errs := a.nodes[0][0].SubmitAll(a.Context(), requests, "")
-		if took := time.Since(began); took > 110*time.Millisecond {
+		if took := time.Since(began); took > 150*time.Millisecond { // one loan is three crossings of 40 ms
 			a.Errorf("it took %v", took)
 		}
 		for i, o := range orders {
