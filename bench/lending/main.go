@@ -22,6 +22,7 @@ import (
 var (
 	why     = flag.Bool("why", false, "list what was refused that the reference served, and which orders took several trips")
 	nextSix = flag.Bool("next-six", false, "among regions, keep the default witnesses instead of naming the nearest")
+	regions = flag.Bool("regions", false, "put four nations in seven 24 ms apart, two at 96 ms from those, and one at 280")
 	ends    = flag.Float64("ends", 0, "send no order after this mission second")
 	profile = flag.String("cpuprofile", "", "write a profile to this file")
 )
@@ -40,6 +41,12 @@ func main() {
 		if *ends > 0 {
 			w.Events = slices.DeleteFunc(w.Events, func(e workload.Event) bool { return e.At > *ends })
 			w.Header.Ends = min(w.Header.Ends, *ends+10*w.Header.Speed)
+		}
+		if *regions {
+			w.Header.Regions, w.Header.RegionRTTMs = nil, [][]float64{{24, 96, 280}, {96, 24, 200}, {280, 200, 24}}
+			for nation := range w.Header.Nations {
+				w.Header.Regions = append(w.Header.Regions, []int{0, 1, 0, 2, 0, 1, 0}[nation%7])
+			}
 		}
 		a := newAccord(w.Header)
 		a.play(w)
