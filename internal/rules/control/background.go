@@ -31,13 +31,12 @@ type background struct {
 	nextQueued uint64             // the serial to go on from
 	queueLeft  int                // of this turn's queuedAtOnce
 
-	aheadAt   time.Duration
-	stirred   []int        // the satellites with new orders, which have yet to be looked at
-	short     bool         // one of those will run short
-	busy      []int        // if so, the satellites that have yet to be guessed at
-	unguessed map[int]bool // the satellites that have had orders since they were last guessed at
-	guesses   lending.Wants
-	topUps    []*ledger.Give
+	aheadAt time.Duration
+	stirred []int // the satellites with new orders, which have yet to be looked at
+	short   bool  // one of those will run short
+	busy    []int // if so, the satellites that have yet to be guessed at
+	guesses lending.Wants
+	topUps  []*ledger.Give
 
 	returnAt time.Duration
 	loans    []escrow.Slot // that have yet to be looked at
@@ -129,18 +128,16 @@ func (g *background) lookAhead(s *step, b *broker) {
 	switch {
 	case len(g.stirred) > 0:
 		satellite := g.stirred[0]
-		g.topUps, g.unguessed[satellite] = append(g.topUps, s.rules.TopUps(satellite)...), true
+		g.topUps = append(g.topUps, s.rules.TopUps(satellite)...)
 		g.short = g.short || !b.asks.guessing(satellite, b.arrived) && s.rules.RunsShort(satellite, lenders)
 		if g.stirred = g.stirred[1:]; len(g.stirred) == 0 {
 			g.give(s, b, g.topUps)
 			if g.topUps = nil; g.short { // the asks go anyway, so they may as well speak for every satellite that is busy
 				g.short, g.busy, g.guesses = false, s.rules.Memory.Busy(s.Ledger.Now()), lending.Wants{}
-				g.busy = slices.DeleteFunc(g.busy, func(satellite int) bool { return !g.unguessed[satellite] })
 			}
 		}
 	case len(g.busy) > 0:
 		if satellite := g.busy[0]; !b.asks.guessing(satellite, b.arrived) {
-			delete(g.unguessed, satellite)
 			maps.Copy(g.guesses, s.rules.Ahead(satellite, lenders))
 		}
 		if g.busy = g.busy[1:]; len(g.busy) == 0 {

@@ -16,8 +16,8 @@
 //   - promises.go waits for those deeds, and collector.go gathers their countersignatures from the witnesses.
 //   - settle.go proposes the deeds and the outcome, in one commit.
 //
-// Other files only save time: distance.go prefers near lenders, fallback.go avoids races with other borrowers,
-// and rush.go and surge.go ask for many orders at once. together.go plans dry runs.
+// Other files only save time: distance.go prefers near lenders, rush.go and surge.go ask for many orders at once,
+// and repeats.go shares a search among orders that are alike. dry_run.go plans orders that are only tried.
 // background.go has the work that no desk waits for. holder.go and words.go release the earmarks that an earlier release has left.
 package control
 

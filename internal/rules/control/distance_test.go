@@ -71,20 +71,7 @@ func TestALenderWhoseWitnessesAreFarCountsAsFar(t *testing.T) {
 	}
 }
 
-// The failure detector would take 700 ms to doubt it.
-func TestAnotherLenderIsAskedAsSoonAsAnAnswerIsOverdue(t *testing.T) {
-	for name, request := range lacks {
-		for silent := 1; silent < 7; silent++ {
-			a := newAccordOf(t, 7)
-			a.cutOff(silent)
-			if d := a.order(0, request(a)); !d.granted() || d.waited > 5*roundTrip {
-				t.Errorf("%s: with nation %d silent, after %v the order is %v", name, silent, d.waited, d.Order)
-			}
-		}
-	}
-}
-
-func TestAnOrderThatOnlyAnOverdueLenderCanHelpKeepsItsPlaceInTheLane(t *testing.T) {
+func TestAnOrderThatOnlyASlowLenderCanHelpKeepsItsPlaceInTheLane(t *testing.T) {
 	a := newAccordOf(t, 7)
 	a.leaders[1].lag = 500 * time.Millisecond
 	first, second := a.requestFor(a.freeTime(1)[3].Start, 5), a.requestFor(a.freeTime(2)[9].Start, 5)

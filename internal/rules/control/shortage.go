@@ -24,10 +24,6 @@ type borrowing struct {
 	surveyed bool
 	// unwitnessed has the lenders that said that they hear too few witnesses to lend anything.
 	unwitnessed lending.Nations
-	// doubtful says that a floor will probably defeat its booking.
-	doubtful bool
-	// fallback is another window, whose seconds have been asked for too.
-	fallback *lending.Booking
 
 	lent   bool // an ask has brought a loan
 	inVain int  // how many earlier tries at a queued order brought loans
@@ -170,8 +166,7 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 func (p *pass) isFirm(from lending.Source, quote *lending.Quote) bool {
 	firm, judged := p.firm[from]
 	if !judged {
-		standing := p.rules.Standing(from, quote)
-		if firm = standing == lending.Firm || standing == lending.Early && p.broker.asks.allOurs(p.Ledger, from, quote.LastDeed()); p.firm == nil {
+		if firm = p.rules.Standing(from, quote) == lending.Firm; p.firm == nil {
 			p.firm = map[lending.Source]bool{}
 		}
 		p.firm[from] = firm
@@ -228,7 +223,7 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 // surveyFirst reports whether an order should wait for a survey before it asks again. The mirror shows no
 // floors, and to find them by asking for loans would take a round trip for each hour and lender.
 func (p *pass) surveyFirst(w *waiter) bool {
-	if (w.rounds >= fewAsks || w.rounds > 0 && w.doubtful) && !w.surveyed && w.surveys == 0 {
+	if w.rounds >= fewAsks && !w.surveyed && w.surveys == 0 {
 		w.surveyed = true
 		p.survey(w, chancesOf(p.Ledger, w.request, w.sightings, p.Ledger.Place(w.request, w.sightings)), true)
 	}

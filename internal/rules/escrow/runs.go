@@ -53,15 +53,6 @@ func (s *Runs) Add(r Run) {
 	*s = slices.Replace(runs, first, last, r)
 }
 
-// AddAll puts some sets into the set, in place. For small ones that is far quicker than Plus.
-func (s *Runs) AddAll(sets ...Runs) {
-	for _, set := range sets {
-		for _, r := range set {
-			s.Add(r)
-		}
-	}
-}
-
 // Remove takes r out of the set, in place.
 func (s *Runs) Remove(r Run) {
 	runs := *s

@@ -80,9 +80,6 @@ func (q *Quote) Promising(promised escrow.Bundle) *Quote {
 	return &more
 }
 
-// LastDeed is the number of the lender's newest deed in the slot, as it gave the quote.
-func (q *Quote) LastDeed() uint64 { return q.lastDeed }
-
 // A Standing says whether a refusal may rest on a quote.
 type Standing int
 

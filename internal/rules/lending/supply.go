@@ -68,8 +68,9 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		if v.hasBorrowed(partner, slot) {
 			st.borrowing.Add(partner)
 		}
+		room := v.likelyHeadroom(Source{partner, slot})
 		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.
-		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (st.borrowing.Has(partner) || v.NearFloor(Source{partner, slot})) {
+		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (st.borrowing.Has(partner) || room != nil) {
 			continue
 		}
 		st.willing.Add(partner)
@@ -79,7 +80,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		if said == noLack || !s.ahead && v.hasLent(self, slot) {
 			st.budgets[partner] = escrow.Excess(free, v.cushion(partner, slot))
 		}
-		if room := v.likelyHeadroom(Source{partner, slot}); room != nil {
+		if room != nil {
 			if st.headrooms == nil {
 				st.headrooms = map[int]*ledger.Headroom{}
 			}

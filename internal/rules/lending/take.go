@@ -35,13 +35,6 @@ func (w Want) Plus(more Want) Want {
 	}
 }
 
-// Add is Plus in place. The want's runs must not be shared.
-func (w *Want) Add(more Want) {
-	w.Time.AddAll(more.Time)
-	w.Margin.AddAll(more.Margin)
-	w.Budget, w.LastCall = escrow.Plus(w.Budget, more.Budget), w.LastCall || more.LastCall
-}
-
 // Message is the form in which a want for a slot is sent.
 func (w Want) Message(slot escrow.Slot) *msg.Want {
 	return &msg.Want{
@@ -96,12 +89,11 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 		}
 		if nation != m.self && lenders.Has(nation) && len(taken.Minus(h.asked.Time)) > 0 {
 			want := Want{Bundle: escrow.Bundle{Time: taken.Minus(h.asked.Time)}}
-			if h.floor == nil && h.guessed == nil { // or the margin might use up what the floor allows
+			if h.floor == nil { // or the margin might use up what the floor allows
 				want.Margin = h.time.Within(m.withMargin(b)).Minus(h.asked.Time)
 			}
 			if from := (Source{nation, slot}); len(want.Time)+len(want.Margin) > 0 {
-				wants[from] = wants[from].Plus(want)
-				h.asked.Time.AddAll(want.Time, want.Margin)
+				wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time, want.Margin)
 			}
 		}
 		if !h.ownsTime {
@@ -109,8 +101,6 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 		}
 		if h.time.Remove(window); h.floor != nil {
 			h.floor = &floor{Headroom: h.floor.Without(taken)}
-		} else if h.guessed != nil && h.guessed.Allows(taken) {
-			h.guessed = h.guessed.Without(taken)
 		}
 	}
 	for lenders, all := range p.anyones {
@@ -143,31 +133,20 @@ func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Natio
 		if !spare {
 			var found bool
 			if lender, found = m.nextLender(slot, need, lenders, nil, true); !found {
-				p.defyFloors()
-				continue
+				panic("a booking was taken that the market does not cover")
 			}
 		}
 		h, from := &p.holders[lender], Source{lender, slot}
 		want := wants[from]
 		if !spare {
 			// An order that waits takes only what it needs, or lenders would take whole cushions from each other.
-			h.budget, h.cushion, want.LastCall = escrow.Plus(h.budget, h.likelyCushion()), escrow.Least(h.cushion, h.withheld), m.supply.ahead
+			h.budget, h.cushion, want.LastCall = escrow.Plus(h.budget, h.cushion), charter.Budget{}, m.supply.ahead
 		}
 		if m.supply.ahead && want.Budget == (charter.Budget{}) {
 			want.Time = union(want.Time, m.takeBlocks(from))
 		}
 		want.Budget = escrow.Plus(want.Budget, draw(&h.budget, need))
 		wants[from] = want
-	}
-}
-
-// defyFloors lets bookings have the budgets that floors will probably withhold, once there are no others.
-func (p *pool) defyFloors() {
-	if !slices.ContainsFunc(p.holders, func(h holder) bool { return h.withheld != charter.Budget{} }) {
-		panic("a booking was taken that the market does not cover")
-	}
-	for nation := range p.holders {
-		p.holders[nation].withheld = charter.Budget{}
 	}
 }
 
@@ -180,7 +159,7 @@ func (m *Market) nextLender(slot escrow.Slot, need charter.Budget, lenders Natio
 		nation := (m.self + slot.Satellite + int(slot.Hour) + i) % len(p.holders)
 		has := p.holders[nation].budget
 		if cushions {
-			has = p.holders[nation].likelyCushion()
+			has = p.holders[nation].cushion
 		}
 		if nation == m.self || !lenders.Has(nation) || escrow.Least(has, need) == (charter.Budget{}) {
 			continue

@@ -65,27 +65,25 @@ func (m *Market) FindLikely(d ledger.Demand, lenders Nations) (Booking, bool) {
 	}
 }
 
-// Likely reports whether floors probably allow a booking that has yet to be taken.
-func (m *Market) Likely(b Booking, lenders Nations) bool {
-	return m.pastFloors(b, lenders) == b.Window.Start
-}
-
 // pastFloors returns a booking's start if floors probably allow it, and otherwise the next start that is worth a look.
 func (m *Market) pastFloors(b Booking, lenders Nations) int64 {
 	start := b.Window.Start
 	for i, slot := range b.Slots() {
-		if m.supply.stock(slot).headrooms == nil {
+		headrooms, need := m.supply.stock(slot).headrooms, b.Budget
+		if headrooms == nil {
 			continue
 		}
-		need := b.Budget
 		for nation, h := range m.timedPool(slot, lenders).holders {
 			if nation != m.self && !lenders.Has(nation) {
 				continue
 			}
-			if taken := h.time.Within(b.Claim()); h.guessed != nil && !h.guessed.Allows(taken) {
-				start = max(start, taken[0].End+b.SlewS)
+			has, taken := escrow.Plus(h.budget, h.cushion), h.time.Within(b.Claim())
+			if room := headrooms[nation]; room != nil && h.floor == nil { // a quote's floor is exact, and Find has kept it
+				if has = escrow.Least(has, room.Budget); !room.Allows(taken) {
+					start = max(start, taken[0].End+b.SlewS)
+				}
 			}
-			need = escrow.Excess(need, escrow.Plus(h.budget, h.likelyCushion()))
+			need = escrow.Excess(need, has)
 		}
 		if i == 0 && need != (charter.Budget{}) {
 			return escrow.Hour(slot.Hour).End
@@ -93,5 +91,3 @@ func (m *Market) pastFloors(b Booking, lenders Nations) int64 {
 	}
 	return start
 }
-
-func (h *holder) likelyCushion() charter.Budget { return escrow.Excess(h.cushion, h.withheld) }
