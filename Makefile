@@ -11,6 +11,19 @@ lint:
 	staticcheck="$$(go tool -n staticcheck)" && cd bench && go vet ./... && "$$staticcheck" ./...
 	shellcheck --severity warning $$(git grep -l '^#!/.*sh$$' -- ':!*.go' ':!*.md')
 
+# Plays seeds that CI doesn't: SEEDS of the simulator, a tenth as many with liars, and as many cases of each property test.
+# FROM is the first seed. Pin whatever fails (see internal/lab/seeds).
+.PHONY: soak
+SEEDS = 3000
+soak: FROM := $(shell shuf -i 1-4000000000 -n 1)
+soak:
+	failed=0; \
+		go run ./cmd/boreal simulate --seed $(FROM) --seeds $(SEEDS) || failed=1; \
+		go run ./cmd/boreal simulate --seed $$((1000000000000 + $(FROM))) --seeds $$(($(SEEDS) / 10 + 1)) || failed=1; \
+		RAPID_SEED=$(FROM) RAPID_CHECKS=$(SEEDS) go test -count 1 -timeout 0 \
+			$$(git grep -l 'seeds\.Check(' -- '*_test.go' | xargs dirname | sort -u | sed 's|^|./|') || failed=1; \
+		exit $$failed
+
 # Judges the promises of bench/promises/promises.md from outside. ARGS may choose scenarios and a seed.
 promises:
 	go build -o bin/boreal ./cmd/boreal

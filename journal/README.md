@@ -118,6 +118,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [promises-at-ledger-41](promises-at-ledger-41.md): what the outside check found in the controller, recovery and rosters, and what a disaster costs.
 - [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found before its latest results, and [how it changed for ledger 41](replaced-tests-promises.md).
 - [two-drills-at-once](two-drills-at-once.md): CI plays two full-size drills side by side.
+- [a-shorter-ci](a-shorter-ci.md): the drills play in turn, and the other stages run beside them. Seeds follow from the tree.
 - [breaking-the-new-protocols](breaking-the-new-protocols.md): operators' mistakes and double faults on real processes, what they broke and what held.
 - [earmarks-review](earmarks-review.md): a reading of earmarks and direct delivery for overlaps, and the rollback that it found.
 - [breaking-earmarks](breaking-earmarks.md): faults inside loans, and beside the last release, on real processes.

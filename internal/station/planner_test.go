@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -113,7 +114,7 @@ func TestLeftoversGoToTheLeastGreedy(t *testing.T) {
 
 func TestAShareIsSafeFromOtherOwners(t *testing.T) {
 	c := draftCharter(t)
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		bookings := map[int]*wire.Booking{}
 		for nation := range 3 {
 			bookings[nation] = booking(1, 1000*rapid.IntRange(1, 450).Draw(t, "kilobytes"))

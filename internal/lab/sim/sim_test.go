@@ -2,12 +2,12 @@ package sim
 
 import (
 	"maps"
-	"math/rand/v2"
 	"os"
 	"reflect"
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/msg"
@@ -34,7 +34,7 @@ func (s series) play(t *testing.T, count int) (tally map[string]int) {
 			tally[what] += count
 		}
 		if len(result.Failures) > 0 {
-			t.Errorf("%s: %s\nreplay it with: %s", result.Failures[0].Check, result.Failures[0].What, result.Replay())
+			t.Errorf("%s: %s\nreplay it with: %s\nand pin it in TestSeedsThatShowedBugs", result.Failures[0].Check, result.Failures[0].What, result.Replay())
 		}
 	}
 	return tally
@@ -51,6 +51,7 @@ func TestAFewSeedsOfThePhysicalFleet(t *testing.T) {
 // This seed showed bug 627.
 func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) { play(t, 730051605, 1) }
 
+// Every seed that has ever failed is pinned here for good. While its bug is open, it has a test like the two below.
 func TestSeedsThatShowedBugs(t *testing.T) {
 	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400} {
 		t.Run(bug, func(t *testing.T) {
@@ -80,7 +81,7 @@ func TestNewSeeds(t *testing.T) {
 		t.Skip("it takes minutes; set BOREAL_LONG=1")
 	}
 	const moreSeeds, mostSeeds = 50, 2000
-	first, played := uint64(rand.Uint32()), uint64(newSeeds)
+	first, played := seeds.OfTree(t), uint64(newSeeds)
 	tally := play(t, first, newSeeds)
 	for _, what := range []string{
 		"orders executed on borrowed quota", "orders cancelled", "orders expired no_record", "orders expired revoked",

@@ -1,8 +1,9 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
+
+	"accord.example/boreal/internal/lab/seeds"
 )
 
 func TestPromisedLoansAreSafeFromLiarsAndNewLives(t *testing.T) {
@@ -10,7 +11,7 @@ func TestPromisedLoansAreSafeFromLiarsAndNewLives(t *testing.T) {
 		play(t, firstTreacherousSeed, 2)
 		return
 	}
-	tally := play(t, firstTreacherousSeed+uint64(rand.Uint32()), 40)
+	tally := play(t, firstTreacherousSeed+seeds.OfTree(t), 40)
 	for _, what := range []string{"orders that waited for a loan", "rivals of promised deeds countersigned", "new lives"} {
 		if tally[what] == 0 {
 			t.Errorf("there were no %s", what)

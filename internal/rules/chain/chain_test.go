@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/charter"
@@ -57,7 +58,7 @@ func dump(r store.Reader) (all string) {
 }
 
 func TestEachEntryArrivesOnceInOrderHoweverChunksTravel(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		owner, copies := store.NewMemory(), []*store.Memory{store.NewMemory(), store.NewMemory()}
 		var entries [][]byte
 		got := make([][][]byte, len(copies))

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -72,7 +73,7 @@ func (h *history) give(t *rapid.T, giver int) {
 }
 
 func TestHonestBooksAgreeWhateverTheOrder(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		h := drawHistory(t)
 		inOrder, shuffled := h.newBook(), h.newBook()
 		for _, record := range h.records {
@@ -96,7 +97,7 @@ func TestHonestBooksAgreeWhateverTheOrder(t *testing.T) {
 
 // Each nation grants orders by its own book, however far behind that is.
 func TestNoTwoNationsBelieveInTheSameQuota(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		h := drawHistory(t)
 		var all Runs
 		var sum charter.Budget
@@ -117,7 +118,7 @@ func TestNoTwoNationsBelieveInTheSameQuota(t *testing.T) {
 }
 
 func TestNoRulingMovesQuota(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		h := drawHistory(t)
 		for nation, book := range h.books {
 			for _, record := range h.records {
@@ -136,7 +137,7 @@ func TestNoRulingMovesQuota(t *testing.T) {
 
 // A satellite is sent only a proof, and must come to the same view of the claim.
 func TestAProofIsEnoughByItself(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		h := drawHistory(t)
 		nation := rapid.IntRange(0, nations-1).Draw(t, "claimant")
 		ground, satellite := h.books[nation], h.newBook()
@@ -190,7 +191,7 @@ func drawLie(t *rapid.T, a accord) *msg.Signed {
 }
 
 func TestLiesNeverMakeQuota(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		h := drawHistory(t)
 		records := slices.Clone(h.records)
 		for range rapid.IntRange(1, 40).Draw(t, "lies") {

@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"accord.example/boreal/internal/lab/seeds"
 )
 
 // A page keeps only the seconds that have moved. Its twin here keeps every second.
 func TestHoldingsAgreeWithAnArray(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		h := drawHistory(t)
 		book, hour := h.newBook(), Hour(h.slot.Hour)
 		for _, record := range h.records {

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -16,7 +17,7 @@ import (
 func TestRulingsAreFewAndAgreeWhateverVotersSign(t *testing.T) {
 	a := small()
 	motion := a.revocation(2)
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		hearers, changes := [2]*Mandates{NewMandates(a.Charter), NewMandates(a.Charter)}, [2]int{}
 		hear := func(n int, certificate *msg.Certificate) bool {
 			ruling, err := hearers[n].Add(certificate)
@@ -71,7 +72,7 @@ func TestLapsedVotesChangeNoRuling(t *testing.T) {
 func TestRulingsAgreeHoweverFarApartTheirVotesAre(t *testing.T) {
 	a := accordOf(t, 5)
 	motion := a.revocation(4)
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		var hearers, restarted [2]*Mandates
 		for n := range hearers {
 			hearers[n], restarted[n] = NewMandates(a.Charter), NewMandates(a.Charter)

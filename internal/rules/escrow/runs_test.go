@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"accord.example/boreal/internal/lab/seeds"
 )
 
 // seconds is the naive twin of Runs.
@@ -46,7 +48,7 @@ func drawSet(t *rapid.T) (runs Runs, twin seconds) {
 }
 
 func TestRunsAgreeWithAnArray(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		a, twinA := drawSet(t)
 		b, twinB := drawSet(t)
 		bounds := drawRun(t)

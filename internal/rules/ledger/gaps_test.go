@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -148,7 +149,7 @@ func TestAnIdleNationsSecondGapIsNotTakenForItsFounding(t *testing.T) {
 
 // Outages seem longer or shorter than they are, and the satellite's clock may share the error.
 func TestNothingRunsTwiceWhateverOutagesSeemToLast(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
 		started := map[uint64]int{}
 		w.onEntry = func(e onboard.Entry) {

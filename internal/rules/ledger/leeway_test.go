@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
@@ -138,7 +139,7 @@ func TestARestoredLedgerNarrowsNoLeeway(t *testing.T) {
 }
 
 func TestNothingRunsTwiceHoweverTheNoticeChanges(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		w := slowedDown(t)
 		started := map[uint64]int{}
 		w.onEntry = func(e onboard.Entry) {

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -39,7 +40,7 @@ func newWalk(t *rapid.T) *walk {
 }
 
 func TestPromisesHoldOnAnyWalk(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		w := newWalk(t)
 		w.onOutcome = func(n int, outcome *ledger.Outcome) {
 			for _, incident := range outcome.Incidents {

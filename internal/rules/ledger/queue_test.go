@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -92,7 +93,7 @@ func TestReplicasAgreeOnOrdersForPlaces(t *testing.T) {
 	if err != nil || keys.SignAll(c) != nil {
 		t.Fatal("no charter", err)
 	}
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		w, ids := newWorldOf(t, c, keys), 0
 		for range 30 {
 			upTo := func(most int, what string) int { return rapid.IntRange(0, most).Draw(t, what) }

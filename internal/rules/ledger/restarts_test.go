@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
@@ -13,7 +14,7 @@ import (
 
 // Windows come every few seconds, so that some lie at the very edge of each restart's doubt.
 func TestEndingsStayTrueAroundRestarts(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
 		started, finished := map[uint64]int{}, map[uint64]bool{}
 		w.onEntry = func(e onboard.Entry) {

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -41,7 +42,7 @@ func TestSearchAgreesWithReadingEveryOrder(t *testing.T) {
 	w.spread()
 	all := w.orders(0)
 	times := rapid.Int64Range(0, 6*24).Draw
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		s := ledger.Search{From: rapid.Uint64Range(0, 61).Draw(t, "from"), Backward: rapid.Bool().Draw(t, "backward"), HorizonS: w.charter.HorizonS}
 		if rapid.Bool().Draw(t, "by state") {
 			s.States = rapid.SliceOfN(rapid.SampledFrom([]msg.State{msg.State_HELD, msg.State_EXECUTED, msg.State_CANCELLED, msg.State_REFUSED}), 1, 2).Draw(t, "states")

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/onboard"
@@ -15,7 +16,7 @@ import (
 // Orders and gifts crowd around the turns of hours, where a slew and its work rest on different hours' deeds.
 func TestASatelliteThatSlewsRunsAllThatIsGranted(t *testing.T) {
 	straddled := 0
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		w := &walk{world: newSlewingWorld(t, 32_000, 3), ran: map[[2]uint64]int{}}
 		w.onEntry = func(e onboard.Entry) {
 			if e.Event == onboard.Executed {

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
@@ -279,7 +280,7 @@ func TestTestimonyThatIsHeardInALeapBarsNoHourForTheNationsOwnDeed(t *testing.T)
 
 // Witness 2 signs anything and says that it has recorded nothing, so a deed counts as soon as witness 1 has it.
 func TestNoMixOfOwnAndStolenDeedsHidesOneThatCounts(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		w, stolen := newWorld(t), false
 		hour := w.start/hourS + 2
 		for range rapid.IntRange(1, 8).Draw(t, "steps") {

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
@@ -80,7 +81,7 @@ func TestOneWrongTimeDeletesNothingAndIsNotForEver(t *testing.T) {
 
 // Nation 0's time leaps and is set back, again and again. The satellite's clock may go with it.
 func TestPromisesHoldThoughTheTimeLeapsAndIsSetBack(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		w := newWalk(t)
 		shared := rapid.Bool().Draw(t, "the satellite leaps too")
 		w.disputed = shared // it may then refuse what is out of order by its own clock

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
@@ -80,7 +81,7 @@ func TestTheMirrorAgreesWithAPlainList(t *testing.T) {
 		return msg.State(rapid.Int32Range(int32(msg.State_HELD), int32(msg.State_CANCELLED)).Draw(t, "state"))
 	})
 	nations, satellites, times := rapid.IntRange(0, 1), rapid.IntRange(0, 2), rapid.Int64Range(0, hours*hourS)
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		r := newRig()
 		var list []mirror.Claim
 		var floor int64

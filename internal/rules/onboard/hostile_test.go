@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -142,7 +143,7 @@ func TestAFloodOfTombstonesFillsOnlyItsOwnLane(t *testing.T) {
 // repeats, and a satellite that restarts with any disk that it ever had.
 func TestOnceAndTruthfully(t *testing.T) {
 	g := newGround(t)
-	rapid.Check(t, func(r *rapid.T) {
+	seeds.Check(t, func(r *rapid.T) {
 		now, boot, disk := g.start, uint64(0), Disk{}
 		disks, segments := []Disk{{}}, []*msg.Signed{g.sign(&msg.Segment{})}
 		ran, cancelling, ended := map[uint64]int{}, map[uint64]bool{}, map[uint64]*msg.Receipt{}

@@ -5,6 +5,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -117,7 +118,7 @@ func TestAClockThatGainsThreeSecondsCostsNoOrderOfAChain(t *testing.T) {
 
 func TestNoStepsOfTheClockMakeOrdersOverlapOrRunLate(t *testing.T) {
 	g := newGround(t)
-	rapid.Check(t, func(r *rapid.T) {
+	seeds.Check(t, func(r *rapid.T) {
 		c := newChain(t, g, 1)
 		c.t = r
 		for range 60 {

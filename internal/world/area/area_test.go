@@ -11,6 +11,8 @@ import (
 
 	"github.com/paulmach/orb/geo"
 	"pgregory.net/rapid"
+
+	"accord.example/boreal/internal/lab/seeds"
 )
 
 const sideKm, most = 40, 10_000
@@ -126,7 +128,7 @@ func TestEveryPointOfAnAreaIsInAScene(t *testing.T) {
 	between := func(a, b Position, part float64) Position {
 		return Position{a[0] + part*(b[0]-a[0]), a[1] + part*(b[1]-a[1])}
 	}
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		lat := rapid.OneOf(rapid.Float64Range(-89, 89), rapid.Float64Range(86, 89.9), rapid.Float64Range(-89.9, -86)).Draw(t, "lat")
 		centre := Position{rapid.OneOf(rapid.Float64Range(-180, 180), rapid.Float64Range(178, 182)).Draw(t, "lon"), lat}
 		distancesDeg := rapid.SliceOfN(rapid.Float64Range(0.01, min(4, 89.9999-math.Abs(lat))), 3, 80).Draw(t, "distances")

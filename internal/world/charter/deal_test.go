@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"accord.example/boreal/internal/lab/seeds"
 )
 
 func draft(t rapid.TB, size Size) *Charter {
@@ -26,7 +28,7 @@ func anyShares(t *rapid.T, way SmallShares) *Charter {
 }
 
 func TestEverySecondHasOneHolderHoweverItIsAsked(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		c, satellite := anyShares(t, rapid.SampledFrom([]SmallShares{Spread, Pieces}).Draw(t, "way")), rapid.IntRange(0, 5).Draw(t, "satellite")
 		from := rapid.Int64Range(-5000, 4e9).Draw(t, "from")
 		to := from + rapid.Int64Range(0, 5000).Draw(t, "length")
@@ -56,7 +58,7 @@ func TestEverySecondHasOneHolderHoweverItIsAsked(t *testing.T) {
 }
 
 func TestQuotaFollowsSharesAndEveryBlockFitsATypicalOrder(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		c, satellite := anyShares(t, Spread), rapid.IntRange(4, 5).Draw(t, "satellite")
 		kind := c.Satellites[satellite].Kind
 		from := c.Start.Unix()

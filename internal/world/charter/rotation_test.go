@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"accord.example/boreal/internal/lab/seeds"
 )
 
 // unequalSize has 36 nations, with shares from 50% down to 0.25%.
@@ -36,7 +38,7 @@ func anyHour(t *rapid.T, c *Charter) (satellite int, hour int64) {
 }
 
 func TestPiecesNeverOverlapOrExceedCapacity(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		c := anyShares(t, Pieces)
 		satellite, hour := anyHour(t, c)
 		var holders [hourS]int
@@ -66,7 +68,7 @@ func TestPiecesNeverOverlapOrExceedCapacity(t *testing.T) {
 }
 
 func TestEachShareIsKeptOverARotation(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		shares := append(rapid.SliceOfN(rapid.Int64Range(1, 3), 1, 60).Draw(t, "small"), 1, 100)
 		shares = append(shares, rapid.SliceOfN(rapid.Int64Range(4, 60), 0, 4).Draw(t, "large")...)
 		c := draft(t, Size{Nations: len(shares), Shares: shares, Stations: 1, Satellites: 6})
@@ -94,7 +96,7 @@ func TestEachShareIsKeptOverARotation(t *testing.T) {
 }
 
 func TestAPieceBringsSecondsAndBudgetTogether(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		c := anyShares(t, Pieces)
 		satellite, hour := anyHour(t, c)
 		model := &c.Satellites[satellite]

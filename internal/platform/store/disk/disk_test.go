@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
 )
@@ -34,7 +35,7 @@ func agreesWithMemory(t *testing.T, open func(*pebble.Batch) (s store.Store, flu
 	}
 	defer db.Close()
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 0xff}), 1, 3)
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		batch := db.NewIndexedBatch()
 		defer batch.Close()
 		onDisk, flush := open(batch)
