@@ -1,9 +1,12 @@
 package campaign
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/world/msg"
@@ -16,7 +19,7 @@ const (
 	areaKind     = 'a' // serial: Area
 	campaignKind = 'c' // serial: Campaign
 	endedKind    = 'e' // when it ended, or 0 if it has not; serial: nothing
-	idKind       = 'i' // id: serial
+	idKind       = 'i' // id, a tilde, serial: nothing
 	lastKind     = 'l' // the last serial
 	pendingKind  = 'p' // serial, number: Scene, while it is pending
 	sceneKind    = 's' // serial, number: any other Scene
@@ -30,8 +33,9 @@ func key(kind byte, numbers ...uint64) []byte {
 	return k
 }
 
-func idKey(id string) []byte     { return append(key(idKind), id...) }
-func lastNumber(k []byte) uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }
+func idStem(id string) []byte     { return append(key(idKind), id+"~"...) }
+func (c *Campaign) idKey() []byte { return binary.BigEndian.AppendUint64(idStem(c.Id), c.Serial) }
+func lastNumber(k []byte) uint64  { return binary.BigEndian.Uint64(k[len(k)-8:]) }
 
 func (s *Scene) key(c *Campaign, number int32) []byte {
 	if s.Status == Scene_PENDING {
@@ -72,8 +76,43 @@ func readNumber(r store.Reader, k []byte) uint64 {
 // An Archive answers from the store alone, so reading holds up no order.
 type Archive struct{ Reader store.Reader }
 
-// Find returns the campaign with an id, or nil.
-func (a Archive) Find(id string) *Campaign { return a.Campaign(readNumber(a.Reader, idKey(id))) }
+// Find returns the campaign with an id, or nil. Of several, it returns the latest.
+func (a Archive) Find(id string) *Campaign {
+	namesakes := a.namesakes(id)
+	if namesakes == nil {
+		return nil
+	}
+	return slices.MaxFunc(namesakes, func(a, b *Campaign) int {
+		return cmp.Or(cmp.Compare(a.Life(), b.Life()), cmp.Compare(a.Created, b.Created), bytes.Compare(a.Digest, b.Digest))
+	})
+}
+
+// namesakes returns the campaigns with an id. Only a recovery makes more than one.
+func (a Archive) namesakes(id string) (all []*Campaign) {
+	stem := idStem(id)
+	for k := range a.Reader.Scan(stem, store.PrefixEnd(stem)) {
+		if len(k) == len(stem)+8 {
+			all = append(all, a.Campaign(lastNumber(k)))
+		}
+	}
+	return all
+}
+
+// Maker returns the campaign that made an order, or nil. An order can outlive its campaign, or come back from the nation's copy without it.
+func (a Archive) Maker(orderID string, try *Try) *Campaign {
+	made := func(c *Campaign) bool {
+		return c != nil && try.Scene >= 0 && try.Scene < c.Plan.Total() && c.OrderID(try.Scene, try.Number) == orderID
+	}
+	if c := a.Campaign(try.Campaign); made(c) {
+		return c
+	}
+	for _, displaced := range a.namesakes(Of(orderID)) {
+		if made(displaced) {
+			return displaced
+		}
+	}
+	return nil
+}
 
 // Campaign returns the one with a serial, or nil.
 func (a Archive) Campaign(serial uint64) *Campaign {

@@ -5,7 +5,7 @@
 // and proposes it: ordinary orders for some scenes, or a Tend command. The ledger takes an order for a scene only while the scene is pending,
 // and only as its next try. So no scene has two orders that could run, whatever a deposed or paused leader goes on to propose.
 //
-// plan.go lays out the rounds, campaign.go starts and ends campaigns, and scenes.go follows each scene.
+// plan.go lays out the rounds, campaign.go starts and ends campaigns, scenes.go follows each scene, and copy.go brings them back after a loss.
 package campaign
 
 import (
@@ -45,6 +45,7 @@ var (
 type Set struct {
 	charter *charter.Charter
 	active  btree.Map[uint64, *active]
+	toCopy  []uint64
 }
 
 // An active campaign's record is replaced, never changed, so callers may keep it.
@@ -58,19 +59,17 @@ type active struct {
 func Load(c *charter.Charter, r store.Reader) *Set {
 	set, archive := &Set{charter: c}, Archive{r}
 	for k := range r.Scan(key(endedKind, 0), key(endedKind, 1)) {
-		c := archive.Campaign(lastNumber(k))
-		a := set.activate(c, archive.Area(c))
-		for number, s := range archive.scenes(c, pendingKind, 0, c.Plan.Total()) {
-			a.pending.Set(pendingOf(number, s))
-		}
+		set.activate(archive, archive.Campaign(lastNumber(k)))
 	}
 	return set
 }
 
-func (set *Set) activate(c *Campaign, area *Area) *active {
-	a := &active{c, area.Centres, btree.NewBTreeGOptions(pendingScene.before, btree.Options{NoLocks: true})}
+func (set *Set) activate(archive Archive, c *Campaign) {
+	a := &active{c, archive.Area(c).Centres, btree.NewBTreeGOptions(pendingScene.before, btree.Options{NoLocks: true})}
+	for number, s := range archive.scenes(c, pendingKind, 0, c.Plan.Total()) {
+		a.pending.Set(pendingOf(number, s))
+	}
 	set.active.Set(c.Serial, a)
-	return a
 }
 
 // Active returns the campaigns that have not ended, oldest first. The caller may keep them, but not change them.
@@ -81,10 +80,10 @@ func (set *Set) Active() (all []*Campaign) {
 	return all
 }
 
-// Answer returns the saved campaign of which start is a retry, or nil if its id is new.
-func (a Archive) Answer(start *Start) (*Campaign, error) {
-	earlier := a.Find(start.Id)
-	if earlier != nil && !bytes.Equal(earlier.Digest, start.digest()) {
+// Answer returns the saved campaign of which a start with some Digest is a retry, or nil if its id is new.
+func (a Archive) Answer(id string, digest []byte) (*Campaign, error) {
+	earlier := a.Find(id)
+	if earlier != nil && !bytes.Equal(earlier.Digest, digest) {
 		return nil, ErrIDTaken
 	}
 	return earlier, nil
@@ -92,7 +91,7 @@ func (a Archive) Answer(start *Start) (*Campaign, error) {
 
 // Start saves a campaign whose id is new. life is a number that rises with each of the nation's new lives,
 // so that no order gets the id of one that a lost campaign made.
-func (set *Set) Start(s store.Store, start *Start, by string, now int64, life uint32) (*Campaign, error) {
+func (set *Set) Start(s store.Store, start *Start, digest []byte, by string, now int64, life uint32) (*Campaign, error) {
 	plan, err := start.Plan(set.charter, now)
 	if err != nil {
 		return nil, err
@@ -101,12 +100,12 @@ func (set *Set) Start(s store.Store, start *Start, by string, now int64, life ui
 	for _, c := range set.Active() {
 		scenes += c.Plan.Total()
 	}
-	if set.active.Len() == maxActive || scenes > maxActiveScenes {
+	if set.active.Len() >= maxActive || scenes > maxActiveScenes {
 		return nil, fmt.Errorf("%w: it may have %d, with %d scenes in all; cancel one", ErrTooMany, maxActive, maxActiveScenes)
 	}
 	c := &Campaign{
 		Serial: max(readNumber(s, key(lastKind)), uint64(life)*serialsPerLife) + 1,
-		Id:     start.Id, Template: start.Template, Digest: start.digest(), Plan: plan, Progress: new(Progress), By: by, Created: now,
+		Id:     start.Id, Template: start.Template, Digest: digest, Plan: plan, Progress: new(Progress), By: by, Created: now,
 	}
 	set.add(s, c, start.Area, now)
 	return c, nil
@@ -114,25 +113,38 @@ func (set *Set) Start(s store.Store, start *Start, by string, now int64, life ui
 
 func (set *Set) add(s store.Store, c *Campaign, area *Area, now int64) {
 	s.Set(key(lastKind), binary.AppendUvarint(nil, max(c.Serial, readNumber(s, key(lastKind)))))
-	s.Set(idKey(c.Id), binary.AppendUvarint(nil, c.Serial))
+	s.Set(c.idKey(), []byte{})
 	s.Set(key(areaKind, c.Serial), msg.Encode(area))
 	s.Set(key(endedKind, 0, c.Serial), []byte{})
-	set.activate(c, area)
+	set.activate(Archive{s}, c)
+	set.toCopy = append(set.toCopy, c.Serial)
 	set.save(s, c, now)
 }
 
 // save saves a campaign, and ends it if it has no open order and none left to make.
 func (set *Set) save(s store.Store, c *Campaign, now int64) {
-	if p := c.Progress; c.Ended == 0 && p.Planned == 0 && (c.Cancelled || p.Covered+p.Missing == c.Plan.Total()) {
-		c.Ended = now
-		s.Delete(key(endedKind, 0, c.Serial))
-		s.Set(key(endedKind, uint64(now), c.Serial), []byte{})
-		set.active.Delete(c.Serial)
+	if c.Ended == 0 && (c.settled() || c.Cancelled && c.Progress.Planned == 0) {
+		set.end(s, c, now)
 	}
 	s.Set(key(campaignKind, c.Serial), msg.Encode(c))
 	if a, ok := set.active.Get(c.Serial); ok {
 		a.Campaign = c
 	}
+}
+
+// settled reports whether every scene is covered or missing.
+func (c *Campaign) settled() bool { return c.Progress.Covered+c.Progress.Missing == c.Plan.Total() }
+
+// end says when a campaign ended, or with 0 that it has not after all. The caller must save the campaign.
+func (set *Set) end(s store.Store, c *Campaign, at int64) {
+	s.Delete(key(endedKind, uint64(c.Ended), c.Serial))
+	s.Set(key(endedKind, uint64(at), c.Serial), []byte{})
+	if c.Ended = at; at == 0 {
+		set.activate(Archive{s}, c)
+	} else {
+		set.active.Delete(c.Serial)
+	}
+	set.toCopy = append(set.toCopy, c.Serial)
 }
 
 // Cancel stops a campaign's ordering at once, and returns the ids of the first few orders for the ledger to cancel.
@@ -141,6 +153,9 @@ func (set *Set) Cancel(s store.Store, serial uint64, now int64) (orders []string
 	a, ok := set.active.Get(serial)
 	if !ok || a.Withdrawn {
 		return nil
+	}
+	if !a.Cancelled {
+		set.toCopy = append(set.toCopy, serial)
 	}
 	c, looks := clone(a.Campaign), 0
 	c.Cancelled, c.Withdrawn = true, true
@@ -161,7 +176,7 @@ func (set *Set) Cancel(s store.Store, serial uint64, now int64) (orders []string
 // or cancelled them. Their open orders are left to the satellites' word, as all of a former life's are.
 func (set *Set) BeginLife(s store.Store, life uint32, now int64) {
 	for _, c := range set.Active() {
-		if c.Serial > uint64(life)*serialsPerLife {
+		if c.Life() >= uint64(life) {
 			break
 		}
 		c = clone(c)
@@ -177,9 +192,7 @@ func Forget(s store.Store, before int64) {
 		for _, kind := range [...]byte{campaignKind, areaKind, pendingKind, sceneKind} {
 			s.DeleteRange(key(kind, c.Serial), key(kind, c.Serial+1))
 		}
-		if readNumber(s, idKey(c.Id)) == c.Serial { // else a later one has come back from the copy
-			s.Delete(idKey(c.Id))
-		}
+		s.Delete(c.idKey())
 		s.Delete(k)
 	}
 }

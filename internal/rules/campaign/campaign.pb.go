@@ -250,8 +250,9 @@ type Campaign struct {
 	Created       int64                  `protobuf:"varint,8,opt,name=created,proto3" json:"created,omitempty"`
 	Ended         int64                  `protobuf:"varint,9,opt,name=ended,proto3" json:"ended,omitempty"` // 0 while it has an open order, or may make one
 	Cancelled     bool                   `protobuf:"varint,10,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	ByNewLife     bool                   `protobuf:"varint,11,opt,name=by_new_life,json=byNewLife,proto3" json:"by_new_life,omitempty"` // which is what cancelled it
-	Withdrawn     bool                   `protobuf:"varint,12,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`                    // it is cancelled, and so are all the orders that will be
+	ByNewLife     bool                   `protobuf:"varint,11,opt,name=by_new_life,json=byNewLife,proto3" json:"by_new_life,omitempty"`           // which is what cancelled it
+	Withdrawn     bool                   `protobuf:"varint,12,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`                              // it is cancelled, and so are all the orders that will be
+	DisplacedFrom uint64                 `protobuf:"varint,13,opt,name=displaced_from,json=displacedFrom,proto3" json:"displaced_from,omitempty"` // if another branch of the nation's history had the serial that it was given: that serial
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +369,13 @@ func (x *Campaign) GetWithdrawn() bool {
 		return x.Withdrawn
 	}
 	return false
+}
+
+func (x *Campaign) GetDisplacedFrom() uint64 {
+	if x != nil {
+		return x.DisplacedFrom
+	}
+	return 0
 }
 
 // A Plan is a campaign's rounds, as laid out when it was saved. Its scenes are numbered through all its rounds.
@@ -542,6 +550,7 @@ type Scene struct {
 	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Satellite     int32  `protobuf:"varint,5,opt,name=satellite,proto3" json:"satellite,omitempty"`
 	Start         int64  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
+	TooLate       bool   `protobuf:"varint,7,opt,name=too_late,json=tooLate,proto3" json:"too_late,omitempty"` // it is missing only because its round had no time left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +627,13 @@ func (x *Scene) GetStart() int64 {
 	return 0
 }
 
+func (x *Scene) GetTooLate() bool {
+	if x != nil {
+		return x.TooLate
+	}
+	return false
+}
+
 // A Try says which scene an order is for.
 type Try struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -681,9 +697,13 @@ func (x *Try) GetNumber() int32 {
 
 // A Copy is what the nation keeps of a campaign elsewhere.
 type Copy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Campaign      *Campaign              `protobuf:"bytes,1,opt,name=campaign,proto3" json:"campaign,omitempty"`
-	Area          *Area                  `protobuf:"bytes,2,opt,name=area,proto3" json:"area,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Campaign *Campaign              `protobuf:"bytes,1,opt,name=campaign,proto3" json:"campaign,omitempty"`
+	Area     *Area                  `protobuf:"bytes,2,opt,name=area,proto3" json:"area,omitempty"`
+	// By scene, up to the last that is covered or missing. See copy.go.
+	Endings       []uint32 `protobuf:"varint,3,rep,packed,name=endings,proto3" json:"endings,omitempty"`
+	Tries         []uint32 `protobuf:"varint,4,rep,packed,name=tries,proto3" json:"tries,omitempty"`
+	Reasons       []string `protobuf:"bytes,5,rep,name=reasons,proto3" json:"reasons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +752,27 @@ func (x *Copy) GetArea() *Area {
 	return nil
 }
 
+func (x *Copy) GetEndings() []uint32 {
+	if x != nil {
+		return x.Endings
+	}
+	return nil
+}
+
+func (x *Copy) GetTries() []uint32 {
+	if x != nil {
+		return x.Tries
+	}
+	return nil
+}
+
+func (x *Copy) GetReasons() []string {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
+}
+
 var File_internal_rules_campaign_campaign_proto protoreflect.FileDescriptor
 
 const file_internal_rules_campaign_campaign_proto_rawDesc = "" +
@@ -751,7 +792,7 @@ const file_internal_rules_campaign_campaign_proto_rawDesc = "" +
 	"\bgeometry\x18\x01 \x01(\fR\bgeometry\x12\x18\n" +
 	"\acentres\x18\x02 \x03(\x01R\acentres\x12\x10\n" +
 	"\x03km2\x18\x03 \x01(\x01R\x03km2\x12\x19\n" +
-	"\bscene_km\x18\x04 \x01(\x01R\asceneKm\"\xe4\x02\n" +
+	"\bscene_km\x18\x04 \x01(\x01R\asceneKm\"\x8b\x03\n" +
 	"\bCampaign\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -765,7 +806,8 @@ const file_internal_rules_campaign_campaign_proto_rawDesc = "" +
 	"\tcancelled\x18\n" +
 	" \x01(\bR\tcancelled\x12\x1e\n" +
 	"\vby_new_life\x18\v \x01(\bR\tbyNewLife\x12\x1c\n" +
-	"\twithdrawn\x18\f \x01(\bR\twithdrawn\"\x96\x01\n" +
+	"\twithdrawn\x18\f \x01(\bR\twithdrawn\x12%\n" +
+	"\x0edisplaced_from\x18\r \x01(\x04R\rdisplacedFrom\"\x96\x01\n" +
 	"\x04Plan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x17\n" +
@@ -779,14 +821,15 @@ const file_internal_rules_campaign_campaign_proto_rawDesc = "" +
 	"\fwithdrawn_to\x18\x02 \x01(\x05R\vwithdrawnTo\x12\x18\n" +
 	"\acovered\x18\x03 \x01(\x05R\acovered\x12\x18\n" +
 	"\aplanned\x18\x04 \x01(\x05R\aplanned\x12\x18\n" +
-	"\amissing\x18\x05 \x01(\x05R\amissing\"\xf0\x01\n" +
+	"\amissing\x18\x05 \x01(\x05R\amissing\"\x8b\x02\n" +
 	"\x05Scene\x125\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1d.boreal.campaign.Scene.StatusR\x06status\x12\x14\n" +
 	"\x05tries\x18\x02 \x01(\x05R\x05tries\x12\x10\n" +
 	"\x03due\x18\x03 \x01(\x03R\x03due\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1c\n" +
 	"\tsatellite\x18\x05 \x01(\x05R\tsatellite\x12\x14\n" +
-	"\x05start\x18\x06 \x01(\x03R\x05start\"<\n" +
+	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x19\n" +
+	"\btoo_late\x18\a \x01(\bR\atooLate\"<\n" +
 	"\x06Status\x12\v\n" +
 	"\aPENDING\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\v\n" +
@@ -795,10 +838,13 @@ const file_internal_rules_campaign_campaign_proto_rawDesc = "" +
 	"\x03Try\x12\x1a\n" +
 	"\bcampaign\x18\x01 \x01(\x04R\bcampaign\x12\x14\n" +
 	"\x05scene\x18\x02 \x01(\x05R\x05scene\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x05R\x06number\"h\n" +
+	"\x06number\x18\x03 \x01(\x05R\x06number\"\xb2\x01\n" +
 	"\x04Copy\x125\n" +
 	"\bcampaign\x18\x01 \x01(\v2\x19.boreal.campaign.CampaignR\bcampaign\x12)\n" +
-	"\x04area\x18\x02 \x01(\v2\x15.boreal.campaign.AreaR\x04areaB/Z-accord.example/boreal/internal/rules/campaignb\x06proto3"
+	"\x04area\x18\x02 \x01(\v2\x15.boreal.campaign.AreaR\x04area\x12\x18\n" +
+	"\aendings\x18\x03 \x03(\rR\aendings\x12\x14\n" +
+	"\x05tries\x18\x04 \x03(\rR\x05tries\x12\x18\n" +
+	"\areasons\x18\x05 \x03(\tR\areasonsB/Z-accord.example/boreal/internal/rules/campaignb\x06proto3"
 
 var (
 	file_internal_rules_campaign_campaign_proto_rawDescOnce sync.Once

@@ -38,8 +38,8 @@ func (s *Start) Plan(c *charter.Charter, now int64) (*Plan, error) {
 	p := &Plan{Start: max(s.NotBefore, now), EveryS: s.EveryS, Rounds: 1, Scenes: int32(len(s.Area.GetCentres()) / 2), DurationS: s.DurationS}
 	p.End = cmp.Or(s.NotAfter, p.Start+c.HorizonS)
 	switch leastEveryS := max(MinEveryS, 2*s.DurationS); {
-	case len(s.Id) > MaxIDBytes:
-		return nil, invalid("id", "give at most %d bytes", MaxIDBytes)
+	case s.Id == "" || len(s.Id) > MaxIDBytes || strings.Contains(s.Id, "~"):
+		return nil, invalid("id", "give 1 to %d bytes, with no tilde", MaxIDBytes)
 	case p.Scenes == 0 || p.Scenes > MaxScenes:
 		return nil, invalid("geometry", "give an area of 1 to %d scenes", MaxScenes)
 	case p.End-s.DurationS <= now+c.CutoffS:
@@ -64,9 +64,11 @@ func (s *Start) Plan(c *charter.Charter, now int64) (*Plan, error) {
 	return p, nil
 }
 
-// digest leaves out the scenes, which another replica may have laid out differently.
-func (s *Start) digest() []byte {
+// Digest sums up what a desk sent, given its template without any default that may change. It leaves
+// out the scenes, which another replica may have laid out differently.
+func (s *Start) Digest(template []byte) []byte {
 	asked := clone(s)
+	asked.Template = template
 	asked.Area = &Area{Geometry: s.Area.GetGeometry(), SceneKm: s.Area.GetSceneKm()}
 	sum := sha256.Sum256(msg.Encode(asked))
 	return sum[:]
@@ -94,7 +96,7 @@ func (p *Plan) roundOf(scene int32) escrow.Run { return p.Round(scene / p.Scenes
 // OrderID names the order for one try at a scene. No desk's id has a tilde, and the serial keeps it apart
 // from the orders of a forgotten campaign that had the same id.
 func (c *Campaign) OrderID(scene, try int32) string {
-	return fmt.Sprintf("%s~%d.%d.%d.%d", c.Id, c.Serial, scene/c.Plan.Scenes, scene%c.Plan.Scenes, try)
+	return fmt.Sprintf("%s~%d.%d.%d.%d", c.Id, c.firstSerial(), scene/c.Plan.Scenes, scene%c.Plan.Scenes, try)
 }
 
 // Of returns the id of the campaign that made an order, or nothing.

@@ -2,6 +2,7 @@ package campaign
 
 import (
 	"cmp"
+	"slices"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
@@ -91,7 +92,7 @@ func (set *Set) Tend(s store.Store, serial uint64, now int64) (cancel []string) 
 	for _, number := range first {
 		if set.leftS(c, number, now) <= 0 {
 			was := Archive{s}.scene(c, number)
-			set.replace(s, c, number, was, &Scene{Status: Scene_MISSING, Tries: was.Tries, Reason: cmp.Or(was.Reason, "out_of_time")})
+			set.replace(s, c, number, was, &Scene{Status: Scene_MISSING, Tries: was.Tries, Reason: cmp.Or(was.Reason, "out_of_time"), TooLate: true})
 		}
 	}
 	for end := c.Progress.Opened + tendScenes; c.Progress.Opened < end && set.canOpen(c, now); c.Progress.Opened++ {
@@ -114,25 +115,54 @@ func (set *Set) Wants(r store.Reader, try *Try) bool {
 // Follow brings a scene up to date with one of its orders. fate is what that order alone makes of the
 // scene: pending, if it certainly did not run and another might.
 func (set *Set) Follow(s store.Store, orderID string, try *Try, fate *Scene, now int64) {
-	c := Archive{s}.Campaign(try.Campaign)
-	// An order can outlive its campaign, or come back from the nation's copy without it.
-	if c == nil || try.Scene < 0 || try.Scene >= c.Plan.Total() || c.OrderID(try.Scene, try.Number) != orderID {
+	c := Archive{s}.Maker(orderID, try)
+	if c == nil {
 		return
 	}
 	was := Archive{s}.scene(c, try.Scene)
-	if try.Number < was.Tries || try.Number == was.Tries && fate.Status == was.Status && fate.Reason == was.Reason {
+	if try.Number < was.Tries || try.Number == was.Tries && fate.Status == was.Status && fate.Reason == was.Reason && fate.Start == was.Start {
 		return
 	}
 	if fate.Tries = try.Number; fate.Status == Scene_PENDING {
 		// The pauses get shorter again towards the end of the round, so that its last hours are not wasted.
 		if leftS := set.leftS(c, try.Scene, now); leftS >= firstPauseS && c.Ended == 0 && !c.Cancelled {
-			fate.Due = now + min(firstPauseS<<min(max(try.Number-1, 0), 16), longestPauseS, leftS/2)
+			fate.Due = max(now+min(firstPauseS<<min(max(try.Number-1, 0), 16), longestPauseS, leftS/2), set.opensAt(c, try.Scene))
 		} else {
-			fate.Status = Scene_MISSING
+			fate.Status, fate.TooLate = Scene_MISSING, true
 		}
 	}
 	set.replace(s, c, try.Scene, was, fate)
 	set.save(s, c, now)
+}
+
+// SetBack follows a setting back of the time. The scenes that the wrong time had run out on, or put off, are due again.
+func (set *Set) SetBack(s store.Store, now int64) {
+	archive := Archive{s}
+	for _, c := range slices.Collect(archive.All(0)) {
+		if c.Cancelled || c.Plan.End <= now || archive.Area(c).Centres == nil {
+			continue
+		}
+		var numbers []int32
+		for _, kind := range [...]byte{pendingKind, sceneKind} {
+			for number, scene := range archive.scenes(c, kind, 0, c.Plan.Total()) {
+				if scene.TooLate && set.leftS(c, number, now) > 0 || scene.Due > now {
+					numbers = append(numbers, number)
+				}
+			}
+		}
+		if numbers != nil && c.Ended != 0 {
+			set.end(s, c, 0)
+		}
+		for _, number := range numbers {
+			was := archive.scene(c, number)
+			is := &Scene{Tries: was.Tries, Due: set.opensAt(c, number)}
+			if was.Tries > 0 {
+				is.Reason = was.Reason
+			}
+			set.replace(s, c, number, was, is)
+		}
+		set.save(s, c, now)
+	}
 }
 
 // replace is the one way in which a scene changes. The caller must save the campaign.

@@ -34,6 +34,18 @@ func (r *Request) SameOrder(other *Request) bool {
 	return bytes.Equal(msg.Encode(r), msg.Encode(other))
 }
 
+// withoutDefaults returns a request less the amounts that were filled in for it.
+func (r *Request) withoutDefaults() *Request {
+	r = r.clone()
+	if r.EnergySource == Request_DEFAULT {
+		r.EnergyJ = 0
+	}
+	if r.StorageSource == Request_DEFAULT {
+		r.StorageMb = 0
+	}
+	return r
+}
+
 // withSources guesses the sources that an earlier release did not record, where a default can have changed since.
 // An amount counts as left out if it has ever been the request's default.
 func (r *Request) withSources(c *charter.Charter) *Request {
@@ -65,6 +77,10 @@ func (o *Order) Answers(r *Request) bool {
 // answered returns the saved order that answers a request, or nil if the request is to be decided.
 func (l *Ledger) answered(r *Request) (*Order, error) {
 	earlier := l.archive().Find(r.Id)
+	// The copy may have a later state of the order, or the revocation of the caller's token.
+	if earlier != nil && l.halted() && (l.unconfirmed.Has(earlier) || l.AwaitsCopy()) {
+		return nil, l.Ready()
+	}
 	if earlier != nil && !earlier.Request.withSources(l.charter).SameOrder(r) {
 		return nil, fmt.Errorf("order %q: %w", r.Id, ErrConflict)
 	}

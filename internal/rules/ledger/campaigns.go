@@ -5,6 +5,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/campaign"
@@ -45,7 +46,11 @@ func (l *Ledger) CampaignWork(c *campaign.Campaign, most int) (requests []*Reque
 }
 
 func (l *Ledger) startCampaign(start *campaign.Start, by string) Result {
-	if earlier, err := l.archive().Campaigns().Answer(start); err != nil {
+	if l.halted() { // it can't vouch for a campaign that it has, which its stations may never have taken
+		return Result{Err: l.Ready()}
+	}
+	digest := start.Digest(msg.Encode(decode(start.Template, new(Request)).withoutDefaults()))
+	if earlier, err := l.archive().Campaigns().Answer(start.Id, digest); err != nil {
 		return Result{Err: fmt.Errorf("campaign %q: %w", start.Id, ErrConflict)}
 	} else if earlier != nil {
 		return Result{Campaign: earlier}
@@ -53,11 +58,10 @@ func (l *Ledger) startCampaign(start *campaign.Start, by string) Result {
 	if err := l.takesOrders(by); err != nil {
 		return Result{Err: err}
 	}
-	c, err := l.campaigns.Start(l.store, start, by, l.Now(), l.life.Mandate)
+	c, err := l.campaigns.Start(l.store, start, digest, by, l.Now(), l.life.Mandate)
 	if err == nil {
 		l.charge(cancelledBy+account(by), start.SizeVT(), likeRecords) // no quota bounds how often a token starts one and cancels it
 		l.note(by, "campaign", "started %s, of %d scenes", c.Id, c.Plan.Total())
-		l.copyCampaign(c)
 	}
 	return Result{Campaign: c, Err: err}
 }
@@ -75,7 +79,6 @@ func (l *Ledger) cancelCampaign(id, by string) Result {
 	}
 	if c.Ended == 0 && !c.Cancelled {
 		l.note(by, "cancel", "campaign %s", id)
-		l.copyCampaign(c)
 	}
 	for _, order := range l.campaigns.Cancel(l.store, c.Serial, l.Now()) {
 		l.cancel(order, campaign.Sender)
@@ -92,23 +95,40 @@ func (l *Ledger) tendCampaign(serial uint64) {
 	}
 }
 
-// copyCampaign gives a campaign an entry of its own in the log of changes, since a piece of the copy has room for few.
-func (l *Ledger) copyCampaign(c *Campaign) {
-	l.copier.changes().Campaigns = []uint64{c.Serial}
-	l.copier.flush(l.store, l.totals, nil)
+// copyCampaigns gives each an entry of its own in the log of changes, since a piece of the copy has room for few.
+func (l *Ledger) copyCampaigns(serials ...uint64) {
+	for _, serial := range serials {
+		l.copier.changes().Campaigns = []uint64{serial}
+		l.copier.flush(l.store, l.totals, nil)
+	}
+}
+
+// recopyCampaign adds the first of some campaigns to the copy, and returns the rest, or nil.
+func (l *Ledger) recopyCampaign(serials *Recopy, onlyActive bool) (rest *Recopy) {
+	if serials == nil {
+		return nil
+	}
+	serial := l.archive().Campaigns().Next(serials.From, onlyActive)
+	if serial == 0 {
+		return nil
+	}
+	l.copyCampaigns(serial)
+	return &Recopy{From: serial + 1}
 }
 
 // restoreCampaigns takes those of a piece of the copy, whose orders may have come before them.
 func (l *Ledger) restoreCampaigns(piece *Records) {
 	for _, kept := range piece.Campaigns {
 		c := kept.Campaign
-		if c.GetPlan().GetEnd()+l.totals.Policy.RetentionS < l.Settled() || new(Request).UnmarshalVT(c.Template) != nil || !l.campaigns.Restore(l.store, kept, l.Now()) {
+		if !kept.WellFormed() || new(Request).UnmarshalVT(c.Template) != nil || !l.halted() && c.Life() >= uint64(l.life.Mandate) {
 			continue
 		}
-		stem := byID(c.Id + "~")
-		for id := range l.store.Scan(stem, store.PrefixEnd(stem)) {
-			l.tellCampaign(l.archive().Find(string(id[1:])))
-		}
+		l.campaigns.Restore(l.store, kept, l.Now(), func() {
+			stem := byID(c.Id + "~")
+			for id := range l.store.Scan(stem, store.PrefixEnd(stem)) {
+				l.tellCampaign(l.archive().Find(string(id[1:])))
+			}
+		})
 		if !l.halted() {
 			l.campaigns.BeginLife(l.store, l.life.Mandate, l.Now())
 		}
@@ -141,11 +161,20 @@ func (o *Order) scene(horizon int64) *campaign.Scene {
 	case ran && o.Reason != msg.Reason_OFF_TIME:
 		s.Status = campaign.Scene_COVERED
 	case ran || o.Reason.MayHaveRun(): // so another order could do the work twice
-	case o.State == msg.State_CANCELLED && o.ReplacedBy == "": // one that only made way is still wanted
-		s.Reason = cmp.Or(s.Reason, "cancelled")
+	case o.State == msg.State_CANCELLED:
+		// One that only made way is still wanted. So is one that no desk cancelled, unless its campaign was.
+		if s.Reason = cmp.Or(s.Reason, "cancelled"); o.ReplacedBy != "" || o.withdrawnByCampaign() {
+			s.Status = campaign.Scene_PENDING
+		}
 	case (o.Reason == msg.Reason_NOT_VISIBLE || o.Reason == msg.Reason_NO_LIGHT) && o.Request.NotAfter <= horizon: // no later try could see more
 	default:
 		s.Status = campaign.Scene_PENDING
 	}
 	return s
+}
+
+func (o *Order) withdrawnByCampaign() bool {
+	return slices.ContainsFunc(o.History, func(e *Event) bool {
+		return e.By == campaign.Sender && (e.Kind == Event_CANCEL_ASKED || e.State == msg.State_CANCELLED)
+	})
 }

@@ -1,6 +1,6 @@
 package ledger
 
-// The nation keeps a copy of its own records elsewhere: its orders, timetables, votes and settings. Partners' logs and
+// The nation keeps a copy of its own records elsewhere: its orders, campaigns, timetables, votes and settings. Partners' logs and
 // witnesses hold the rest. The ledger only keeps a hash-chained log of what has changed. The leader sends the records
 // after the commit, each piece under a signed head of that log. So a keeper's newest head also shows a ledger that it is old.
 
@@ -15,7 +15,7 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// ordersPerChange keeps the records of one entry small enough for a thin link.
+// ordersPerChange keeps the records of one entry small enough for a thin link. Only an all-or-nothing batch may add more.
 const ordersPerChange = 32
 
 // ChangeLog is a nation's log of changes.
@@ -54,19 +54,36 @@ func (c *copier) noteToken(t *Token) {
 
 // flush ends a batch. It leaves out an order's way to its satellite, since a new life takes every open order for sealed.
 func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
-	var serials []uint64
+	var entries [][]uint64
+	entryOf := map[uint64]int{} // by all-or-nothing batch, since a keeper may get one entry and not the next
 	for _, o := range changed {
-		if !o.sealed() || o.Cancelling || o.Spoiled != msg.Reason_NO_REASON || o.justNumbered() {
-			serials = append(serials, o.Filed())
-		} else if o.State == msg.State_SEALED {
-			c.changes() // a ledger from before the sealing could cancel or expire an order that is on board
+		if o.sealed() && !o.Cancelling && o.Spoiled == msg.Reason_NO_REASON && !o.justNumbered() {
+			if o.State == msg.State_SEALED {
+				c.changes() // a ledger from before the sealing could cancel or expire an order that is on board
+			}
+			continue
+		}
+		batch := o.Request.GetBatch()
+		answersBatch := batch != 0 && len(o.History) == 1
+		i, begun := entryOf[batch]
+		if !answersBatch || !begun {
+			if len(entries) == 0 || len(entries[len(entries)-1]) >= ordersPerChange {
+				entries = append(entries, nil)
+			}
+			i = len(entries) - 1
+		}
+		if entries[i] = append(entries[i], o.Filed()); answersBatch {
+			entryOf[batch] = i
 		}
 	}
-	for len(serials) > 0 || c.pending != nil {
-		entry, n := c.changes(), min(len(serials), ordersPerChange)
-		entry.Revision, entry.At, entry.Nonce, entry.Orders = totals.Revision, totals.Now, c.nonce, serials[:n]
+	if entries == nil && c.pending != nil {
+		entries = [][]uint64{nil}
+	}
+	for _, serials := range entries {
+		entry := c.changes()
+		entry.Revision, entry.At, entry.Nonce, entry.Orders = totals.Revision, totals.Now, c.nonce, serials
 		ChangeLog(int(totals.Nation)).Append(s, msg.Encode(entry))
-		c.pending, serials = nil, serials[n:]
+		c.pending = nil
 	}
 }
 

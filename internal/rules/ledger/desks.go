@@ -24,7 +24,7 @@ func (a Archive) checkMayCancel(o *Order, by string) error {
 	}
 	desk := o.Desk()
 	if try := o.Request.Scene; try != nil {
-		desk = a.Campaigns().Campaign(try.Campaign).GetBy()
+		desk = a.Campaigns().Maker(o.Request.Id, try).GetBy()
 	}
 	return a.checkActsFor(desk, by)
 }

@@ -16,10 +16,11 @@ import (
 )
 
 // fates says what becomes of each kind of state when a nation loses its disks. A kind is a prefix of the store's
-// keys, by its constant's name without "Prefix", or a field of Totals after a dot.
+// keys, by its constant's name without "Prefix" or "Kind", or a field of Totals after a dot.
 var fates = map[string]string{
 	"in the copy, and in settings below": `closures orbit token terms .policy .bootstrap_mark .bootstrap_kept .bootstrap_life`,
 	"in the copy, or made again from the orders there": `live ended id displaced day straggler enquiry recorder usage timetable vote written
+		campaign.area campaign.campaign campaign.ended campaign.id campaign.last campaign.pending campaign.scene
 		.lost_eras .orders .granted .scheduled_to`,
 	"heard again from partners, witnesses or stations": `ruling sequence.ruling sequence.assent fleet.vote nearMiss roster deed kept heard unseenDeed
 		sequence past late testimony doubted rival newVoice .records .last_deed .said_deed .all_read_flight .unacknowledged_revocations`,
@@ -35,7 +36,7 @@ var fates = map[string]string{
 }
 
 func kindsOfState(t *testing.T) (kinds []string) {
-	for folder, qualifier := range map[string]string{".": "", "../sequence": "sequence.", "../fleet": "fleet."} {
+	for folder, qualifier := range map[string]string{".": "", "../sequence": "sequence.", "../fleet": "fleet.", "../campaign": "campaign."} {
 		paths, _ := filepath.Glob(filepath.Join(folder, "*.go"))
 		for _, path := range paths {
 			file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
@@ -45,6 +46,8 @@ func kindsOfState(t *testing.T) (kinds []string) {
 			for node := range ast.Preorder(file) {
 				if spec, ok := node.(*ast.ValueSpec); ok {
 					if name, ok := strings.CutSuffix(spec.Names[0].Name, "Prefix"); ok {
+						kinds = append(kinds, qualifier+name)
+					} else if name, ok := strings.CutSuffix(name, "Kind"); ok && qualifier == "campaign." {
 						kinds = append(kinds, qualifier+name)
 					}
 				}

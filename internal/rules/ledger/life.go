@@ -309,6 +309,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 		life.LossBefore = mandate
 	}
 	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended, Writes: life.Writes, LossBefore: life.LossBefore}
+	life.Campaigns = new(Recopy) // a backup may have brought some that the keepers lack
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
 	for _, serial := range l.queue.Keys() {

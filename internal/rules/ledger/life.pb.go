@@ -647,15 +647,17 @@ type LifeState struct {
 	LacksQuorum    bool    `protobuf:"varint,1324,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // as in Recover
 	ReadWhole      bool    `protobuf:"varint,1321,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"`       // as Recover.whole
 	// The nation's voice before its last new keys, until a tick shows that the ledger is current. An old ledger's lost heads bear no newer one.
-	FormerVoice    *FormerVoice `protobuf:"bytes,1325,opt,name=former_voice,json=formerVoice,proto3" json:"former_voice,omitempty"`
-	Ended          *Recopy      `protobuf:"bytes,1322,opt,name=ended,proto3" json:"ended,omitempty"`                                            // orders that may be from before the nation kept a copy
-	EndedPlannedAt int64        `protobuf:"varint,1560,opt,name=ended_planned_at,json=endedPlannedAt,proto3" json:"ended_planned_at,omitempty"` // when a long retention last had them sent again
-	Open           *Recopy      `protobuf:"bytes,1323,opt,name=open,proto3" json:"open,omitempty"`                                              // orders that the keepers would in time drop for room
-	Writes         *Recopy      `protobuf:"bytes,1640,opt,name=writes,proto3" json:"writes,omitempty"`                                          // the ids of writes, by the times at which those ended
-	LossBefore     uint32       `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"`               // the mandate of the latest life that is known to have begun without the whole copy
-	Displaced      uint64       `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`                                    // how many spare numbers all its lives have given to orders whose serials were taken
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	FormerVoice     *FormerVoice `protobuf:"bytes,1325,opt,name=former_voice,json=formerVoice,proto3" json:"former_voice,omitempty"`
+	Ended           *Recopy      `protobuf:"bytes,1322,opt,name=ended,proto3" json:"ended,omitempty"`                                            // orders that may be from before the nation kept a copy
+	EndedPlannedAt  int64        `protobuf:"varint,1560,opt,name=ended_planned_at,json=endedPlannedAt,proto3" json:"ended_planned_at,omitempty"` // when a long retention last had them sent again
+	Open            *Recopy      `protobuf:"bytes,1323,opt,name=open,proto3" json:"open,omitempty"`                                              // orders that the keepers would in time drop for room
+	Writes          *Recopy      `protobuf:"bytes,1640,opt,name=writes,proto3" json:"writes,omitempty"`                                          // the ids of writes, by the times at which those ended
+	Campaigns       *Recopy      `protobuf:"bytes,800,opt,name=campaigns,proto3" json:"campaigns,omitempty"`                                     // all that are kept; it has no through
+	ActiveCampaigns *Recopy      `protobuf:"bytes,801,opt,name=active_campaigns,json=activeCampaigns,proto3" json:"active_campaigns,omitempty"`  // likewise
+	LossBefore      uint32       `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"`               // the mandate of the latest life that is known to have begun without the whole copy
+	Displaced       uint64       `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`                                    // how many spare numbers all its lives have given to orders whose serials were taken
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LifeState) Reset() {
@@ -789,6 +791,20 @@ func (x *LifeState) GetOpen() *Recopy {
 func (x *LifeState) GetWrites() *Recopy {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *LifeState) GetCampaigns() *Recopy {
+	if x != nil {
+		return x.Campaigns
+	}
+	return nil
+}
+
+func (x *LifeState) GetActiveCampaigns() *Recopy {
+	if x != nil {
+		return x.ActiveCampaigns
 	}
 	return nil
 }
@@ -1041,7 +1057,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\xe2\x04\n" +
+	"\x04step\"\xdb\x05\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -1064,7 +1080,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x10ended_planned_at\x18\x98\f \x01(\x03R\x0eendedPlannedAt\x12*\n" +
 	"\x04open\x18\xab\n" +
 	" \x01(\v2\x15.boreal.ledger.RecopyR\x04open\x12.\n" +
-	"\x06writes\x18\xe8\f \x01(\v2\x15.boreal.ledger.RecopyR\x06writes\x12 \n" +
+	"\x06writes\x18\xe8\f \x01(\v2\x15.boreal.ledger.RecopyR\x06writes\x124\n" +
+	"\tcampaigns\x18\xa0\x06 \x01(\v2\x15.boreal.ledger.RecopyR\tcampaigns\x12A\n" +
+	"\x10active_campaigns\x18\xa1\x06 \x01(\v2\x15.boreal.ledger.RecopyR\x0factiveCampaigns\x12 \n" +
 	"\vloss_before\x18\xfc\f \x01(\rR\n" +
 	"lossBefore\x12\x1d\n" +
 	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"!\n" +
@@ -1139,11 +1157,13 @@ var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	7,  // 22: boreal.ledger.LifeState.ended:type_name -> boreal.ledger.Recopy
 	7,  // 23: boreal.ledger.LifeState.open:type_name -> boreal.ledger.Recopy
 	7,  // 24: boreal.ledger.LifeState.writes:type_name -> boreal.ledger.Recopy
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 25: boreal.ledger.LifeState.campaigns:type_name -> boreal.ledger.Recopy
+	7,  // 26: boreal.ledger.LifeState.active_campaigns:type_name -> boreal.ledger.Recopy
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }

@@ -2,7 +2,10 @@ package ledger
 
 // Orders that must go into the copy again do so a few at each tick. All at once would hold up every answer until the stations had them.
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // planRecopy is the migration that has all ended orders copied. No record says which of them beginCopy left out, or stations dropped for room.
 func planRecopy(l *Ledger) {
@@ -11,15 +14,16 @@ func planRecopy(l *Ledger) {
 	life.save(l.store)
 }
 
-// planHistory has all that is kept for the retention copied: ended orders, and the ids of other writes.
+// planHistory has all that is kept for the retention copied: ended orders, campaigns, and the ids of other writes.
 func (life *LifeState) planHistory(t *Totals) {
 	life.Ended, life.Writes = &Recopy{Through: t.Orders}, &Recopy{From: 1, Through: maxTime}
+	life.Campaigns = new(Recopy)
 }
 
-// planRecopyOfOpen comes every day, since keepers drop their oldest pieces, and an order may stay open for days.
+// planRecopyOfOpen comes every day, since keepers drop their oldest pieces, and an order may stay open for days and a campaign for a year.
 // A new life needs it too, since the sealed orders that it reads don't enter its log of changes.
 func (l *Ledger) planRecopyOfOpen() {
-	l.life.Open = &Recopy{Through: l.totals.Orders}
+	l.life.Open, l.life.ActiveCampaigns = &Recopy{Through: l.totals.Orders}, new(Recopy)
 	l.life.save(l.store)
 }
 
@@ -45,12 +49,13 @@ func (l *Ledger) planRecopyOfAll() {
 func (l *Ledger) recopySome() {
 	const behindBy = 16
 	life := l.life
-	if life.Ended == nil && life.Open == nil && life.Writes == nil || l.halted() {
+	if cmp.Or(life.Ended, life.Open, life.Writes, life.Campaigns, life.ActiveCampaigns) == nil || l.halted() {
 		return
 	}
 	if end, _ := ChangeLog(l.self).End(l.store); end <= l.copier.progress.Position+behindBy {
 		life.Ended, life.Open = l.recopy(endedPrefix, life.Ended), l.recopy(livePrefix, life.Open)
 		life.Writes = l.recopyWrites(life.Writes)
+		life.Campaigns, life.ActiveCampaigns = l.recopyCampaign(life.Campaigns, false), l.recopyCampaign(life.ActiveCampaigns, true)
 		life.save(l.store)
 	}
 }

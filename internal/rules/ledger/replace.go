@@ -38,7 +38,11 @@ func (l *Ledger) unreplaceable(r *Request) (string, error) {
 		if l.waitlist.HasID(id) {
 			return "", fmt.Errorf("it replaces %s: %w yet", id, ErrUndecided)
 		}
-		if o := l.archive().Find(id); o == nil || o.State.Ended() || o.Cancelling || o.sealed() && o.Start <= l.Now() {
+		o := l.archive().Find(id)
+		if o.GetReplacedBy() == r.Id { // a former life granted this very request, and only the cancellation reached the copy
+			continue
+		}
+		if o == nil || o.State.Ended() || o.Cancelling || o.sealed() && o.Start <= l.Now() {
 			return id, nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -127,6 +128,9 @@ func (l *Ledger) setBack(to int64, by string) {
 	l.restoreSpent()
 	l.markOrders()
 
+	l.campaigns.SetBack(l.store, to)
+	l.copyCampaigns(l.campaigns.ToCopy()...)
+
 	l.saveUsage()
 	l.store.Set(totalsKey, msg.Encode(t))
 	fresh, err := Load(l.rosters.Founding(), l.self, l.store)
@@ -162,7 +166,11 @@ func (l *Ledger) clearTheWay(by string) {
 		acknowledgedLater := slices.ContainsFunc(o.History, func(e *Event) bool {
 			return e.At > l.Now() && (e.State == msg.State_ACCEPTED || e.Kind == Event_ACKNOWLEDGED)
 		})
-		if granted.At > l.Now() && (acknowledgedLater || o.Start > l.horizon()) {
+		switch {
+		case granted.At <= l.Now() || !acknowledgedLater && o.Start <= l.horizon():
+		case o.Request.Scene != nil: // so that its scene is ordered again
+			l.cancel(o.Request.Id, campaign.Sender)
+		default:
 			l.cancel(o.Request.Id, by)
 		}
 	}

@@ -106,7 +106,7 @@ func (l *Ledger) screenTogether(t *Together) (saved []*Order, waits *Waiting, er
 	}
 	switch {
 	case saved != nil && len(saved) < len(t.Orders):
-		return nil, nil, fmt.Errorf("the batch of order %q was decided so long ago that some of it is forgotten: %w", saved[0].Request.Id, ErrConflict)
+		return nil, nil, fmt.Errorf("the batch of order %q has been decided, and some of it is forgotten: %w", saved[0].Request.Id, ErrConflict)
 	case saved != nil || waits != nil:
 		return saved, waits, nil
 	}
@@ -134,9 +134,10 @@ func (l *Ledger) tryTogether(t *Together, by string) Result {
 			p = h.placeAt(a.Request, noted[i], noted[i].Start)
 		}
 		if p.Start == 0 || p.Reason != msg.Reason_NO_REASON {
-			p = h.Place(a.Request, a.Sightings)
+			p, a.PassedOver = h.Place(a.Request, a.Sightings), nil
 		}
-		if p.Reason != msg.Reason_NO_REASON || i >= len(noted) && a.needsSearch(p) {
+		p.decided = &Decide{PassedOver: a.PassedOver}
+		if p.Reason != msg.Reason_NO_REASON || i >= len(noted) && (a.needsSearch(p) || l.waitlist.crosses(a.Request, p)) {
 			return l.waitTogether(&Waiting{Request: a.Request, Sightings: a.Sightings, By: by, Freed: freed, Together: t}, p)
 		} else if l.backlogged(p) {
 			return Result{Err: ErrBacklogged}
@@ -204,6 +205,7 @@ func (l *Ledger) resumeTogether(w *Waiting, d *Decide, p Placement) {
 	}
 	l.waitlist.remove(l.store, w)
 	l.outcome.Released = append(l.outcome.Released, Released{Turn: w.Turn})
+	w.Together.Orders[len(w.Together.Windows)].PassedOver = d.PassedOver
 	w.Together.note(w.Request, p)
 	if result := l.tryTogether(w.Together, w.By); result.Waits == 0 {
 		l.answerTogether(w.Together, result)

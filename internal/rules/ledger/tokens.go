@@ -96,7 +96,7 @@ func (l *Ledger) addToken(t *Token, maker string) error {
 		return err
 	}
 	if value, ok := l.store.Get(nameKey(tokenPrefix, t.Name)); ok {
-		if earlier := decode(value, new(Token)); earlier.Role == t.Role && bytes.Equal(earlier.Hash, t.Hash) {
+		if earlier := decode(value, new(Token)); earlier.Role == t.Role && earlier.CancelsOnlyOwn == t.CancelsOnlyOwn && bytes.Equal(earlier.Hash, t.Hash) {
 			return nil
 		}
 		return fmt.Errorf("token %q: %w", t.Name, ErrConflict)

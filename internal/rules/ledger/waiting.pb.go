@@ -33,8 +33,9 @@ type Admit struct {
 	MustNotWait   bool                   `protobuf:"varint,580,opt,name=must_not_wait,json=mustNotWait,proto3" json:"must_not_wait,omitempty"` // its token has too many orders waiting, so it is turned away unless it can be answered at once
 	Searched      *Bounds                `protobuf:"bytes,600,opt,name=searched,proto3" json:"searched,omitempty"`                             // if the sightings are all that there are in this span
 	Darkness      *Darkness              `protobuf:"bytes,601,opt,name=darkness,proto3" json:"darkness,omitempty"`
-	Sky           uint64                 `protobuf:"fixed64,602,opt,name=sky,proto3" json:"sky,omitempty"`   // the Digest of the orbits that were searched
-	After         *Request               `protobuf:"bytes,700,opt,name=after,proto3" json:"after,omitempty"` // the last of its desk's batch that an earlier commit left waiting
+	Sky           uint64                 `protobuf:"fixed64,602,opt,name=sky,proto3" json:"sky,omitempty"`                               // the Digest of the orbits that were searched
+	After         *Request               `protobuf:"bytes,700,opt,name=after,proto3" json:"after,omitempty"`                             // the last of its desk's batch that an earlier commit left waiting
+	PassedOver    *Missing               `protobuf:"bytes,701,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"` // in a Together that waits, the ledger fills it in from the order's Decide
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +122,13 @@ func (x *Admit) GetSky() uint64 {
 func (x *Admit) GetAfter() *Request {
 	if x != nil {
 		return x.After
+	}
+	return nil
+}
+
+func (x *Admit) GetPassedOver() *Missing {
+	if x != nil {
+		return x.PassedOver
 	}
 	return nil
 }
@@ -598,7 +606,7 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\x1a\x1finternal/world/msg/uplink.proto\"\xdb\x02\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\x1a\x1finternal/world/msg/uplink.proto\"\x95\x03\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
@@ -607,7 +615,9 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\bsearched\x18\xd8\x04 \x01(\v2\x15.boreal.ledger.BoundsR\bsearched\x124\n" +
 	"\bdarkness\x18\xd9\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12\x11\n" +
 	"\x03sky\x18\xda\x04 \x01(\x06R\x03sky\x12-\n" +
-	"\x05after\x18\xbc\x05 \x01(\v2\x16.boreal.ledger.RequestR\x05after\"\xcb\x02\n" +
+	"\x05after\x18\xbc\x05 \x01(\v2\x16.boreal.ledger.RequestR\x05after\x128\n" +
+	"\vpassed_over\x18\xbd\x05 \x01(\v2\x16.boreal.ledger.MissingR\n" +
+	"passedOver\"\xcb\x02\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
@@ -672,8 +682,8 @@ var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Request)(nil),  // 7: boreal.ledger.Request
 	(*Sighting)(nil), // 8: boreal.ledger.Sighting
 	(*Bounds)(nil),   // 9: boreal.ledger.Bounds
-	(*Promised)(nil), // 10: boreal.ledger.Promised
-	(*Missing)(nil),  // 11: boreal.ledger.Missing
+	(*Missing)(nil),  // 10: boreal.ledger.Missing
+	(*Promised)(nil), // 11: boreal.ledger.Promised
 	(msg.Reason)(0),  // 12: boreal.Reason
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
@@ -682,26 +692,27 @@ var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	9,  // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
 	5,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
 	7,  // 4: boreal.ledger.Admit.after:type_name -> boreal.ledger.Request
-	7,  // 5: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
-	8,  // 6: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
-	2,  // 7: boreal.ledger.Waiting.freed:type_name -> boreal.ledger.Freed
-	3,  // 8: boreal.ledger.Waiting.together:type_name -> boreal.ledger.Together
-	0,  // 9: boreal.ledger.Together.orders:type_name -> boreal.ledger.Admit
-	8,  // 10: boreal.ledger.Together.windows:type_name -> boreal.ledger.Sighting
-	8,  // 11: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	10, // 12: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
-	11, // 13: boreal.ledger.Decide.passed_over:type_name -> boreal.ledger.Missing
-	8,  // 14: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	11, // 15: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	5,  // 16: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	12, // 17: boreal.ledger.Decide.lack:type_name -> boreal.Reason
-	11, // 18: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	12, // 19: boreal.ledger.Restate.lack:type_name -> boreal.Reason
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 5: boreal.ledger.Admit.passed_over:type_name -> boreal.ledger.Missing
+	7,  // 6: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
+	8,  // 7: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
+	2,  // 8: boreal.ledger.Waiting.freed:type_name -> boreal.ledger.Freed
+	3,  // 9: boreal.ledger.Waiting.together:type_name -> boreal.ledger.Together
+	0,  // 10: boreal.ledger.Together.orders:type_name -> boreal.ledger.Admit
+	8,  // 11: boreal.ledger.Together.windows:type_name -> boreal.ledger.Sighting
+	8,  // 12: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
+	11, // 13: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
+	10, // 14: boreal.ledger.Decide.passed_over:type_name -> boreal.ledger.Missing
+	8,  // 15: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	10, // 16: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	5,  // 17: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	12, // 18: boreal.ledger.Decide.lack:type_name -> boreal.Reason
+	10, // 19: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	12, // 20: boreal.ledger.Restate.lack:type_name -> boreal.Reason
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
