@@ -12,8 +12,11 @@ import (
 const losing = `(real => window.fetch = (path, options) =>
 	window.lose?.test(options.method + ' ' + path) ? Promise.reject(new Error('it is lost')) : real(path, options))(fetch)`
 
+// set changes a control as a user would, after unfolding it if need be.
 func (b tab) set(t *testing.T, name, value string) {
 	t.Helper()
+	b.see(t, fmt.Sprintf("main:has([name=%s])", name), "")
+	b.eval(t, fmt.Sprintf("document.querySelector('details:has([name=%s])')?.setAttribute('open', '')", name))
 	b.see(t, fmt.Sprintf("[name=%s]", name), "")
 	b.eval(t, fmt.Sprintf(`(e => { e.value = %q; e.dispatchEvent(new Event('change', { bubbles: true })); })(document.querySelector('[name=%s]'))`, value, name))
 }

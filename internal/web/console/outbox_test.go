@@ -1,0 +1,89 @@
+package console_test
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+)
+
+// unanswering lets the requests through whose method and path match window.lose, and loses their answers.
+const unanswering = `(real => window.fetch = (path, options) => real(path, options).then(answer =>
+	window.lose?.test(options.method + ' ' + path) ? Promise.reject(new Error('the answer is lost')) : answer))(fetch)`
+
+func howMany(what string) string {
+	return "import('./api.js').then(api => api.list('" + what + "')).then(all => all.length)"
+}
+
+func TestASetWithNoAnswerOutlivesAReloadAndIsOrderedOnce(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'map?lon=15&lat=82'")
+	b.set(t, "acknowledge", "in_turn")
+	b.eval(t, losing)
+	b.eval(t, "window.lose = /^POST/")
+	b.press(t, "tr.own .add button", kb.Enter)
+	b.press(t, "tr.own ~ tr.own .add button", kb.Enter)
+	b.press(t, ".set [data-key='Order all or none']", kb.Enter)
+	b.see(t, ".outbox", "The set may have been saved all the same. Trying again")
+	b.do(t, chromedp.Reload())
+	b.see(t, ".latest tr + tr .id", "console-")
+
+	b.eval(t, "window.confirm = question => (document.body.dataset.asked = question, false)")
+	b.press(t, "tr.own button", kb.Enter)
+	b.see(t, "body[data-asked*='ordered in this pass already']", "")
+	b.expect(t, howMany("orders"), "2")
+	b.expect(t, "trouble", "")
+}
+
+func TestASecondPressStartsNoSecondCampaign(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'campaigns'")
+	b.press(t, "#find", "80 N 15 E"+kb.Enter)
+	b.eval(t, unanswering)
+	b.eval(t, "window.lose = /^POST .v1.campaigns$/")
+	b.press(t, "#launch:enabled", kb.Enter)
+	b.see(t, ".outbox", "The campaign may have been saved all the same. Trying again")
+	b.press(t, "#launch:enabled", kb.Enter)
+	b.do(t, chromedp.Reload())
+	b.see(t, ".all td.id", "area-")
+
+	b.eval(t, "window.confirm = () => false")
+	b.press(t, "#launch:enabled", kb.Enter)
+	b.see(t, ".campaign .verdict", "Saved")
+	b.expect(t, howMany("campaigns"), "1")
+	b.expect(t, "trouble", "")
+}
+
+func TestCancellingManyRepeatsUnderOneWriteID(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "import('./api.js').then(api => api.post('orders', { id: 'a', satellite: 1, acknowledge: 'in_turn' }))")
+	b.eval(t, `(real => window.fetch = async (path, options) => {
+		const answer = await real(path, options);
+		if (path === '/v1/cancellations' && ids.push(options.headers['Boreal-Write-Id']) === 1) throw new Error('the answer is lost');
+		return answer;
+	})(fetch, window.ids = [])`)
+	b.eval(t, "location.hash = 'orders'")
+	b.press(t, "#cancel-all", kb.Enter)
+	b.see(t, ".outcome", "1 cancel")
+	b.expect(t, "[ids.length, ids[0].length > 0, ids[0] === ids[1]]", "2,true,true")
+	b.expect(t, "trouble", "")
+}
+
+func TestTheBalanceAndCampaignsStateOnlyWhatTheReplicaHasSaid(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, losing)
+	b.eval(t, `(real => window.fetch = async (path, options) => !/^.v1.(deeds|balance|campaigns)\?/.test(path) ? real(path, options) :
+		real(path, options).then(r => r.ok ? r.json().then(page => Response.json({ ...page, incomplete: 'a keeper is unread' })) : r))(fetch)`)
+	b.eval(t, "location.hash = 'balance'")
+	b.see(t, ".gaps", "may be incomplete: a keeper is unread")
+	b.see(t, ".deeds", "may be incomplete: a keeper is unread")
+	b.eval(t, "window.lose = /balance|campaigns/")
+	b.set(t, "satellite", "2")
+	b.see(t, "main:not(:has(table)) .accounts", "Can’t tell")
+
+	b.eval(t, "location.hash = 'campaigns'")
+	b.see(t, ".all", "Can’t tell")
+	b.eval(t, "window.lose = null")
+	b.see(t, ".all", "may be incomplete: a keeper is unread")
+	b.expect(t, "trouble", "")
+}
