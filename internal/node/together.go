@@ -3,10 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
 )
 
 // dryRunSightings is how many sightings the orders of a dry run may look at between them, since real orders wait meanwhile.
@@ -82,11 +84,17 @@ func (n *Node) DryRun(ctx context.Context, requests []*ledger.Request, allOrNoth
 	if err := cmp.Or(faults...); err != nil {
 		return nil, err
 	}
-	err = n.Browse(ctx, func(saved ledger.Archive) error {
-		return n.Peek(func(l *ledger.Ledger) (err error) {
-			results, err = l.DryRun(saved, batch, allOrNothing, n.driver.view(l).Forecast(most))
-			return err
+	try := func(floors lending.Floors) error {
+		return n.Browse(ctx, func(saved ledger.Archive) error {
+			return n.Peek(func(l *ledger.Ledger) (err error) {
+				results, err = l.DryRun(saved, batch, allOrNothing, n.driver.view(l).Forecast(most, floors))
+				return err
+			})
 		})
-	})
+	}
+	// Floors take a while to read, and matter only to a loan.
+	if err = try(nil); err == nil && slices.ContainsFunc(results, func(r ledger.Result) bool { return r.Order.GetBorrowed() }) {
+		err = try(n.readFloors())
+	}
 	return results, err
 }

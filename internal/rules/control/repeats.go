@@ -36,6 +36,7 @@ func (w *waiter) inherit() {
 		return
 	}
 	w.sightings, w.ranked, w.prospect, w.darkness = from.sightings, from.untried, from.prospect, from.darkness
+	w.passedInSearch = from.passedInSearch.Join(from.passedInRanked)
 	if w.delayedFrom = min(w.delayedFrom, from.delayedFrom); from.state == refused {
 		w.came, w.retryable = from.came, from.retryable
 	}

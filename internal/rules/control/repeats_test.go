@@ -1,7 +1,9 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -42,5 +44,22 @@ func TestAnOrderWhoseEverySightingIsBehindItsLaneIsRefusedInOneCommit(t *testing
 	admit := &ledger.Admit{Request: r, Sightings: a.sightings, Searched: &ledger.Bounds{Latest: a.Now + a.Charter.HorizonS}, Sky: a.Nations[0].Ledger.Sky().Digest()}
 	if result := a.Apply(0, &ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}); result.Order.GetReason() != msg.Reason_BEHIND_LANE {
 		t.Errorf("it got %+v", result)
+	}
+}
+
+// Nation 1, which is down, holds the steepest sighting.
+func TestEachRepeatNamesTheLenderThatCostItTheBestAngle(t *testing.T) {
+	a, first := steepestAtALender(t)
+	a.cutOff(1)
+	a.run(5 * time.Second)
+	first.DurationS = 1
+	second := first.From(0)
+	second.Id += "b"
+	desks := a.send(0, true, first, second)
+	a.await(desks...)
+	for i, d := range desks {
+		if !d.granted() || !slices.Equal(d.Order.PassedOver.GetPartners(), []int32{1}) {
+			t.Errorf("order %d is %v", i, d.Order)
+		}
 	}
 }

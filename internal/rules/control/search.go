@@ -267,35 +267,3 @@ func (p *pass) loanProspect(w *waiter, hoped *lending.Market, placed ledger.Plac
 	}
 	return hopeless
 }
-
-// Lendable forecasts whether partners that are not Down could make up what a placement lacks, above those of their floors
-// that are given. They have the last word. The reason is what a refusal would name.
-func (v View) Lendable(r *ledger.Request, placed ledger.Placement, floors lending.Floors) (lendable bool, lack msg.Reason) {
-	p := newBroker(len(v.Partners), 0).newPass(&step{View: v, rules: v.lending(lending.NewMemory(v.Ledger.Charter()))}, nil)
-	w, chances, quotes := &waiter{request: r}, placed.Shortfalls(r), lending.Quotes{}
-	// A floor is a count of the whole fleet, so only those of the lenders that a window needs are worked out.
-	covers := func(t tier) bool {
-		for {
-			market, wants, known := p.supply.Market(quotes), lending.Wants{}, len(quotes)
-			booking, ok := p.find(market, w, chances, t)
-			if !ok {
-				return false
-			}
-			market.Take(booking, p.lenders(w, t), wants)
-			for from := range wants {
-				if _, asked := quotes[from]; asked {
-					continue
-				} else if quote := p.rules.Foretell(floors, from); quote != nil {
-					quotes[from] = quote
-				}
-			}
-			if len(quotes) == known {
-				return true
-			}
-		}
-	}
-	if lendable = covers(expected); lendable || !placed.Short() || covers(anybody) {
-		return lendable, placed.Reason
-	}
-	return false, p.supply.Market(quotes).Lack(chances)
-}

@@ -3,6 +3,7 @@ package control_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -117,6 +119,36 @@ func TestAReplacementUsesBothWhatItFreesAndALoan(t *testing.T) {
 	}
 }
 
+// dryRun tries a batch at nation 0.
+func (a *accord) dryRun(allOrNothing bool, batch ...*ledger.Request) []ledger.Result {
+	l, floors := a.leaders[0].ledger, lending.Floors{}
+	for partner := 1; partner < len(a.Nations); partner++ {
+		maps.Copy(floors, lending.ReadFloors(a.Mirror, partner))
+	}
+	forecast := control.View{Ledger: l, Mirror: a.Mirror, Partners: a.Partners}.Forecast(ledger.FewSightings, floors)
+	foretold, err := l.DryRun(ledger.Archive{Reader: a.Nations[0].Store}, batchOf(batch...), allOrNothing, forecast)
+	if err != nil {
+		a.T.Fatal(err)
+	}
+	return foretold
+}
+
+func TestADryRunOffersNoLoanThatAFloorWithholds(t *testing.T) {
+	a := newAccordOf(t, 2)
+	far := a.closeOtherLanes(1)
+	r := a.Request(5, a.Charter.Share(0, 0).EnergyJ*3/2)
+	a.run(time.Second)
+	if o := a.dryRun(false, r)[0].Order; o.Reason != msg.Reason_NO_ENERGY {
+		t.Errorf("with the lender at its floor, the dry run said %v", o)
+	}
+	for _, r := range far {
+		a.cancelOrder(1, r)
+	}
+	if o := a.dryRun(false, r)[0].Order; !o.Borrowed {
+		t.Errorf("with the lender above its floor, the dry run said %v", o)
+	}
+}
+
 func TestADryRunForetellsWhatABatchGets(t *testing.T) {
 	outcomes := map[string]bool{}
 	for seed := range uint64(60) {
@@ -140,12 +172,7 @@ func TestADryRunForetellsWhatABatchGets(t *testing.T) {
 		} else {
 			batch[2].Replaces = []string{[]*ledger.Request{old, batch[0]}[dice.IntN(2)].Id}
 		}
-		n := a.leaders[0]
-		view := control.View{Ledger: n.ledger, Mirror: a.Nations[0].Mirror, Partners: a.Partners}
-		foretold, err := n.ledger.DryRun(ledger.Archive{Reader: a.Nations[0].Store}, batchOf(batch...), allOrNothing, view.Forecast(ledger.FewSightings))
-		if err != nil {
-			t.Fatal(err)
-		}
+		foretold := a.dryRun(allOrNothing, batch...)
 		var answers []*ledger.Order
 		if allOrNothing {
 			d := a.sendTogether(batch...)

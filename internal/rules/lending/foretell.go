@@ -19,10 +19,12 @@ func ReadFloors(m *mirror.Mirror, partners ...int) Floors {
 	return floors
 }
 
-// Foretell returns the quote that a lender would give by the mirror, or nil if that is not current.
-func (v View) Foretell(floors Floors, from Source) *Quote {
-	if floors[from.Lender] == nil || !v.mirrors(from.Lender) {
-		return nil
+// Foretell has a market believe the quote that a lender would give by the mirror, if that is current, and reports whether
+// the quote is new. Nothing may have been taken from that source yet.
+func (m *Market) Foretell(floors Floors, from Source) bool {
+	v := m.supply.view
+	if floors[from.Lender] == nil || !v.mirrors(from.Lender) || m.quotes[from] != nil {
+		return false
 	}
 	headroom := floors[from.Lender].Headroom(v.Ledger, from.Slot, func(slot escrow.Slot) escrow.Bundle {
 		used := v.Mirror.Used(from.Lender, slot.Satellite, slot.Hour)
@@ -32,5 +34,9 @@ func (v View) Foretell(floors Floors, from Source) *Quote {
 	if !headroom.Allows(q.spare.Time) {
 		q.floor = &floor{Headroom: headroom}
 	}
-	return q
+	p := m.pool(from.Slot)
+	h := &p.holders[from.Lender]
+	h.limitTo(q)
+	m.quotes[from], h.time, p.anyones = q, h.time.Intersect(h.quoted), nil
+	return true
 }
