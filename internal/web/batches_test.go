@@ -39,7 +39,7 @@ func TestABatchThatIsWrongSaysWhyAndSavesNothing(t *testing.T) {
 
 // The race detector watches the lanes that they all copy.
 func TestDryRunsBesideRealOrdersChangeNothing(t *testing.T) {
-	d := startLoneNationWithStations(t, charter.Size{Nations: 1, Stations: 6, Satellites: 2}, 0)
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 6, Satellites: 2}, 0, 0, 1, 2, 3, 4, 5)
 	far := d.start.AddDate(0, 0, 2).Format(`"2006-01-02T15:04:05Z"`)
 	answerTo[client.Order](t, d, "POST", "/v1/orders", `{"id":"far","satellite":0,"not_before":`+far+`}`)
 	var desks sync.WaitGroup
