@@ -20,27 +20,29 @@ type Balance struct {
 	Satellite       *int      `json:"satellite,omitzero"`
 	AddedSatellites int       `json:"added_satellites,omitzero" doc:"How many of the satellites were added by a ruling. Shares count them for the whole span, since no record says when they joined"`
 	Nations         []Account `json:"nations"`
-	Debts           []Debt    `json:"debts" doc:"One for each pair of nations that has deeds in the span"`
+	Debts           []Debt    `json:"debts" doc:"One for each pair of nations that has loans out in the span"`
+	Incomplete      string    `json:"incomplete,omitempty" doc:"Why the sums may lack orders or deeds that the nation had saved. Absent if they are whole"`
 }
 
 // An Account is one nation's part of a Balance.
 type Account struct {
 	Nation    int       `json:"nation"`
-	Share     Amounts   `json:"share" doc:"Its part by the charter. The deal comes in blocks and pieces, so in a short span it may hold more or less"`
+	Share     Amounts   `json:"share" doc:"What the charter deals it in these hours"`
 	Used      Amounts   `json:"used" doc:"By orders that are granted, have run or may have. Seconds include slews"`
-	Borrowed  Amounts   `json:"borrowed" doc:"By every deed to it: loans, gifts and loans that came back"`
-	Lent      Amounts   `json:"lent" doc:"By every deed from it"`
+	Borrowed  Amounts   `json:"borrowed" doc:"What it holds on loan. What it has given back or lent on is left out"`
+	Lent      Amounts   `json:"lent" doc:"What is out on loan of its own"`
 	Net       Amounts   `json:"net" doc:"Borrowed less lent"`
+	Gifts     Amounts   `json:"gifts" doc:"What administrators have given it, less what its own have given away. A gift is no debt"`
 	Unheard   bool      `json:"unheard,omitzero" doc:"It is out of reach, so its newest orders and deeds may be missing"`
 	WholeFrom time.Time `json:"whole_from,omitzero" doc:"Set if some of its records before this time may be missing, after a long absence or a new life"`
 }
 
-// A Debt is what one nation has had from another, less what went the other way. Nothing collects it.
+// A Debt is what one nation owes another in loans, less what it is owed. Nothing collects it.
 type Debt struct {
-	Debtor   int `json:"debtor" doc:"The one that has had more seconds, or else more energy, or else more storage. The later amounts may be negative"`
+	Debtor   int `json:"debtor" doc:"The one that owes more seconds, or else more energy, or else more storage. The later amounts may be negative"`
 	Creditor int `json:"creditor"`
 	Amounts
-	Deeds int `json:"deeds" doc:"Both ways"`
+	Deeds int `json:"deeds" doc:"All between the two, both ways, with gifts and loans that went back"`
 }
 
 // Balance returns who owes whom. A DeedFilter with its From and To lists the deeds that it sums.

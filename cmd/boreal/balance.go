@@ -51,7 +51,7 @@ func balanceCommand() *cobra.Command {
 		d.patience.Reset(d.timeout)
 		fmt.Fprint(d.out, wordIf(!d.asJSON, "\n"))
 		behind := client.DeedFilter{From: balance.From, To: balance.To, Satellite: balance.Satellite}
-		return showList(d, deedColumns, deedCells(names), 0, d.AllDeeds(ctx, behind))
+		return showList(d, deedColumns, deedCells(names), 0, client.EvenIfIncomplete(d.AllDeeds(ctx, behind))) // the balance has said so
 	})
 }
 
@@ -68,18 +68,18 @@ func (d *desk) showBalance(b client.Balance, names []string) error {
 		fmt.Fprintln(d.out, printable(gap))
 	}
 	s := d.sheet()
-	s.head("\nNATION|OF|SHARE|USED|USED %|BORROWED|LENT|NET")
+	s.head("\nNATION|OF|SHARE|USED|USED %|BORROWED|LENT|NET|GIFTS")
 	for _, a := range b.Nations {
 		row := func(name, unit string, of func(client.Amounts) int64) {
 			percent := wordIf(of(a.Share) > 0, fmt.Sprintf("%.1f", 100*float64(of(a.Used))/float64(of(a.Share))))
-			s.row(name, unit, of(a.Share), of(a.Used), percent, of(a.Borrowed), of(a.Lent), of(a.Net))
+			s.row(name, unit, of(a.Share), of(a.Used), percent, of(a.Borrowed), of(a.Lent), of(a.Net), of(a.Gifts))
 		}
 		row(names[a.Nation], "seconds", func(all client.Amounts) int64 { return all.Seconds })
 		row(" ", "joules", func(all client.Amounts) int64 { return all.EnergyJ })
 		row(" ", "MB", func(all client.Amounts) int64 { return all.StorageMB })
 	}
 	if len(b.Debts) == 0 {
-		fmt.Fprintln(s, "\nNo deed is known for these hours.")
+		fmt.Fprintln(s, "\nNo loan is out for these hours.")
 	} else {
 		s.head("\nNATION|OWES|SECONDS|JOULES|MB|DEEDS")
 	}
@@ -91,6 +91,9 @@ func (d *desk) showBalance(b client.Balance, names []string) error {
 
 // balanceGaps says what the nation can't know.
 func balanceGaps(b client.Balance, names []string) (gaps []string) {
+	if b.Incomplete != "" {
+		gaps = append(gaps, "The sums may be incomplete: "+b.Incomplete+".")
+	}
 	if !b.KeptFrom.IsZero() {
 		gaps = append(gaps, "Earlier hours are past the retention, and are left out.")
 	}

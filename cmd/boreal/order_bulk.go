@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -68,7 +70,12 @@ func orderExportCommand() *cobra.Command {
 		if d.asJSON && !cmd.Flags().Changed("format") {
 			*format = string(client.GeoJSON)
 		}
-		return d.Export(ctx, filter, client.Format(*format), patientWriter{d.out, d})
+		err = d.Export(ctx, filter, client.Format(*format), patientWriter{d.out, d})
+		if errors.Is(err, client.ErrIncomplete) {
+			noteDoubt(strings.TrimPrefix(err.Error(), client.ErrIncomplete.Error()+": "))
+			return nil
+		}
+		return err
 	})
 }
 
@@ -98,12 +105,18 @@ func orderCancelCommand() *cobra.Command {
 		d.findReplica(ctx)
 		if len(ids) == 1 {
 			return d.cancelOne(ctx, ids[0])
-		} else if len(ids) == 0 {
-			if ids, err = d.openOrders(ctx, &f); err != nil {
-				return err
-			}
+		} else if len(ids) > 1 {
+			return d.cancelAll(ctx, ids, cmp.Or(d.writeID, freshID()))
 		}
-		return d.cancelAll(ctx, ids)
+		if ids, err = d.openOrders(ctx, &f); err != nil {
+			return err
+		}
+		// A repeat finds other orders, and so is another write. It needs no id: what either cancels was to be cancelled.
+		err = d.cancelAll(ctx, ids, freshID())
+		if write, ok := errors.AsType[*client.UnansweredWrite](err); ok {
+			return fmt.Errorf("%v; it is safe to repeat the command", write)
+		}
+		return err
 	})
 }
 
@@ -116,7 +129,10 @@ func (d *desk) openOrders(ctx context.Context, f *filterFlags) (ids []string, _ 
 		filter.States = []client.State{client.Queued, client.Held, client.Accepted, client.Sealed, client.OnBoard}
 	}
 	var granted []string // they go last, or the queued ones would be granted what they free
-	for order, err := range d.AllOrders(ctx, filter) {
+	for order, err := range notingDoubt(filter.Paging, func(paging client.Paging) (client.Page[client.Order], error) {
+		filter.Paging = paging
+		return d.Orders(ctx, filter)
+	}) {
 		switch d.patience.Reset(d.timeout); {
 		case err != nil:
 			return nil, err
@@ -132,10 +148,18 @@ func (d *desk) openOrders(ctx context.Context, f *filterFlags) (ids []string, _ 
 	return ids, nil
 }
 
-func (d *desk) cancelAll(ctx context.Context, ids []string) error {
-	answers, err := inBatches(d, "cancelling", ids, client.MaxBatch, func(id string) string { return id }, func(some []string, _ func(int)) ([]client.Result, error) { return d.CancelBatch(ctx, some) })
+// cancelAll makes each batch a write of its own, with an id that follows from the command's.
+func (d *desk) cancelAll(ctx context.Context, ids []string, writeID string) error {
+	batches := 0
+	answers, err := inBatches(d, "cancelling", ids, client.MaxBatch, func(id string) string { return id }, func(some []string, _ func(int)) ([]client.Result, error) {
+		batches++
+		return d.CancelBatch(client.WithWriteID(ctx, fmt.Sprint(writeID, "-", batches)), some)
+	})
 	if err != nil {
-		err = fmt.Errorf("after %d orders: %w; it is safe to repeat the command", len(answers), err)
+		_, unanswered := errors.AsType[*client.UnansweredWrite](err)
+		if err = fmt.Errorf("after %d orders: %w", len(answers), err); unanswered {
+			err = &client.UnansweredWrite{ID: writeID, Err: err}
+		}
 	}
 	return d.showAnswers(answers, err, "were not cancelled", func(r client.Result) bool {
 		return r.Order == nil || r.Order.State.Ended() && r.Order.Ran != client.RanNo

@@ -6,8 +6,6 @@ package web
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"accord.example/boreal/client"
@@ -20,6 +18,8 @@ import (
 
 // sumWithin leaves time to say that a span is too long.
 const sumWithin = writeWithin - 2*answerWithin
+
+var errLongSum = tooLarge.say("that span has more than this replica can sum in %v; give a shorter one", sumWithin)
 
 type balanceQuery struct {
 	Satellite pick `query:"satellite"`
@@ -39,7 +39,9 @@ func (s *server) getBalance(ctx context.Context, q *balanceQuery) (client.Balanc
 	if err != nil {
 		return client.Balance{}, err
 	}
-	t.addShares(s.node.Edition())
+	if err := t.addShares(s.node.Edition()); err != nil {
+		return client.Balance{}, err
+	}
 	for _, add := range []func(context.Context, *tally) error{s.addPartnersUse, s.addOwnUse, s.addDeeds} {
 		if err := add(ctx, t); err != nil {
 			return client.Balance{}, err
@@ -97,26 +99,30 @@ func (t *tally) noteWholeFrom(nation int, wholeFrom int64) {
 
 func (t *tally) covers(satellite int) bool { return t.Satellite == nil || *t.Satellite == satellite }
 
-func (t *tally) addShares(c *charter.Charter) {
-	var fleetS, allShares int64
+// addShares sums the deal hour by hour, since a small share gets much of one hour and nothing of the next.
+func (t *tally) addShares(c *charter.Charter) error {
 	for satellite := range c.Satellites {
-		servedS := min(t.span.End, c.Satellites[satellite].ServesUntil()) - t.span.Start
-		if servedS <= 0 || !t.covers(satellite) {
+		served := t.span.Clip(escrow.Run{End: c.Satellites[satellite].ServesUntil()})
+		if served.Len() <= 0 || !t.covers(satellite) {
 			continue
 		}
-		if fleetS += servedS; satellite >= c.Founders() {
+		if time.Now().After(t.deadline) {
+			return errLongSum
+		}
+		if satellite >= c.Founders() {
 			t.AddedSatellites++
 		}
-		for nation := range t.Nations {
-			addTo(&t.Nations[nation].Share, 1, amounts(0, escrow.Scale(c.Share(satellite, nation), servedS, escrow.HourS)))
+		for block := range c.Deal(satellite, served.Start, served.End) {
+			t.Nations[block.Nation].Share.Seconds += block.End - block.Start
+		}
+		for hour := served.Start / escrow.HourS; hour*escrow.HourS < served.End; hour++ {
+			servedS := served.Clip(escrow.Hour(hour)).Len()
+			for nation := range t.Nations {
+				addTo(&t.Nations[nation].Share, 1, amounts(0, escrow.Scale(c.DealtBudget(satellite, nation, hour), servedS, escrow.HourS)))
+			}
 		}
 	}
-	for _, nation := range c.Nations {
-		allShares += nation.Share
-	}
-	for i, nation := range c.Nations {
-		t.Nations[i].Share.Seconds = fleetS * nation.Share / allShares
-	}
+	return nil
 }
 
 func (s *server) addPartnersUse(_ context.Context, t *tally) error {
@@ -142,10 +148,12 @@ func (s *server) addPartnersUse(_ context.Context, t *tally) error {
 func (s *server) inSteps(ctx context.Context, t *tally, step func(ledger.Archive) (more bool)) (err error) {
 	for more := true; more && err == nil; {
 		if time.Now().After(t.deadline) {
-			return tooLarge.say("that span has more orders and deeds than this replica can sum in %v; give a shorter one", sumWithin)
+			return errLongSum
 		}
 		ctx, cancel := context.WithTimeout(ctx, answerWithin)
-		err = s.browse(ctx, func(archive ledger.Archive) error { more = step(archive); return nil })
+		var why string
+		why, err = s.markingDoubt(ctx, s.browse, func(archive ledger.Archive) error { more = step(archive); return nil })
+		t.Incomplete = cmp.Or(t.Incomplete, why)
 		cancel()
 	}
 	return err
@@ -170,54 +178,4 @@ func (s *server) addOwnUse(ctx context.Context, t *tally) error {
 		}
 		return false
 	})
-}
-
-func (s *server) addDeeds(ctx context.Context, t *tally) error {
-	next := ledger.DeedPlace{Hour: t.span.Start / escrow.HourS}
-	return s.inSteps(ctx, t, func(archive ledger.Archive) bool {
-		looks := 0
-		for place, d := range s.deeds(archive, next, t.span.End) {
-			if looks++; looks > maxLooks {
-				next = place
-				return true
-			}
-			if t.covers(d.Satellite) {
-				t.addDeed(d)
-			}
-		}
-		return false
-	})
-}
-
-func (t *tally) addDeed(d *escrow.Deed) {
-	moved, giver, receiver := amounts(d.Seconds(), d.Budget), &t.Nations[d.ID.Giver], &t.Nations[d.Receiver]
-	addTo(&giver.Lent, 1, moved)
-	addTo(&giver.Net, -1, moved)
-	addTo(&receiver.Borrowed, 1, moved)
-	addTo(&receiver.Net, 1, moved)
-
-	pair := [2]int{min(d.ID.Giver, d.Receiver), max(d.ID.Giver, d.Receiver)}
-	debt := t.debts[pair]
-	debt.Debtor, debt.Creditor, debt.Deeds = pair[0], pair[1], debt.Deeds+1
-	addTo(&debt.Amounts, int64(cmp.Compare(d.ID.Giver, d.Receiver)), moved)
-	t.debts[pair] = debt
-}
-
-// close turns each debt the right way round.
-func (t *tally) close() client.Balance {
-	t.Debts = slices.Collect(maps.Values(t.debts))
-	for i, debt := range t.Debts {
-		if cmp.Or(debt.Seconds, debt.EnergyJ, debt.StorageMB) < 0 {
-			t.Debts[i] = client.Debt{Debtor: debt.Creditor, Creditor: debt.Debtor, Deeds: debt.Deeds}
-			addTo(&t.Debts[i].Amounts, -1, debt.Amounts)
-		}
-	}
-	slices.SortFunc(t.Debts, func(a, b client.Debt) int { return cmp.Or(a.Debtor-b.Debtor, a.Creditor-b.Creditor) })
-	return t.Balance
-}
-
-func addTo(sum *client.Amounts, sign int64, more client.Amounts) {
-	sum.Seconds += sign * more.Seconds
-	sum.EnergyJ += sign * more.EnergyJ
-	sum.StorageMB += sign * more.StorageMB
 }

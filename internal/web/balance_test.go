@@ -27,14 +27,13 @@ func (a accord) testBalance(t *testing.T) {
 
 	budget := a.Charter.Share(4, 0)
 	share := client.Amounts{Seconds: 1800, EnergyJ: budget.EnergyJ, StorageMB: budget.StorageMB}
-	there, back, owed := client.Amounts{Seconds: 30}, client.Amounts{Seconds: 10, EnergyJ: 70}, client.Amounts{Seconds: 20, EnergyJ: -70}
 	want := client.Balance{
 		From: hour, To: hour.Add(time.Hour), Satellite: new(4),
 		Nations: []client.Account{{
 			Share: share, Used: client.Amounts{Seconds: 4 + a.Charter.Satellites[4].SlewS, EnergyJ: 900, StorageMB: 500},
-			Borrowed: back, Lent: there, Net: client.Amounts{Seconds: -20, EnergyJ: 70},
-		}, {Nation: 1, Share: share, Borrowed: there, Lent: back, Net: owed}},
-		Debts: []client.Debt{{Debtor: 1, Creditor: 0, Amounts: owed, Deeds: 2}},
+			Gifts: client.Amounts{Seconds: -20, EnergyJ: 70},
+		}, {Nation: 1, Share: share, Gifts: client.Amounts{Seconds: 20, EnergyJ: -70}}},
+		Debts: []client.Debt{},
 	}
 	launchtest.Await(t, 10*time.Second, func(ctx context.Context) error {
 		var whole []client.Balance // with all that the other parts have ordered

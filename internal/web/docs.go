@@ -20,7 +20,7 @@ var docsTemplate string
 
 // serveDocs publishes the OpenAPI document, and a page made from it that needs
 // no script and nothing from the internet. Every operation must be in by now.
-func serveDocs(mux *http.ServeMux, document *huma.OpenAPI) error {
+func serveDocs(mux *listingMux, document *huma.OpenAPI) error {
 	spec, err := json.Marshal(document)
 	if err != nil {
 		return err

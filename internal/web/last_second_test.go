@@ -177,7 +177,7 @@ func TestALedgerThatHaltsVouchesForNothingThatItsStationsNeverTook(t *testing.T)
 func TestAWatchEndsAsItsNationHalts(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
 		_, _, _ = k.startStation(0), k.startStation(1), k.found()
-		_, changes, err := k.node.Watch(k.Context(), "")
+		changes, err := k.node.Watch(k.Context(), false, func(ledger.Archive) error { return nil })
 		k.must(err)
 		k.expect(http.StatusOK, "POST", "/v1/motions", `{"kind":"revoke","nation":0}`)
 		k.expect(http.StatusOK, "POST", "/v1/recover", "")

@@ -15,6 +15,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch/launchtest"
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
@@ -103,6 +104,10 @@ func lateCopies(c *charter.Charter) []lateCopy {
 	)
 	tomorrow := c.Start.Add(24 * time.Hour).Format(time.RFC3339)
 	order := fmt.Sprintf(`{"id":"a","satellite":0,"not_before":%q,"if_short":"queue"}`, tomorrow)
+	replacement := fmt.Sprintf(`{"id":"b","satellite":0,"not_before":%q,"replaces":["a"]}`, tomorrow)
+	// It begins so late that it orders nothing meanwhile.
+	startCampaign := fmt.Sprintf(`POST /v1/campaigns {"id":"a","geometry":{"type":"Point","coordinates":[20,70]},"not_before":%q}`, c.Start.AddDate(0, 1, 0).Format(time.RFC3339))
+	const cancelCampaign = "POST /v1/campaigns/a/cancel"
 	addStation := fmt.Sprintf(`POST /v1/roster/stations {"name":"New","position":[10,70],"mask_deg":5,"antennas":1,"address":"127.0.0.1:9","key":%q}`,
 		base64.StdEncoding.EncodeToString([]byte(strings.Repeat("k", 32))))
 	moveStation := func(port int) string {
@@ -112,6 +117,13 @@ func lateCopies(c *charter.Charter) []lateCopy {
 		{"submit-order", nil, "POST /v1/orders " + order, 201, []string{cancel}},
 		{"submit-batch", nil, `POST /v1/batches {"orders":[` + order + `]}`, 200, []string{cancel}},
 		{"cancel-order", nil, cancel, 404, []string{"POST /v1/orders " + order}},
+		{"submit-order", nil, "POST /v1/orders " + replacement, 409, []string{"POST /v1/orders " + order}},
+		{"submit-order", []string{"POST /v1/orders " + order}, "POST /v1/orders " + replacement, 201, []string{"POST /v1/orders/b/cancel"}},
+		{"submit-batch", nil, `POST /v1/batches {"all_or_nothing":true,"orders":[{"id":"a","satellite":0,"priority":"urgent"}]}`, 200, []string{cancel}},
+		{"cancel-orders", nil, `POST /v1/cancellations {"ids":["b","a"]}`, 200, []string{"POST /v1/orders " + order}},
+		{"start-campaign", nil, startCampaign, 201, []string{cancelCampaign}},
+		{"cancel-campaign", nil, cancelCampaign, 404, []string{startCampaign}},
+		{"cancel-campaign", []string{startCampaign}, cancelCampaign, 200, nil},
 		{"close-satellite", nil, closeSatellite, 200, []string{openSatellite}},
 		{"open-satellite", []string{closeSatellite}, openSatellite, 200, []string{closeSatellite}},
 		{"close-station", nil, closeStation, 200, []string{openStation}},
@@ -136,6 +148,70 @@ func lateCopies(c *charter.Charter) []lateCopy {
 	}
 }
 
+// rehearsals has a request for each operation that is a POST, and changes nothing.
+var rehearsals = map[string]string{
+	"dry-run":          `POST /v1/dry-runs {"orders":[{"id":"b","satellite":0,"replaces":["a"]}]}`,
+	"check-order-file": `POST /v1/order-files {"text":"id,satellite\nb,0"}`,
+	"preview-campaign": `POST /v1/campaigns/preview {"geometry":{"type":"Point","coordinates":[20,70]}}`,
+}
+
+func TestARehearsalChangesNothing(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, _, _ = k.startStation(0), k.startStation(1), k.found()
+		k.expect(http.StatusCreated, "POST", "/v1/orders", k.farOrder("a"))
+		trail := k.expect(http.StatusOK, "GET", "/v1/audit", "")
+		for _, request := range rehearsals {
+			if w := k.send(request); w.Code != http.StatusOK || k.expect(http.StatusOK, "GET", "/v1/audit", "") != trail {
+				k.Errorf("%s got %d %s, or is in the audit trail", request, w.Code, w.Body)
+			}
+		}
+	})
+}
+
+func TestOneWriteCancelsEveryOrderOfItsBatchAndItsCopyNoOther(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, _, _ = k.startStation(0), k.startStation(1), k.found()
+		ids := []string{"later"}
+		for i := range cancelsPerCommit + 2 {
+			ids = append(ids, fmt.Sprint(i))
+			k.expect(http.StatusAccepted, "POST", "/v1/orders", fmt.Sprintf(`{"id":"%d","satellite":0,"duration_s":1,"acknowledge":"in_turn","not_before":"2027-01-02T00:00:00Z"}`, i))
+		}
+		body, _ := json.Marshal(client.Cancellations{IDs: ids})
+		for _, want := range []string{client.CodeNotFound, client.CodeAlreadyDone} {
+			var answer client.Results
+			k.must(json.Unmarshal(k.send("POST /v1/cancellations "+string(body), client.WriteHeader, "once").Body.Bytes(), &answer))
+			if len(answer.Results) != len(ids) || answer.Results[0].Problem == nil || answer.Results[0].Problem.Code != want {
+				k.Fatalf("the order that came later did not get %s: %+.1v", want, answer)
+			}
+			for i, result := range answer.Results[1:] {
+				if result.Order == nil || result.Order.State != client.Cancelled {
+					k.Fatalf("order %d got %+v", i, result)
+				}
+			}
+			k.expect(http.StatusCreated, "POST", "/v1/orders", k.farOrder("later"))
+		}
+		if o := k.answer("GET", "/v1/orders/later", ""); o.State != client.Accepted {
+			k.Errorf("the order that came later is %s", o.State)
+		}
+	})
+}
+
+func TestACampaignThatWasRefusedStartsByNoLateCopy(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, _, _ = k.startStation(0), k.startStation(1), k.found()
+		request := fmt.Sprintf(`POST /v1/campaigns {"id":"a","geometry":{"type":"Point","coordinates":[20,70]},"not_after":%q}`, k.charter.Start.Add(366*24*time.Hour+time.Minute).Format(time.RFC3339))
+		first := k.send(request, client.WriteHeader, "once")
+		k.clock.Set(clock.Setting{Mission: k.charter.Start.Add(2 * time.Minute)})
+		time.Sleep(5 * time.Second)
+		if late := k.send(request, client.WriteHeader, "once"); first.Code != http.StatusUnprocessableEntity || late.Body.String() != first.Body.String() {
+			k.Errorf("it got %d %s, and its copy %d %s", first.Code, first.Body, late.Code, late.Body)
+		}
+		if other := k.send(request, client.WriteHeader, "another"); other.Code != http.StatusCreated {
+			k.Errorf("a new write got %d %s", other.Code, other.Body)
+		}
+	})
+}
+
 func TestALateCopyOfAnyWriteChangesNothing(t *testing.T) {
 	t.Parallel()
 	size := charter.Size{Nations: 1, Stations: 4, Satellites: 2}
@@ -143,7 +219,7 @@ func TestALateCopyOfAnyWriteChangesNothing(t *testing.T) {
 	cases := lateCopies(first.node.Charter())
 	for _, op := range operations(t, first.handler) {
 		// An upgrade names the restart that it means, and ends the process. TestTheNextRelease repeats it.
-		if op.method != http.MethodGet && op.ID != "upgrade" && !slices.ContainsFunc(cases, func(c lateCopy) bool { return c.operation == op.ID }) {
+		if op.method != http.MethodGet && op.ID != "upgrade" && rehearsals[op.ID] == "" && !slices.ContainsFunc(cases, func(c lateCopy) bool { return c.operation == op.ID }) {
 			t.Errorf("%s %s writes, and lateCopies has no case for it", op.method, op.path)
 		}
 	}

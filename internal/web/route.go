@@ -44,7 +44,7 @@ func (to route) writes() bool { return !to.onlyReads && !strings.HasPrefix(to.pa
 
 // A router is where operations are served and described.
 type router struct {
-	mux    *http.ServeMux
+	mux    *listingMux
 	api    huma.API
 	routes map[string]route // by pattern
 	admit  func(route, http.HandlerFunc) http.HandlerFunc
@@ -52,8 +52,19 @@ type router struct {
 	run func(ctx context.Context, to route, input any, handle func(context.Context) error) error
 }
 
+// A listingMux keeps its patterns, so that a test can go through all that is served, however it was mounted.
+type listingMux struct {
+	*http.ServeMux
+	patterns []string
+}
+
+func (m *listingMux) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
+	m.patterns = append(m.patterns, pattern)
+	m.ServeMux.HandleFunc(pattern, handler)
+}
+
 func newRouter(admit func(route, http.HandlerFunc) http.HandlerFunc) *router {
-	r := &router{mux: http.NewServeMux(), routes: map[string]route{}, admit: admit}
+	r := &router{mux: &listingMux{ServeMux: http.NewServeMux()}, routes: map[string]route{}, admit: admit}
 	r.run = func(ctx context.Context, _ route, _ any, handle func(context.Context) error) error {
 		return handle(ctx)
 	}

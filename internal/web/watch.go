@@ -130,10 +130,10 @@ type watch struct {
 	watchFilter
 	sent            eventID // up to which all has been sent
 	resumes, opened bool
-	// hasHalted ends the stream's ids for good, since newer disks may take the place of a halted ledger's.
-	hasHalted bool
-	followed  *ledger.Order // the last that a watch of one order has sent
-	told      derivedState  // of that order
+	// halted says that the stream began in a halt. It then has no ids, since newer disks may take the place of these. A later halt ends the stream.
+	halted   bool
+	followed *ledger.Order // the last that a watch of one order has sent
+	told     derivedState  // of that order
 }
 
 func (s *server) newWatch(r *http.Request) (*watch, error) {
@@ -164,13 +164,13 @@ func (s *watch) follow(ctx context.Context, w http.ResponseWriter) error {
 	var order *ledger.Order
 	changes, err := s.node.Watch(ctx, s.data, func(archive ledger.Archive) (err error) {
 		var life uint32
-		if err := s.peek(func(l *ledger.Ledger) { life, s.hasHalted = l.Life().Mandate, l.Halted() != "" }); err != nil {
+		if err := s.peek(func(l *ledger.Ledger) { life, s.halted = l.Life().Mandate, l.Halted() != "" }); err != nil {
 			return err
 		}
 		switch {
 		case !s.resumes:
 			s.sent, order = eventID{life, archive.EndOfNews()}, archive.Find(s.id)
-		case s.hasHalted || life != s.sent.life:
+		case s.halted || life != s.sent.life:
 			err = gone.say("the nation has halted since that event; watch afresh, and list the orders to catch up")
 		default:
 			missed, more, err = archive.NewsAfter(s.sent.NewsPosition, s.data, replayPage)
@@ -248,7 +248,7 @@ func (s *watch) send(w http.ResponseWriter, o *ledger.Order) {
 func (s *watch) beat(w http.ResponseWriter) { fmt.Fprintf(stream{w}, ": alive\n%s\n", s.idLine()) }
 
 func (s *watch) idLine() string {
-	if s.hasHalted = s.hasHalted || s.node.Halted(); s.hasHalted {
+	if s.halted {
 		return ""
 	}
 	return "id: " + s.sent.String() + "\n"

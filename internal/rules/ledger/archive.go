@@ -90,6 +90,7 @@ type DeedPlace struct {
 	Satellite int
 	Record    uint64
 	Taken     int64 // when the ledger took the deed in, or 0 if that is unknown. A search ignores it
+	Aside     bool  // the deed is saved only for the record, and is in no book. A search ignores that too
 }
 
 // Deeds yields every nation's deeds from a place on: by hour, satellite and
@@ -97,7 +98,7 @@ type DeedPlace struct {
 func (a Archive) Deeds(from DeedPlace) iter.Seq2[DeedPlace, *msg.Signed] {
 	return func(yield func(DeedPlace, *msg.Signed) bool) {
 		for k, value := range scan(a.Reader, deedPrefix, uint64(from.Hour), uint64(from.Satellite), from.Record) {
-			place := DeedPlace{Hour: int64(keyNumber(k, 0)), Satellite: int(keyNumber(k, 1)), Record: keyNumber(k, 2)}
+			place := DeedPlace{Hour: int64(keyNumber(k, 0)), Satellite: int(keyNumber(k, 1)), Record: keyNumber(k, 2), Aside: isAside(k)}
 			if len(k) >= len(key(deedPrefix, 0, 0, 0, 0)) {
 				place.Taken = int64(keyNumber(k, 3))
 			}

@@ -166,7 +166,7 @@ func (s Site) Campaigns(page client.Page[client.Campaign], limit int) Document {
 	for _, c := range page.Items {
 		features = append(features, s.Campaign(c))
 	}
-	return Document{"type": "FeatureCollection", "features": features, "links": s.pageLinks(campaignPath+"/orders", GeoJSON, page.Next, limit)}
+	return collection(features, s.pageLinks(campaignPath+"/orders", GeoJSON, page.Next, limit), page.Incomplete)
 }
 
 // boxAround returns the west, south, east and north of coordinates that were decoded from JSON.

@@ -102,9 +102,14 @@ func (s Site) Orders(page client.Page[client.Order], limit int, horizon time.Dur
 	for _, o := range page.Items {
 		features = append(features, s.Order(o, horizon))
 	}
-	list := Document{"type": "FeatureCollection", "features": features, "links": s.pageLinks("/orders", GeoJSON, page.Next, limit)}
-	if page.Incomplete != "" {
-		list["boreal:incomplete"] = page.Incomplete
+	return collection(features, s.pageLinks("/orders", GeoJSON, page.Next, limit), page.Incomplete)
+}
+
+// collection is a page of orders of either product, with why it may lack some.
+func collection(features []Document, links []Link, incomplete string) Document {
+	list := Document{"type": "FeatureCollection", "features": features, "links": links}
+	if incomplete != "" {
+		list["boreal:incomplete"] = incomplete
 	}
 	return list
 }
