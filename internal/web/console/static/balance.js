@@ -70,12 +70,12 @@ export function open(root, parameters, signal) {
 }
 
 const accountTable = accounts => table(['Nation', ...units.flatMap(([, name]) => [`#${name} share`, '#Used', '', '#Net borrowed'])],
-  accounts.map(({ nation, share, used, borrowed, lent, net, unheard }) => h('tr', { style: tint(nation) },
+  accounts.map(({ nation, share, used, borrowed, lent, net, gifts, unheard }) => h('tr', { style: tint(nation) },
     h('td', nationTag(nation), unheard && badge('lost', 'unheard')),
     units.map(([unit, , write]) => [
       h('td.number.dim', write(share[unit])), h('td.number', write(used[unit])),
       h('td', meter(used[unit], share[unit], { title: `${(100 * used[unit] / share[unit] || 0).toFixed(1)}% of its share` })),
-      h('td.number', { title: `borrowed ${write(borrowed[unit])}, lent ${write(lent[unit])}` }, signed(net[unit], write, '+')),
+      h('td.number', { title: `borrowed ${write(borrowed[unit])}, lent ${write(lent[unit])}, gifts ${signed(gifts[unit], write, '+')}` }, signed(net[unit], write, '+')),
     ]))), '');
 
 const debtTable = (debts, chosen, choose) => table(['Nation', 'Owes', ...units.map(([, name]) => `#${name}`), ''], debts.map(debt => {
@@ -83,7 +83,7 @@ const debtTable = (debts, chosen, choose) => table(['Nation', 'Owes', ...units.m
   return h('tr', { 'data-key': pair, class: pair === chosen && 'chosen' }, h('td', nationTag(debt.debtor)), h('td', nationTag(debt.creditor)),
     units.map(([unit, , write]) => h('td.number', signed(debt[unit], write))),
     h('td.number', h('button', { onclick: () => choose(pair) }, plural(debt.deeds, 'deed'))));
-}), 'No deed is known for these hours.');
+}), 'No loan is out for these hours.');
 
 const deedTable = page => table(['From', '#No.', 'To', 'Satellite', 'Hour', ...units.map(([, name]) => `#${name}`)], page.items.map(deed => h('tr',
   h('td', nationTag(deed.giver)), h('td.number.dim', count(deed.number)),
