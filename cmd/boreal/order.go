@@ -208,7 +208,9 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	if o.ReplacedBy != "" {
 		s.row("replaced", "by "+o.ReplacedBy)
 	}
-	s.row("sent by", o.Desk)
+	if o.Desk != "" {
+		s.row("sent by", o.Desk)
+	}
 	if o.Label != "" {
 		s.row("label", o.Label)
 	}
