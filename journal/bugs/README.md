@@ -45,7 +45,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
 | [1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) | A satellite that was once frozen runs orders late when its clock is set back by as much |
-| [1125](bug-1125-an-order-borrows-a-second-at-a-time.md) | While leaders keep changing, an order borrows a second at a time, and has no answer for over 10 s |
 | [1160](bug-1160-what-counts-as-a-loss.md#bug-1160) | A restore from a folder drops its last confirmed writes, if the dead stations that had them are removed during a halt |
 | [1161](bug-1160-what-counts-as-a-loss.md#bug-1161) | Since the second fix of bug 1132, a restore from a folder can apply a write that was never committed, if a life between accepted a loss and lost nothing |
 
@@ -65,6 +64,7 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [1125](bug-1125-an-order-borrows-a-second-at-a-time.md) | While leaders keep changing, an order borrows a second at a time, and has no answer for over 10 s |
 | [1090](bug-1090-what-the-refill-leaves.md) | A keeper that returns over a week into a new life counts as read, but its orders are skipped |
 | [1091](bug-1090-what-the-refill-leaves.md) | New disks at the stations get no older write ids, so after a recovery a late copy lifts a later blackout |
 | [1092](bug-1090-what-the-refill-leaves.md) | A new life doesn't copy the open orders that it read back, so a second recovery from new disks lacks them |

@@ -7,6 +7,12 @@ The first ends `time_unsure`. Two of them ran after a contact. None ran twice.
 
 **Cause,** from reading. The owner's ceiling on the time advances with the satellite's uptime, which never makes up a freeze. `takeCeiling` (`onboard/time.go`) keeps the lowest bound, unless a segment was written later than that. So the ceiling may stay too low by about the freeze, and a clock that is as slow passes it.
 
-**Left to try.** No fix was tried. It changes the rules of time on board, and there was no time to test that. The check was not widened: it allows for a freeze only until the clock is right again.
+**Left to try.** No fix was built. A second reading, of the seed's story, found two cases.
+
+- The first order ran before any contact. On board, a freeze and then a right clock look just like a clock that was wrongly ahead, so to follow it back is right. No rule can help. The limits allow for this, and the check, which allows for a freeze only until the clock is right again, does not.
+- The others ran after a contact. A segment shows a ceiling to be low only if the segment is younger than the freeze was long, and raises it only to when it was written. To take the next report's ceiling then would mend long freezes alone.
+  For a short one the owner must tell the satellite that its uptime has lost time, which needs a new field in segments.
+
+The check was not widened.
 
 **Expected to fail.** `TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack`.

@@ -51,7 +51,7 @@ func TestAFewSeedsOfThePhysicalFleet(t *testing.T) {
 // This seed showed bug 627.
 func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) { play(t, 730051605, 1) }
 
-// Every seed that has ever failed is pinned here for good. While its bug is open, it has a test like the two below.
+// Every seed that has ever failed is pinned here for good. While its bug is open, it has a test like the one below.
 func TestSeedsThatShowedBugs(t *testing.T) {
 	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400} {
 		t.Run(bug, func(t *testing.T) {
@@ -68,10 +68,8 @@ func TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack(t *test
 	play(t, 7501835, 1)
 }
 
+// This seed showed bug 1125.
 func TestAnOrderThatBorrowsASecondAtATimeIsAnsweredInTenSeconds(t *testing.T) {
-	if knownbug.Open(t, 1125, `cut_off_keeps_granting: .* had no answer within 10s`) {
-		return
-	}
 	play(t, 7517355, 1)
 }
 

@@ -47,6 +47,7 @@ func (l *Ledger) fallShort(ln *lane, r *Request, p Placement, passed []int64, q 
 	if len(passed) == 0 {
 		return p
 	}
+	p.Unproved = true
 	var stretch escrow.Run // of starts that have one hour and one last contact
 	for _, start := range passed {
 		if start < stretch.End {
