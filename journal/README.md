@@ -128,6 +128,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 These entries, and the last sections of [flat-out](flat-out.md) and [admitting-orders](admitting-orders.md), describe commit `567762f6`, which [was held back](work-that-did-not-land.md#after-a16cec8c) until ledger 45.
 It granted an order before its deeds counted, and answered before the stations had the answer, so its figures are not today's. It called itself ledger 43, which is not the release of that number.
 
+- [bringing-back-the-desk](bringing-back-the-desk.md): what the ledger kept of it, dropped and rethought.
 - [urgent-orders](urgent-orders.md): passed orders are acknowledged again on the ground, and the satellite is told nothing.
 - [changing-orders](changing-orders.md): replacements, all-or-nothing batches and dry runs are searched for in a copy of the lane.
 - [campaigns](campaigns.md): the leader orders an area's scenes, and the ledger refuses a second order.

@@ -294,3 +294,8 @@ Its clock starts after 55 s instead of 40, since the history is booked before th
 - 567762f6's `TestAllPartsOfABatchBorrowInOneRoundTripAndAreDecidedInTurn` is now `TestAllPartsOfABatchBorrowAtOnceAndAreDecidedInTurn`. It allowed 30 ms beyond a loan of two crossings,
   and allows 30 beyond today's three. It takes 123 ms, and two parts in turn would take twice that.
 - Its two tests of earmarks at a witness did not come back, and nor did the code that they tested.
+
+## Charters, with small shares
+
+- In `charter/deal_test.go`, the property test that drew any shares now draws either way to deal small ones. The other properties, and `TestTheDealChangesOnlyWithTheVersion`, name `spread`, which is no longer a draft's default. The latter's digest is unchanged.
+- `TestTheScreenPassesEveryStepThatHasAView` judges the new, earlier screen too.

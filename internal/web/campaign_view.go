@@ -87,7 +87,7 @@ func describeScene(view *client.SceneProperties, c *campaign.Campaign, number in
 		view.Order = c.OrderID(number, s.Tries)
 	}
 	switch {
-	case view.Status == client.ScenePlanned || view.Status == client.SceneCovered:
+	case view.Status == client.ScenePlanned || view.Status == client.SceneCovered && s.Start != 0: // a recovery may have lost the window
 		view.Satellite, view.Start = new(int(s.Satellite)), moment(s.Start)
 	case view.Status == client.ScenePending && c.Cancelled:
 		view.Status, view.Reason = client.SceneMissing, "cancelled"
