@@ -53,4 +53,4 @@ Each test fails with its fix taken out. So does that of [bug 410](bugs/bug-410-l
 ## Wrong guesses
 
 - We expected `cancels_only_own` to need a place in the copy. But live tokens have none: a restore revokes them all, and only old disks keep any. What must survive is the name of each order's desk, which is in its history.
-- We expected resting lanes to miss something, since the tick has changed. A build that tried every resting lane anyway, and panicked if one had work, passed 200 seeds of the simulator from 5700001.
+- We expected resting lanes to miss something, since the tick has changed. A build that tried every resting lane anyway, and panicked if one had work, passed 200 seeds of the simulator from 5700001, and 160 from 15700001, which mix in these features.
