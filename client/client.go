@@ -70,6 +70,9 @@ type Config struct {
 	Window int
 	// MaxConnections bounds the connections to one replica. The default is 4,096.
 	MaxConnections int
+	// Timing has each order that Submit or a batch returns say where its wait went. It is off because it doubles
+	// an answer's size. Turn it on to study every order: OrderTiming tells of one. See journal/an-orders-time.md.
+	Timing bool
 	// Observe sees every attempt, with its call's context, from many goroutines
 	// at once. An attempt that lost a race may come after its call has returned.
 	Observe func(context.Context, Attempt)

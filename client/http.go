@@ -32,6 +32,12 @@ func (c *Client) roundTrip(ctx context.Context, to *replica, call call, payload 
 	if position, resumes := ctx.Value(lastEvent{}).(string); resumes {
 		request.Header.Set(LastEventHeader, position)
 	}
+	if c.config.Timing {
+		request.Header.Set(TimingHeader, "1")
+	}
+	if parent, traced := ctx.Value(traceParent{}).(string); traced {
+		request.Header.Set("Traceparent", parent)
+	}
 	if payload != nil {
 		request.Header["Content-Type"] = jsonContent
 	}

@@ -154,6 +154,8 @@ type Order struct {
 	SatelliteSilent bool `json:"satellite_silent,omitzero" doc:"Its satellite has stopped answering, so it runs only if that comes back in time"`
 
 	Data *Data `json:"data,omitempty" doc:"For a granted order that uses storage, unless it has ended without running"`
+
+	Timing *Timing `json:"timing,omitempty" doc:"Where the wait for this answer went, if the request had the header Boreal-Timing: 1"`
 }
 
 // A Window is the seconds from Start up to, but without, End.

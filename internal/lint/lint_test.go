@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"lab"},
 	{"web"},
 	{"node", "station", "satellite"},
-	{"node/feed", "node/peers", "node/offsite", "platform/replica", "platform/threads", "platform/garbage"},
+	{"node/feed", "node/peers", "node/offsite", "node/timing", "platform/replica", "platform/threads", "platform/garbage"},
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
 	{"platform/spool", "platform/socket"},
 	{"rules/control"},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/node/offsite"
+	"accord.example/boreal/internal/node/timing"
 	"accord.example/boreal/internal/rules/ledger"
 )
 
@@ -89,7 +90,8 @@ func (p *openParts) tell(ctx context.Context, n *Node, orders []openOrder, decid
 	if len(decided) == 0 {
 		return nil
 	}
-	if err := n.awaitSafe(ctx, p.hold); err != nil {
+	err := n.awaitSafe(ctx, p.hold)
+	if timing.Of(ctx).Lap(timing.Stations); err != nil {
 		return err
 	}
 	for i, result := range decided {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"accord.example/boreal/internal/node/timing"
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/lending"
@@ -18,6 +19,8 @@ const dryRunSightings = 1024
 func (n *Node) SubmitTogether(ctx context.Context, requests []*ledger.Request, by string) ([]*ledger.Order, error) {
 	ledger.Bind(requests)
 	var result ledger.Result
+	ctx, watch := timing.Ensure(ctx)
+	watch.Batch = len(requests)
 	began, hold := time.Now(), n.machine.gate.Hold()
 	if err := n.admission.Do(ctx, by, func(bool) { result = n.admitTogether(ctx, requests, by) }); err != nil {
 		return nil, err
@@ -31,6 +34,7 @@ func (n *Node) SubmitTogether(ctx context.Context, requests []*ledger.Request, b
 			return nil, err
 		}
 	}
+	n.timings.Finish(watch, result.Orders...)
 	return result.Orders, result.Err
 }
 
@@ -39,6 +43,8 @@ func (n *Node) admitTogether(ctx context.Context, requests []*ledger.Request, by
 		return ledger.Result{Err: err}
 	}
 	together, lags := new(ledger.Together), n.loansLag(by)
+	watch := timing.Of(ctx)
+	watch.Lap(timing.Admission)
 	for _, r := range requests {
 		admit, err := n.prepare(ctx, r, false, nil)
 		if err != nil {
@@ -49,6 +55,8 @@ func (n *Node) admitTogether(ctx context.Context, requests []*ledger.Request, by
 	if err := together.Check(n.Edition()); err != nil {
 		return ledger.Result{Err: err}
 	}
+	watch.Lap(preparing(requests...))
+	defer watch.Lap(timing.Commit)
 	results, err := n.propose(ctx, &ledger.Command{By: by, Does: &ledger.Command_Together{Together: together}})
 	if err != nil {
 		return ledger.Result{Err: err}

@@ -93,6 +93,10 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 		through = s.changeGate // its body may be large
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
+		ctx := r.Context()
+		if to.timed {
+			ctx = startTiming(r)
+		}
 		who, wrong := s.authenticate(r)
 		if wrong == nil {
 			welcome(w, r, s.kept, who.Name, func() bool { return s.revoked(who) })
@@ -115,7 +119,7 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 				w.Header()[client.LeaderHeader] = []string{api}
 			}
 		}
-		ctx := context.WithValue(r.Context(), callerKey{}, who)
+		ctx = context.WithValue(ctx, callerKey{}, who)
 		if !through.lasting && !to.hasOwnDeadline {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, answerWithin)

@@ -36,6 +36,8 @@ type route struct {
 	skipsTouchCheck bool
 	// namesVersion is set for a write whose body says which state it changes, so that a late copy does nothing. It needs no write id.
 	namesVersion bool
+	// timed is set if it submits orders, whose wait then counts from when the request came.
+	timed bool
 	// onlyReads is set for a POST that changes nothing.
 	onlyReads bool
 }

@@ -87,7 +87,7 @@ func (s *server) mountSTAPI(r *router) {
 	mount("GET", product+"/queryables", read, stapi.JSON, fixed(stapi.Queryables))
 	mount("GET", product+"/order-parameters", read, stapi.JSON, fixed(stapi.OrderParameters))
 	mount("POST", product+"/opportunities", list, stapi.GeoJSON, s.searchSTAPI, "prefer") // for waiting or not; a search always waits
-	mount("POST", product+"/orders", route{role: client.Task, gate: s.orderGate, status: http.StatusCreated}, stapi.GeoJSON, s.submitSTAPI)
+	mount("POST", product+"/orders", route{role: client.Task, gate: s.orderGate, status: http.StatusCreated, timed: true}, stapi.GeoJSON, s.submitSTAPI)
 	mount("GET", product+"/orders", list, stapi.GeoJSON, s.listSTAPI)
 	mount("GET", stapiPath+"/orders", list, stapi.GeoJSON, s.listSTAPI)
 	mount("GET", stapiPath+"/orders/{id}", read, stapi.GeoJSON, s.orCampaign(stapiCall.showCampaign, func(c stapiCall) (stapi.Document, error) {

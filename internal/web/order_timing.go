@@ -1,0 +1,66 @@
+package web
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/node/timing"
+)
+
+var timingParameters = []*huma.Param{
+	{Name: client.TimingHeader, In: "header", Description: "1: say in each order where its wait went", Schema: &huma.Schema{Type: huma.TypeString}},
+	{Name: "traceparent", In: "header", Description: "The W3C trace that the nation's spans should join", Schema: &huma.Schema{Type: huma.TypeString}},
+}
+
+// startTiming gives a request its stopwatch.
+func startTiming(r *http.Request) context.Context {
+	return timing.Start(r.Context(), time.Now(), r.Header.Get("Traceparent"))
+}
+
+// askedTiming returns the timing of a request whose orders have their answers, or nil unless it was asked for.
+func (s *server) askedTiming(r *http.Request) *client.Timing {
+	if r.Header.Get(client.TimingHeader) != "1" {
+		return nil
+	}
+	return s.viewTiming(&timing.Of(r.Context()).Timing)
+}
+
+func (s *server) viewTiming(t *timing.Timing) *client.Timing {
+	if t == nil || len(t.Spans) == 0 {
+		return nil
+	}
+	view := &client.Timing{
+		Replica: t.Replica, Began: t.Began.UTC(), WaitUS: t.Wait().Microseconds(), Cause: s.wordCause(t.Cause()), JoinedUS: t.Joined.Microseconds(), Batch: t.Batch,
+	}
+	if t.TraceID != [16]byte{} {
+		view.TraceID = hex.EncodeToString(t.TraceID[:])
+	}
+	for _, span := range t.Spans {
+		shown := client.Span{Phase: client.Phase(span.Step.Phase()), Step: span.Step.Name(), US: span.Took.Microseconds(), Asks: int(span.Asks)}
+		if span.Step.HasLender() {
+			shown.Lender = new(int(span.Lender))
+		}
+		view.Spans = append(view.Spans, shown)
+	}
+	return view
+}
+
+var causes = map[timing.Step]string{
+	timing.Unexplained: "something that was not timed", timing.EarlierLeader: "a change of leader", timing.Admission: "admission",
+	timing.Sightings: "the search for sightings", timing.Controller: "the leader's controller", timing.Search: "the leader's search", timing.OtherOrders: "other orders",
+	timing.Pace: "the pace of asks to the lender %s", timing.Ask: "the lender %s", timing.Silent: "the silence of the lender %s", timing.Witnesses: "the witnesses of the lender %s",
+	timing.Commit: "the nation's commits", timing.Decision: "the nation's commits", timing.Stations: "the nation's stations",
+}
+
+func (s *server) wordCause(cause timing.Span) string {
+	if !cause.Step.HasLender() {
+		return causes[cause.Step]
+	}
+	return fmt.Sprintf(causes[cause.Step], s.charter.Nations[cause.Lender].Name)
+}
