@@ -29,7 +29,7 @@ type RowProblem struct {
 
 // CheckFile reads a file of up to 2 MiB and 20,000 orders, and checks each order in it. It saves nothing.
 func (c *Client) CheckFile(ctx context.Context, file OrderFile) (CheckedFile, error) {
-	return fetch[CheckedFile](ctx, c, call{method: http.MethodPost, path: "/v1/order-files", body: &file, bulk: true, ownIDs: true})
+	return fetch[CheckedFile](ctx, c, call{method: http.MethodPost, path: "/v1/order-files", body: &file, bulk: true, onlyReads: true})
 }
 
 // Cancellations are up to MaxBatch orders to cancel, each by itself.

@@ -138,7 +138,7 @@ type CampaignFilter struct {
 
 // PreviewCampaign says what a campaign would order, and what that would cost.
 func (c *Client) PreviewCampaign(ctx context.Context, request CampaignRequest) (Preview, error) {
-	return fetch[Preview](ctx, c, call{method: http.MethodPost, path: "/v1/campaigns/preview", body: &request, bulk: true, ownIDs: true})
+	return fetch[Preview](ctx, c, call{method: http.MethodPost, path: "/v1/campaigns/preview", body: &request, bulk: true, onlyReads: true})
 }
 
 // StartCampaign saves a campaign, whose orders the node then makes. Unless an error is a *Problem below 500, it may

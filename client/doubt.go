@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
 	"time"
 
@@ -52,7 +51,7 @@ func (call call) settle(ctx context.Context, last outcome, inDoubt bool, others 
 // refusals returns which of a write's requests got a no that another attempt need not have got,
 // and one of those. Only a batch has more than one request.
 func (call call) refusals(o outcome) (refused []int, why *Problem) {
-	if call.method == http.MethodGet || call.path == dryRunPath {
+	if !call.writes() {
 		return nil, nil
 	}
 	problem, _ := errors.AsType[*Problem](o.err)

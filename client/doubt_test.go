@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -80,6 +81,24 @@ func TestAReadNeedsNoSecondOpinion(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestAPostThatSavesNothingNeedsNoSecondOpinion(t *testing.T) {
+	for name, ask := range map[string]func(context.Context, *Client) error{
+		"dry run": func(ctx context.Context, c *Client) error { _, err := c.DryRun(ctx, Batch{}); return err },
+		"file":    func(ctx context.Context, c *Client) error { _, err := c.CheckFile(ctx, OrderFile{}); return err },
+		"preview": func(ctx context.Context, c *Client) error {
+			_, err := c.PreviewCampaign(ctx, CampaignRequest{Geometry: Place(Point{})})
+			return err
+		},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			c, _ := form(t, Config{}, fail(http.StatusServiceUnavailable, CodeUnavailable), fail(http.StatusUnprocessableEntity, CodeInvalid))
+			if err := ask(soon(t), c); CodeOf(err) != CodeInvalid {
+				t.Errorf("a %s got %v", name, err)
+			}
+		})
+	}
 }
 
 // A failing transport fails every request to replica 0, and hands the others on.

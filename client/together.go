@@ -15,10 +15,8 @@ func (c *Client) SubmitAllOrNothing(ctx context.Context, requests []Request) ([]
 	return answer.Results, err
 }
 
-const dryRunPath = "/v1/dry-runs"
-
 // DryRun returns what a batch would get now, and changes nothing.
 func (c *Client) DryRun(ctx context.Context, batch Batch) ([]Result, error) {
-	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: dryRunPath, body: batch, bulk: true, ownIDs: true})
+	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/dry-runs", body: batch, bulk: true, onlyReads: true})
 	return answer.Results, err
 }

@@ -299,3 +299,12 @@ Its clock starts after 55 s instead of 40, since the history is booked before th
 
 - In `charter/deal_test.go`, the property test that drew any shares now draws either way to deal small ones. The other properties, and `TestTheDealChangesOnlyWithTheVersion`, name `spread`, which is no longer a draft's default. The latter's digest is unchanged.
 - `TestTheScreenPassesEveryStepThatHasAView` judges the new, earlier screen too.
+
+## The desk's routes
+None of these is a fault test. `journal/replaced-tests-desk.md` has the two tests of the API and the commands that were deleted or renamed.
+
+| test | change | what shows the same now |
+|---|---|---|
+| `TestALateCopyOfAnyWriteChangesNothing` | Three new POSTs that save nothing need no case in it. It has seven more cases. | `TestARehearsalChangesNothing` checks those three. |
+| the tour's `orders.txtar` | A file with an invalid row now sends nothing, so its second order is one that is refused. | The invalid row has a step of its own, with the same message. |
+| `TestATimeoutBoundsEachStepOfALongCommandAndNotTheWhole`, `TestAWatchEndsAsItsNationHalts` | They call functions that have been split or have new arguments. | They demand the same. |

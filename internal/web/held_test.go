@@ -133,7 +133,10 @@ func (r *pausedReader) Write(data []byte) (int, error) {
 
 func TestEveryPageOfAnExportWaitsForTheStations(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
-		_, stopStation, _ := k.startStation(0), k.startStation(1), k.found()
+		_, stopStation, stop := k.startStation(0), k.startStation(1), k.found()
+		stop()
+		k.found()
+		k.newLife() // whose first page is marked as incomplete, so that no later page's mark is what ends the export
 		for batch := range pageItems/client.MaxBatch + 1 {
 			orders := make([]client.Request, client.MaxBatch)
 			for i := range orders {

@@ -163,6 +163,8 @@ func TestALedgerThatHaltsVouchesForNothingThatItsStationsNeverTook(t *testing.T)
 		for id, want := range map[string]client.State{"granted": client.Unknown, "cancelled": client.Unknown, "kept": kept.State} {
 			if o := k.answer("GET", "/v1/orders/"+id, ""); o.State != want {
 				k.Errorf("order %s is %q, not %s", id, o.State, want)
+			} else if want == client.Unknown && !o.ClosesLaneUntil.IsZero() {
+				k.Errorf("order %s shows the end of a window that was never confirmed", id)
 			}
 		}
 		k.newLife()
