@@ -49,7 +49,7 @@ func (r *Play) watch(q Ask, at int, seconds float64) Ask {
 		}
 		delete(event, "data")
 	}
-	c.Got, c.Answer = r.now(), must(json.Marshal(seen))
+	c.Got, c.Answer, c.NoID = r.now(), must(json.Marshal(seen)), c.ok() && event["id"] == ""
 	r.recorder.add(c)
 	return q
 }
@@ -71,7 +71,7 @@ func (r *Play) keepWatching() {
 func (o *Order) changed() Stamp { return o.History[len(o.History)-1].At }
 
 // checkResumedWatch: the streams of a watch that is resumed, taken together, never go back, and miss no order's latest step.
-// Only a loss of all disks may make it start afresh.
+// Only a loss of all disks may make it start afresh: its id then gets 410, and the streams of the halt have none.
 func checkResumedWatch(f *Facts, v *Finding) {
 	streams := 0
 	for n := range f.Nations {
@@ -82,6 +82,10 @@ func checkResumedWatch(f *Facts, v *Finding) {
 				continue
 			} else if !c.ok() {
 				v.expect(c.Status == 410 && f.fault(from, c.Got, about(n, "old_ledger")) != nil, "%v was not resumed", c)
+				shown, from = map[int]*Order{}, forever
+				continue
+			} else if c.NoID {
+				v.expect(f.fault(0, c.Got, about(n, "old_ledger")) != nil && f.fault(0, c.Sent-10+grace, about(n, "new_life")) == nil, "%v gave no id, though its nation had not halted", c)
 				shown, from = map[int]*Order{}, forever
 				continue
 			}
@@ -129,5 +133,6 @@ var watchPlants = []Plant{
 		next, stale := first(f.tagged("watch", resumed), func(next *Call) bool { return next.Nation == c.Nation && next.Sent > c.Got }), *ended
 		stale.State, next.Orders = "on_board", append(next.Orders, &stale)
 	}},
+	{"resumed_watch", "a working nation's stream has no ids", func(f *Facts) { f.tagged("watch", resumed)[0].NoID = true }},
 	{"resumed_watch", "a new leader has forgotten an event's id", func(f *Facts) { all := f.tagged("watch", resumed); all[len(all)-1].Status = 410 }},
 }
