@@ -57,3 +57,5 @@ The three that run beside them keep their folders in memory. A killed process lo
 ## All five on the disk, in turn
 So they now play one after another, on the disk, with nothing beside them. We tried to win back 7 of the 16 minutes by giving half of the cores to the long tests that only compute.
 `calm` [failed in that run](bugs/bug-626-the-race-detector-crashed.md).
+
+[A shorter CI](a-shorter-ci.md) has the schedule that followed.
