@@ -143,6 +143,7 @@ It granted an order before its deeds counted, and answered before the stations h
 - [work-follows-change](work-follows-change.md): lanes rest between ticks, and floors are recounted only where a share is not whole.
 - [searching-in-a-crisis](searching-in-a-crisis.md): a sighting is screened by its own blocks, and a surge guesses at the next passes.
 - [races-and-plans](races-and-plans.md): fewer second trips among hungry nations, fewer commits for a loan, and a quicker plan.
+- [lending-after-the-desk](lending-after-the-desk.md): each of those changes measured again without earmarks. Rings and the surge stay, and six go.
 - [counted-floors](counted-floors.md): borrowers counted their lenders' floors. That did not come back.
 - [a-quicker-return](a-quicker-return.md): busy keys get tables, and one replica fetching for its siblings is left out.
 - [timing-every-feature](timing-every-feature.md): batches of places, and the forecast after a plan, were the worst.

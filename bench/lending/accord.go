@@ -30,11 +30,10 @@ type accord struct {
 	nowMs int64
 	due   btree.Map[int64, []func()]
 
-	outcomes  map[workload.Key]reference.Outcome
-	replies   []reply
-	asks      []ask
-	deeds     int
-	yardstick yardstick
+	outcomes map[workload.Key]reference.Outcome
+	replies  []reply
+	asks     []ask
+	deeds    int
 }
 
 func newAccord(h workload.Header) *accord {
@@ -53,7 +52,7 @@ func newAccord(h workload.Header) *accord {
 	a := &accord{
 		header: h, charter: c, keys: keys, sky: c.NewSky(), links: links{usual: h.Link},
 		mirror:   mirror.New(c, mirrored, func(write func(store.Store)) { write(mirrored) }),
-		outcomes: map[workload.Key]reference.Outcome{}, yardstick: yardstick{asked: map[[3]int64][]askedAt{}},
+		outcomes: map[workload.Key]reference.Outcome{},
 	}
 	for index := range h.Nations {
 		a.nations = append(a.nations, newNation(a, index))
@@ -142,7 +141,6 @@ func (a *accord) order(o *workload.Order) {
 			class = "refused"
 		case answer.Borrowed:
 			class = "borrowed"
-			a.yardstick.noteGrant(o.Nation, answer, sentMs, a.nowMs)
 		}
 		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {

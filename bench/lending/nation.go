@@ -89,7 +89,6 @@ func (n *nation) step(event control.Event) {
 		case control.Sight:
 			n.after(0, func() { n.step(a.Find(n.charter, n.sky)) })
 		case control.Ask:
-			n.noteAsk(a)
 			n.asks = append(n.asks, ask{n, a.ID})
 			asked := control.Asked{Call: uint64(len(n.asks) - 1), Borrower: n.index, Ask: a.Ask}
 			n.call(a.Lender, a.ID, a.Timeout, 0, func() { n.nations[a.Lender].step(asked) })

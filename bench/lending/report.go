@@ -51,7 +51,7 @@ func (a *accord) summary(plan *reference.Plan) string {
 		line += fmt.Sprintf(" %s %.2f%% %.2f%% %d,", class, over(a.usualOneWayMs(0)), over(a.slowMs()), waits[(len(waits)*99-1)/100])
 		longestMs = max(longestMs, slices.Max(waits))
 	}
-	return line + fmt.Sprintf(" longest %d ms; %s; %v", longestMs, a.tail(), &a.yardstick)
+	return line + fmt.Sprintf(" longest %d ms; %s", longestMs, a.tail())
 }
 
 // tail describes the waits of all orders together.
