@@ -51,7 +51,7 @@ func (h Header) RoundTrip(a, b int) time.Duration {
 	if a == b {
 		return 0
 	}
-	return time.Duration((h.Link(a, b).RTTMs + h.Link(b, a).RTTMs) / 2 * float64(time.Millisecond))
+	return milliseconds((h.Link(a, b).RTTMs + h.Link(b, a).RTTMs) / 2)
 }
 
 func (l Link) check() error {

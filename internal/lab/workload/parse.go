@@ -75,6 +75,7 @@ func (h Header) check() error {
 		within("replicas", h.Replicas, 0, maxReplicas),
 		within("antennas", h.Antennas, 0, maxSatellites),
 		h.checkLinks(),
+		h.checkDistances(),
 		h.SmallShares.Check(),
 		oneOf("fleet", cmp.Or(h.Fleet, Reference), Reference, Physical),
 		within("ends", h.Ends, 0, maxSeconds),

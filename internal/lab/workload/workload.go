@@ -48,6 +48,10 @@ type Header struct {
 	Regions     []int        `json:"regions,omitempty"`
 	RegionRTTMs [][]float64  `json:"region_rtt_ms,omitempty"`
 	SlowNations []SlowNation `json:"slow_nations,omitempty"`
+	// The distances inside each nation, in wall time. See StationRoundTrip.
+	ReplicaRTTMs float64   `json:"replica_rtt_ms,omitempty"`
+	StationRTTMs []float64 `json:"station_rtt_ms,omitempty"`
+	FsyncMs      float64   `json:"fsync_ms,omitempty"`
 	// SmallShares is the charter's. Left out, it is as in a new charter.
 	SmallShares charter.SmallShares `json:"small_shares,omitempty"`
 	// Score is nil, or the first and last moment at which scored orders are sent.
