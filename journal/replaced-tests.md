@@ -308,6 +308,7 @@ None of these is a fault test. `journal/replaced-tests-desk.md` has the two test
 | `TestALateCopyOfAnyWriteChangesNothing` | Three new POSTs that save nothing need no case in it. It has seven more cases. | `TestARehearsalChangesNothing` checks those three. |
 | the tour's `orders.txtar` | A file with an invalid row now sends nothing, so its second order is one that is refused. | The invalid row has a step of its own, with the same message. |
 | `TestATimeoutBoundsEachStepOfALongCommandAndNotTheWhole`, `TestAWatchEndsAsItsNationHalts` | They call functions that have been split or have new arguments. | They demand the same. |
+
 ## Lending, with the desk back
 
 No test of 39a8fefa was removed or changed in what it demands. `TestAnOrderThatBorrowsASecondAtATimeIsAnsweredInTenSeconds` is no longer expected to fail.
