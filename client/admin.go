@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"accord.example/boreal/client/backup"
 )
 
 // A Role is what a token may do. Each may do all that the one before may.
@@ -85,7 +87,7 @@ func (c *Client) Audit(ctx context.Context, paging Paging) (Page[Act], error) {
 	return page[Act](ctx, c, "/v1/audit", query{}, paging)
 }
 
-// Backup copies a consistent snapshot of the nation's ledger to w.
+// Backup copies a consistent snapshot of the nation's ledger to w. It returns nil only if w has all of it, by the backup's own checksums.
 func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err error) {
 	response, err := c.stream(ctx, hasMajority, "/v1/backup")
 	for CodeOf(err) == CodeUnavailable && !c.config.NoRetry { // as until a nation that has started has heard its stations
@@ -100,7 +102,9 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err er
 		return 0, err
 	}
 	defer response.Body.Close()
-	return io.Copy(w, response.Body)
+	copied := &endWatcher{to: w}
+	err = backup.Check(io.TeeReader(response.Body, copied))
+	return copied.written, err
 }
 
 // A TimeSetting says what the time really is.

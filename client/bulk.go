@@ -62,8 +62,11 @@ func (c *Client) Export(ctx context.Context, filter OrderFilter, format Format, 
 		return err
 	}
 	defer response.Body.Close()
-	if _, err := io.Copy(w, response.Body); err != nil {
+	copied := &endWatcher{to: w}
+	if _, err := io.Copy(copied, response.Body); err != nil {
 		return err
+	} else if !copied.endsExport(format) {
+		return ErrCutShort
 	}
 	if why := response.Header.Get(IncompleteHeader); why != "" {
 		return fmt.Errorf("%w: %s", ErrIncomplete, why)

@@ -12,7 +12,7 @@ import (
 func TestAnExportThatMayLackOrdersIsWrittenAndSaysSo(t *testing.T) {
 	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(IncompleteHeader, "a new life")
-		io.WriteString(w, "id\na\n")
+		io.WriteString(w, "id\na\n\n")
 	}))
 	defer replica.Close()
 	c, err := New(Config{Endpoints: []string{replica.URL}})
@@ -21,7 +21,7 @@ func TestAnExportThatMayLackOrdersIsWrittenAndSaysSo(t *testing.T) {
 	}
 	defer c.Close()
 	var out strings.Builder
-	if err := c.Export(soon(t), OrderFilter{}, CSV, &out); !errors.Is(err, ErrIncomplete) || out.String() != "id\na\n" {
+	if err := c.Export(soon(t), OrderFilter{}, CSV, &out); !errors.Is(err, ErrIncomplete) || out.String() != "id\na\n\n" {
 		t.Errorf("it wrote %q, and ended with %v", &out, err)
 	}
 }

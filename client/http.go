@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 var jsonContent = []string{"application/json"}
@@ -54,7 +55,11 @@ func readAnswer(response *http.Response) ([]byte, error) {
 		_, err := io.ReadFull(response.Body, body)
 		return body, err
 	}
-	return io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+	if err == nil && response.Header.Get("Content-Type") == jsonContent[0] && !jsontext.Value(body).IsValid() {
+		err = ErrCutShort
+	}
+	return body, err
 }
 
 // problemIn returns the error that a response carries. A 409 that is no

@@ -79,6 +79,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [replaced-tests-endings](replaced-tests-endings.md): the tests that changed with endings, uptimes and the end of launches.
 
 ## The API and its clients
+- [streams-that-prove-their-end](streams-that-prove-their-end.md): a backup, export or list is judged by its own bytes, since a proxy can hide a break.
 - [silent-satellites](silent-satellites.md): stations say whether a satellite answered, and one that doesn't is the last choice.
 - [a-no-says-what-is-known](a-no-says-what-is-known.md): a refusal is final only if no answer would have helped, and a brute force checks the search ([its tests](replaced-tests-refusals.md)).
 - [inputs-and-alarms](inputs-and-alarms.md): defaults, STAPI's pages, halts and other things that a new user met.

@@ -314,3 +314,7 @@ None of these is a fault test. `journal/replaced-tests-desk.md` has the two test
 No test of 39a8fefa was removed or changed in what it demands. `TestAnOrderThatBorrowsASecondAtATimeIsAnsweredInTenSeconds` is no longer expected to fail.
 Five tests of 567762f6 went with the rules that [did not pay](lending-after-the-desk.md): those of `counted_floors_test.go` and `fallback_test.go`, and `TestAnotherLenderIsAskedAsSoonAsAnAnswerIsOverdue`.
 So did its seed for bug 421, which has `TestARulingInTheSequenceTakesRoomOnTheUplink`.
+## Streams that prove their end
+
+`TestABackupGoesWhereItsNameLeads` and `TestABackupWaitsForNoStation` had a stand-in replica send `{}` as its backup, which the client now refuses. It sends an empty backup with a true end, and they demand all that they did.
+The stand-ins of two tests of exports likewise end their CSV with its empty line.

@@ -2,17 +2,15 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"accord.example/boreal/client/backup"
 	"accord.example/boreal/internal/node"
-	"accord.example/boreal/internal/platform/durable"
 )
 
 func init() { root.AddCommand(backupCommand(), restoreCommand()) }
@@ -20,73 +18,57 @@ func init() { root.AddCommand(backupCommand(), restoreCommand()) }
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup FILE", Short: "Save a consistent copy of the nation's ledger, targets included", Args: cobra.ExactArgs(1)}
 	cmd.Long = cmd.Short + ".\n\nA file is replaced only by a whole backup. FILE may also be a pipe or a device, or - for standard output."
-	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
+	check := cmd.Flags().Bool("check", false, "only read FILE, and fail unless it is a whole backup")
+	save := atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
 		if _, err := d.Rosters(ctx); err != nil { // a wrong token fails here, before a pipe waits for its reader
 			return err
 		}
-		path, save := args[0], d.backUpToFile
-		if info, err := os.Stat(path); path == "-" || err == nil && !info.Mode().IsRegular() {
-			save, d.out = d.backUpToStream, cmd.ErrOrStderr() // the stream may be standard output
-		}
-		size, err := save(ctx, path)
+		path, size := args[0], int64(0)
+		err := d.download(path, func(to io.Writer) (err error) {
+			size, err = d.Backup(ctx, to)
+			return err
+		})
 		if err != nil {
 			return err
+		}
+		if isStream(path) {
+			d.out = cmd.ErrOrStderr() // the stream may be standard output
 		}
 		if d.asJSON {
 			return d.printJSON(map[string]any{"file": path, "bytes": size})
 		}
 		_, err = fmt.Fprintf(d.out, "Saved %d bytes to %s.\n", size, path)
 		return err
-	})
-}
-
-// backUpToFile doesn't let a download that breaks off replace the last good backup.
-func (d *desk) backUpToFile(ctx context.Context, path string) (size int64, err error) {
-	if path, err = durable.Resolve(path); err != nil {
-		return 0, err
-	}
-	part, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".part")
-	if err != nil {
-		return 0, err
-	}
-	defer os.Remove(part.Name())
-	if size, err = d.download(ctx, part); err != nil {
-		return 0, err
-	}
-	return size, durable.Rename(part.Name(), path)
-}
-
-func (d *desk) backUpToStream(ctx context.Context, path string) (size int64, err error) {
-	stream := os.Stdout
-	if path != "-" {
-		d.patience.Stop() // a pipe opens only once it has a reader
-		if stream, err = os.OpenFile(path, os.O_WRONLY, 0); err != nil {
-			return 0, err
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if !*check {
+			return save(cmd, args)
 		}
+		err := readBackup(cmd.Context(), args[0], backup.Check)
+		if err == nil {
+			cmd.Println("It is a whole backup.")
+		}
+		return err
 	}
-	return d.download(ctx, stream)
+	return cmd
 }
 
-// download writes a backup to a file and closes it. It syncs all but pipes and the like, which can't be.
-func (d *desk) download(ctx context.Context, to *os.File) (size int64, err error) {
-	d.patience.Reset(d.timeout)
-	size, err = d.Backup(ctx, progress{to, d})
-	if info, unknown := to.Stat(); unknown != nil || info.Mode()&(os.ModeNamedPipe|os.ModeSocket|os.ModeCharDevice) == 0 {
-		err = errors.Join(err, to.Sync())
-	}
-	return size, errors.Join(err, to.Close())
-}
-
-// progress renews a desk's patience with each write, and doesn't count the time that our own disk takes.
-type progress struct {
-	io.Writer
-	desk *desk
-}
-
-func (p progress) Write(data []byte) (int, error) {
-	p.desk.patience.Stop()
-	defer p.desk.patience.Reset(p.desk.timeout)
-	return p.Writer.Write(data)
+// readBackup opens a file, or standard input, and ends its reading with ctx.
+func readBackup(ctx context.Context, path string, read func(io.Reader) error) error {
+	return interruptibly(ctx, func() (err error) {
+		file := os.Stdin
+		if path != "-" {
+			if file, err = os.Open(path); err != nil {
+				return err
+			}
+		}
+		defer file.Close()
+		// Closing a pipe doesn't always end a read of it, so a copy goes between.
+		from, to := io.Pipe()
+		go func() { _, err := io.Copy(to, file); to.CloseWithError(err) }()
+		defer context.AfterFunc(ctx, func() { to.CloseWithError(context.Cause(ctx)) })()
+		return read(from)
+	})
 }
 
 // restoreFrom takes a backup, or the data folder of a stopped replica.
@@ -94,12 +76,11 @@ func restoreFrom(ctx context.Context, path, dir, charterFile, kept string, witho
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return node.Salvage(ctx, dir, path, charterFile, kept, withoutLog)
 	}
-	backup, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer backup.Close()
-	return node.Restore(dir, backup, kept)
+	err = readBackup(ctx, path, func(from io.Reader) (err error) {
+		secret, err = node.Restore(dir, from, kept)
+		return err
+	})
+	return secret, err
 }
 
 func restoreCommand() *cobra.Command {

@@ -15,8 +15,8 @@ import (
 )
 
 func TestABackupGoesWhereItsNameLeads(t *testing.T) {
-	const backup = "{}" // which also answers any other request
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, backup) }))
+	const backup = emptyBackup
+	node := httptest.NewServer(http.HandlerFunc(serveEmptyBackup))
 	defer node.Close()
 	dir := t.TempDir()
 	in := func(name string) string { return filepath.Join(dir, name) }

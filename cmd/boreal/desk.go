@@ -84,7 +84,7 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 		if err := f.checkNation(ctx, d); err != nil {
 			return err
 		}
-		return d.adviseOnWrite(run(client.WithWriteID(ctx, f.writeID), d, args))
+		return interruptibly(cmd.Context(), func() error { return d.adviseOnWrite(run(client.WithWriteID(ctx, f.writeID), d, args)) })
 	}
 	return cmd
 }

@@ -58,10 +58,11 @@ func (f *filterFlags) build(ctx context.Context, d *desk) (filter client.OrderFi
 
 func orderExportCommand() *cobra.Command {
 	var f filterFlags
-	cmd := &cobra.Command{Use: "export", Short: "Write orders as CSV or GeoJSON, oldest first", Example: "  boreal order export --label ports > ports.csv"}
+	cmd := &cobra.Command{Use: "export", Short: "Write orders as CSV or GeoJSON, oldest first", Example: "  boreal order export --label ports --out ports.csv"}
 	f.addTo(cmd)
 	format := cmd.Flags().String("format", "csv", "csv or geojson")
 	offerWords(cmd, "format", "csv", "geojson")
+	out := cmd.Flags().String("out", "-", "the `file`, which is replaced only by a whole export; - is standard output")
 	return atDesk(cmd, func(ctx context.Context, d *desk, _ []string) error {
 		filter, err := f.build(ctx, d)
 		if err != nil {
@@ -70,25 +71,15 @@ func orderExportCommand() *cobra.Command {
 		if d.asJSON && !cmd.Flags().Changed("format") {
 			*format = string(client.GeoJSON)
 		}
-		err = d.Export(ctx, filter, client.Format(*format), patientWriter{d.out, d})
-		if errors.Is(err, client.ErrIncomplete) {
-			noteDoubt(strings.TrimPrefix(err.Error(), client.ErrIncomplete.Error()+": "))
-			return nil
-		}
-		return err
+		return d.download(*out, func(to io.Writer) error {
+			err := d.Export(ctx, filter, client.Format(*format), to)
+			if errors.Is(err, client.ErrIncomplete) {
+				noteDoubt(strings.TrimPrefix(err.Error(), client.ErrIncomplete.Error()+": "))
+				return nil
+			}
+			return err
+		})
 	})
-}
-
-// A patientWriter gives its desk another timeout whenever more comes.
-type patientWriter struct {
-	io.Writer
-	desk *desk
-}
-
-func (w patientWriter) Write(p []byte) (int, error) {
-	w.desk.patience.Stop() // a pager may take its time
-	defer w.desk.patience.Reset(w.desk.timeout)
-	return w.Writer.Write(p)
 }
 
 func orderCancelCommand() *cobra.Command {

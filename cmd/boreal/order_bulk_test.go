@@ -71,6 +71,8 @@ func TestALedgerThatMayLackOrdersStillExportsListsAndCancels(t *testing.T) {
 		w.Header().Set(client.IncompleteHeader, "a new life")
 		if r.URL.Path == "/v1/cancellations" {
 			io.WriteString(w, `{"results":[{"status":200,"order":{"id":"kept","state":"cancelled","ran":"no"}}]}`)
+		} else if r.URL.Path == "/v1/export" {
+			io.WriteString(w, "id\nkept\n\n")
 		} else {
 			io.WriteString(w, `{"items":[{"id":"kept","state":"accepted"}],"incomplete":"a new life"}`)
 		}

@@ -101,12 +101,23 @@ func TestAWatchThatNoReplicaOpensEndsWithTheTimeout(t *testing.T) {
 	}
 }
 
+const emptyBackup = "boreal replica backup 0002\n\x00\x00\x00\x00\x00\x00\x00\x00"
+
+// serveEmptyBackup answers any other request with an empty object.
+func serveEmptyBackup(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/v1/backup" {
+		fmt.Fprint(w, emptyBackup)
+	} else {
+		fmt.Fprint(w, "{}")
+	}
+}
+
 func TestABackupWaitsForNoStation(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/v1/backup" && r.URL.Path != "/v1/rosters" { // the others here wait for the stations
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
-		fmt.Fprint(w, "{}")
+		serveEmptyBackup(w, r)
 	}))
 	defer node.Close()
 	if output, ok := runBoreal(t, []string{"BOREAL_ENDPOINT=" + node.URL, "BOREAL_TOKEN=t"}, "backup", "-"); !ok {

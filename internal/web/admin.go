@@ -183,7 +183,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request) {
 		writeProblem(w, explain(err))
 		return
 	}
-	w.Header().Set("Content-Type", "application/octet-stream")
+	streamAs(w, "application/octet-stream")
 	if err := s.node.Replica().Backup(r.Context(), checked{stream{w}, func() error { return s.stillLive(ctx) }}); err != nil {
 		s.log.Warn("a backup broke off", "error", err)
 		panic(http.ErrAbortHandler) // so that the client can't take half of one for a whole

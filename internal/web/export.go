@@ -26,7 +26,7 @@ type exportQuery struct {
 func (s *server) mountExport(r *router) {
 	to := route{pattern: "GET /v1/export", id: "export-orders", role: client.Read, gate: s.exportGate, tag: "orders",
 		summary: "Export the nation's orders as CSV or GeoJSON",
-		details: "If it can't be finished, the connection breaks. If the ledger may lack some orders, the header " + client.IncompleteHeader + " says why."}
+		details: "If it can't be finished, the connection breaks. A whole CSV ends with an empty line. If the ledger may lack some orders, the header " + client.IncompleteHeader + " says why."}
 	huma.Register(r.api, r.operation(to), func(ctx context.Context, q *exportQuery) (*huma.StreamResponse, error) { return s.export(ctx, to, q) })
 }
 
@@ -52,7 +52,7 @@ func (s *server) export(ctx context.Context, to route, q *exportQuery) (*huma.St
 		if q.Format == client.GeoJSON {
 			write, contentType = writeGeoJSON, "application/geo+json"
 		}
-		w.Header().Set("Content-Type", contentType)
+		streamAs(w, contentType)
 		marked := page.Incomplete != ""
 		if marked {
 			w.Header().Set(client.IncompleteHeader, page.Incomplete)
@@ -98,7 +98,6 @@ const csvHeader = "id,label,state,reason,ran,data,satellite,latitude,longitude,s
 func writeCSV(w io.Writer, orders iter.Seq[client.Order]) {
 	io.WriteString(w, "\ufeff"+csvHeader+"\n") // without the mark, Excel takes UTF-8 for something else
 	sheet := csv.NewWriter(w)
-	defer sheet.Flush()
 	for o := range orders {
 		var data, satellite, lat, lon string
 		var window client.Window
@@ -120,6 +119,8 @@ func writeCSV(w io.Writer, orders iter.Seq[client.Order]) {
 			fmt.Sprint(o.DurationS), fmt.Sprint(o.EnergyJ), fmt.Sprint(o.StorageMB), fmt.Sprint(o.Borrowed), o.Desk, o.Campaign, textCell(o.Note),
 		})
 	}
+	sheet.Flush()
+	io.WriteString(w, "\n") // an empty line shows that nothing is missing, and readers of CSV pass over it
 }
 
 // textCell puts an apostrophe before what a spreadsheet would run as a formula.

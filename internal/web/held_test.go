@@ -145,7 +145,7 @@ func TestEveryPageOfAnExportWaitsForTheStations(t *testing.T) {
 			body, _ := json.Marshal(client.Batch{Orders: orders})
 			k.expect(http.StatusOK, "POST", "/v1/batches", string(body))
 		}
-		if lines := strings.Count(k.send("GET /v1/export").Body.String(), "\n"); lines != 1+pageItems+client.MaxBatch {
+		if lines := strings.Count(k.send("GET /v1/export").Body.String(), "\n"); lines != 1+pageItems+client.MaxBatch+1 {
 			k.Fatalf("the whole export has %d lines", lines)
 		}
 		got := httptest.NewRecorder()

@@ -30,6 +30,8 @@ type visit struct {
 	revoked  func() bool // of that token
 	// awaited is set while a request after the first has yet to reach its handler.
 	awaited atomic.Bool
+	// These decide whether its close is a reset. See cut_short.go.
+	resets, unfinished, lostBytes atomic.Bool
 
 	// Only reads use these, and betweenRequests while there is none.
 	lines, laterLines int

@@ -183,8 +183,7 @@ func (s *watch) follow(ctx context.Context, w http.ResponseWriter) error {
 		return s.noSuch(ctx, "order", s.id)
 	}
 	if !s.opened {
-		w.Header().Set("Content-Type", "text/event-stream")
-		w.Header().Set("Cache-Control", "no-store")
+		streamAs(w, "text/event-stream")
 		s.opened = true
 		s.send(w, order)
 	}

@@ -88,7 +88,7 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 		callers.secure = secure
 	}
 	door := &http.Server{
-		Handler: oneRequestForStrangers(handler), ConnContext: withVisit, ConnState: betweenRequests, DisableGeneralOptionsHandler: true,
+		Handler: resetIfCutShort(oneRequestForStrangers(handler)), ConnContext: withVisit, ConnState: betweenRequests, DisableGeneralOptionsHandler: true,
 		ReadTimeout: readWithin, WriteTimeout: writeWithin, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}

@@ -1,10 +1,12 @@
-// Package durable writes small files so that a crash or a loss of power leaves
+// Package durable writes files so that a crash or a loss of power leaves
 // all of one or none of it, and so that one is on the disk when the call returns.
 package durable
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -26,16 +28,28 @@ func Resolve(path string) (string, error) {
 
 // Replace writes a file, in place of any that is there or that a link there leads to.
 func Replace(path string, data []byte, mode os.FileMode) error {
+	return ReplaceWith(path, mode, contents(data))
+}
+
+// ReplaceWith is Replace with what fill writes. It changes nothing unless fill succeeds.
+func ReplaceWith(path string, mode os.FileMode, fill func(io.Writer) error) error {
 	path, err := Resolve(path)
 	if err != nil {
 		return err
 	}
-	return write(path, data, mode, os.Rename)
+	return write(path, mode, fill, os.Rename)
 }
 
 // Create writes a new file. It fails with os.ErrExist rather than replace one.
 func Create(path string, data []byte, mode os.FileMode) error {
-	return write(path, data, mode, os.Link)
+	return write(path, mode, contents(data), os.Link)
+}
+
+func contents(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}
 }
 
 // Rename moves a file within its folder. Its contents must be synced already.
@@ -64,18 +78,30 @@ func MkdirAll(path string, mode os.FileMode) error {
 	return err
 }
 
-// write syncs data under a temporary name, and only then gives it its real one.
-func write(path string, data []byte, mode os.FileMode, place func(from, to string) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+// write syncs a file's contents, and only then gives it its real name. Where the file system allows, it has no name
+// at all until then, so a process that is killed leaves no part of it behind.
+func write(path string, mode os.FileMode, fill func(io.Writer) error, place func(from, to string) error) error {
+	draft := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text()[:10])
+	file, giveName, err := createUnnamed(filepath.Dir(path))
 	if err != nil {
+		giveName = func(string) error { return nil }
+		if file, err = os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return err
+		}
+	}
+	defer os.Remove(draft)
+	defer file.Close()
+	if err := fill(file); err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(file.Chmod(mode), file.Sync()); err != nil {
 		return err
 	}
-	if err := place(file.Name(), path); err != nil {
+	// The second sync is for the count of the file's names.
+	if err := errors.Join(giveName(draft), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := place(draft, path); err != nil {
 		return err
 	}
 	return SyncFolderOf(path)

@@ -1,37 +1,27 @@
 package replica
 
-// A backup and a snapshot are the same stream: a line with the format, then blocks, then an empty block. A block is its
-// length, its records, and a checksum that runs on from the block before, so none can be dropped or moved. A record is
+// A backup and a snapshot are the same stream, which package backup frames. Its blocks hold records. A record is
 // a key and a value, each after its length.
 //
 // Copying Pebble's files would be faster, but would copy any damage in them too.
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"log/slog"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"accord.example/boreal/client/backup"
 	"accord.example/boreal/internal/world/release"
 )
 
-const (
-	backupLine    = "boreal replica backup %04d\n"
-	backupFormat  = release.Backup
-	blockBytes    = 256 << 10
-	maxBlockBytes = 64 << 20
-)
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+const blockBytes = 256 << 10
 
 // Backup writes the whole state, with everything that was acknowledged before the call. The replica serves meanwhile.
 func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
@@ -84,27 +74,19 @@ func (d *disk) writeState(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	defer iter.Close()
-	if _, err := fmt.Fprintf(w, backupLine, backupFormat); err != nil {
+	out, err := backup.NewWriter(w, release.Backup)
+	if err != nil {
 		return err
 	}
 	var block []byte
-	var sum uint32
 	for iter.First(); ; {
-		block = append(block[:0], 0, 0, 0, 0)
-		for ; iter.Valid() && len(block) < blockBytes; iter.Next() {
+		for block = block[:0]; iter.Valid() && len(block) < blockBytes; iter.Next() {
 			block = protowire.AppendBytes(protowire.AppendBytes(block, iter.Key()), iter.Value())
 		}
 		if err := errors.Join(iter.Error(), ctx.Err(), d.fuse.Err()); err != nil {
 			return err
 		}
-		size := len(block) - 4
-		if size > maxBlockBytes {
-			return fmt.Errorf("the state holds a value of about %d bytes, which is too large to copy", size)
-		}
-		binary.BigEndian.PutUint32(block, uint32(size))
-		sum = crc32.Update(sum, castagnoli, block[4:])
-		block = binary.BigEndian.AppendUint32(block, sum)
-		if _, err := w.Write(block); err != nil || size == 0 {
+		if err := out.WriteBlock(block); err != nil || len(block) == 0 {
 			return err
 		}
 	}
@@ -127,45 +109,16 @@ func readState(db *pebble.DB, r io.Reader) (position, error) {
 }
 
 func readBlocks(r io.Reader, visit func(block []byte) error) error {
-	var buffer []byte
-	next := func(size int) error {
-		buffer = slices.Grow(buffer[:0], size)[:size]
-		if _, err := io.ReadFull(r, buffer); err != nil {
-			return fmt.Errorf("the backup is cut short: %w", err)
-		}
-		return nil
-	}
-	if err := next(len(fmt.Sprintf(backupLine, backupFormat))); err != nil {
+	in, err := backup.NewReader(r)
+	switch {
+	case errors.Is(err, backup.ErrNotABackup):
+		return fmt.Errorf("%w: %w", ErrFormat, err)
+	case err != nil:
 		return err
+	case in.Format != release.Backup:
+		return fmt.Errorf("%w: the backup has format %d and this program reads %d", ErrFormat, in.Format, release.Backup)
 	}
-	var format int
-	if _, err := fmt.Sscanf(string(buffer), backupLine, &format); err != nil {
-		return fmt.Errorf("%w: this is not a replica's backup", ErrFormat)
-	}
-	if format != backupFormat {
-		return fmt.Errorf("%w: the backup has format %d and this program reads %d", ErrFormat, format, backupFormat)
-	}
-	for sum := uint32(0); ; {
-		if err := next(4); err != nil {
-			return err
-		}
-		size := binary.BigEndian.Uint32(buffer)
-		if size > maxBlockBytes {
-			return fmt.Errorf("the backup is damaged: a block claims %d bytes", size)
-		}
-		if err := next(int(size) + 4); err != nil {
-			return err
-		}
-		if sum = crc32.Update(sum, castagnoli, buffer[:size]); sum != binary.BigEndian.Uint32(buffer[size:]) {
-			return errors.New("the backup is damaged: a checksum is wrong")
-		}
-		if size == 0 {
-			return nil
-		}
-		if err := visit(buffer[:size]); err != nil {
-			return err
-		}
-	}
+	return in.EachBlock(visit)
 }
 
 func readRecords(block []byte, visit func(key, value []byte) error) error {

@@ -148,6 +148,7 @@ func createDisk(files vfs.FS, dir string, logger *slog.Logger, fill func(*pebble
 	if err := files.RemoveAll(s.dir); err != nil {
 		return err
 	}
+	defer files.RemoveAll(s.dir) // after a failure it holds part of a ledger
 	if err := files.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}

@@ -335,7 +335,7 @@ func TestDamagedBackupLeavesNoDisk(t *testing.T) {
 }
 
 func FuzzBackup(f *testing.F) {
-	f.Add(fmt.Appendf(nil, backupLine+"\x00\x00\x00\x00\x00\x00\x00\x00", backupFormat))
+	f.Add([]byte("boreal replica backup 0002\n\x00\x00\x00\x00\x00\x00\x00\x00"))
 	f.Add([]byte("\x01k\x01v"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		records := func(block []byte) error { return readRecords(block, func(_, _ []byte) error { return nil }) }

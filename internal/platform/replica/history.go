@@ -27,7 +27,7 @@ func newHistory() uint64 { return max(rand.Uint64(), rulesBits+1) }
 
 // under returns a history's id as it is under some rules.
 func under(rules string, history uint64) uint64 {
-	return history&^rulesBits | uint64(crc32.Checksum([]byte(rules), castagnoli))&rulesBits
+	return history&^rulesBits | uint64(crc32.Checksum([]byte(rules), crc32.MakeTable(crc32.Castagnoli)))&rulesBits
 }
 
 // beginUnder completes the id of a history that has yet to begin, since a founding knows no rules.

@@ -59,12 +59,23 @@ func Admit(conn net.Conn) {
 	}
 }
 
+// ResetOnClose says whether the close of a LimitListener's connection is a reset, which its peer can't take for an orderly end.
+func ResetOnClose(conn net.Conn, reset bool) {
+	if tcp, ok := conn.(*caller).accepted.(*net.TCPConn); ok {
+		lingerS := -1 // the default
+		if reset {
+			lingerS = 0
+		}
+		_ = tcp.SetLinger(lingerS) // it fails only if the connection is closed
+	}
+}
+
 func (l *limitListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	g := &caller{Conn: Quiet(conn), listener: l, from: addressOf(conn), bufferBytes: usualBufferBytes, gone: make(chan struct{})}
+	g := &caller{Conn: Quiet(conn), accepted: conn, listener: l, from: addressOf(conn), bufferBytes: usualBufferBytes, gone: make(chan struct{})}
 	l.mu.Lock()
 	for l.open >= l.most && len(l.strangers) == 0 && !l.closed {
 		l.left.Wait()
@@ -146,6 +157,7 @@ func hangUp(guests []*caller) {
 
 type caller struct {
 	net.Conn
+	accepted net.Conn // what Conn wraps
 	listener *limitListener
 	from     netip.Prefix
 

@@ -24,6 +24,11 @@ func TestASpreadsheetIsOrderedFoundExportedAndCancelled(t *testing.T) {
 	b.see(t, ".list tr:nth-child(2):last-child", "urgent")
 
 	b.eval(t, "void (URL.createObjectURL = blob => (blob.text().then(text => document.body.dataset.saved = text), '#orders'), HTMLAnchorElement.prototype.click = () => {})")
+	// A proxy ends the first export early, as if that were all.
+	b.eval(t, `(real => window.fetch = (path, options) => real(path, options).then(async answer =>
+		path.startsWith('/v1/export') && !window.cut ? new Response(window.cut = (await answer.text()).slice(0, -1)) : answer))(fetch)`)
+	b.press(t, "#csv", kb.Enter)
+	b.see(t, "body:not([data-saved]):has(.tools:not([inert]))", "export was cut short")
 	b.press(t, "#csv", kb.Enter)
 	b.see(t, `body[data-saved*=",'=1+1"]:not([data-saved*=roads]) .tools:not([inert]) #csv`, "")
 	b.press(t, "#cancel-all", kb.Enter)

@@ -51,7 +51,15 @@ async function call(path, options, { id, timeoutMs = 8000, read = response => re
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
 export const get = (path, parameters = {}) => call(`${path}?${query(parameters)}`);
 export const getSlowly = (path, parameters, read) => call(`${path}?${query(parameters)}`, {}, { timeoutMs: 600000, read });
-export const download = (path, parameters) => getSlowly(path, parameters, response => response.blob());
+
+// getExport fails unless what came ends as a whole export does, since a proxy can hide a break. A cell in quotes may hold an empty line too.
+export async function getExport(parameters) {
+  const blob = await getSlowly('export', parameters, response => response.blob());
+  const end = await blob.slice(-4).text(), unquoted = async () => !new Uint8Array(await blob.arrayBuffer()).reduce((open, byte) => open !== (byte === 0x22), false);
+  if (parameters.format === 'geojson' ? end === '\n]}\n' : end.endsWith('\n\n') && await unquoted()) return blob;
+  throw new Problem(0, 'the export was cut short, so nothing was saved');
+}
+
 export const send = (method, path, body, id) => call(path, { method, body: JSON.stringify(body) }, { id });
 export const post = (path, body = {}, id) => send('POST', path, body, id);
 

@@ -1,6 +1,6 @@
 // Many orders at once: sending a file, and cancelling or exporting all that a filter matches.
 
-import { download, list, pause, post, submit } from './api.js';
+import { getExport, list, pause, post, submit } from './api.js';
 import { field, form, h, select, show } from './dom.js';
 import { mayTask } from './live.js';
 import { count, doubt, meter, plural, sentence, spaced } from './words.js';
@@ -75,7 +75,7 @@ export function openBulk(root, filter, openStates) {
   }
 
   async function save(format) {
-    const href = URL.createObjectURL(await download('export', { ...filter(), format }));
+    const href = URL.createObjectURL(await getExport({ ...filter(), format }));
     h('a', { href, download: `orders.${format}` }).click();
     URL.revokeObjectURL(href);
   }
