@@ -16,7 +16,9 @@ func TestABalanceCountsOnlyLoansThatAreOut(t *testing.T) {
 	succeed(t, err)
 	book, slot := escrow.NewBook(c, escrow.NewMandates(c)), escrow.Slot{Hour: c.Start.Unix()/escrow.HourS + 5}
 	var deeds []*escrow.Deed
-	nextID := func(giver int) escrow.DeedID { return escrow.DeedID{Giver: giver, Mandate: 1, Number: uint64(len(deeds) + 1)} }
+	nextID := func(giver int) escrow.DeedID {
+		return escrow.DeedID{Giver: giver, Mandate: 1, Number: uint64(len(deeds) + 1)}
+	}
 	add := func(d *escrow.Deed, err error) {
 		t.Helper()
 		succeed(t, err)
