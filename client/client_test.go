@@ -22,6 +22,7 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/client/backup"
 	"accord.example/boreal/internal/platform/bubble"
 )
 
@@ -189,11 +190,17 @@ func TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNot(t *testing.T) {
 		if got := first(full, full, full); got != ", broke: true" {
 			t.Errorf("with no room: %s", got)
 		}
-		c, _ := form(t, Config{}, full, open)
+		c, _ := form(t, Config{}, full, sendEmptyBackup)
 		if _, err := c.Backup(soon(t), io.Discard); err != nil {
 			t.Errorf("a backup: %v", err)
 		}
 	})
+}
+
+func sendEmptyBackup(w http.ResponseWriter, _ *http.Request) {
+	if out, err := backup.NewWriter(w, 2); err == nil {
+		_ = out.WriteBlock(nil)
+	}
 }
 
 func TestABackupWaitsForANationThatHasJustStarted(t *testing.T) {
@@ -202,6 +209,8 @@ func TestABackupWaitsForANationThatHasJustStarted(t *testing.T) {
 		c, _ := form(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/v1/rosters" && time.Since(began) < time.Second {
 				fail(http.StatusServiceUnavailable, CodeUnavailable)(w, r)
+			} else {
+				sendEmptyBackup(w, r)
 			}
 		})
 		if _, err := c.Backup(soon(t), io.Discard); err != nil {

@@ -317,4 +317,4 @@ So did its seed for bug 421, which has `TestARulingInTheSequenceTakesRoomOnTheUp
 ## Streams that prove their end
 
 `TestABackupGoesWhereItsNameLeads` and `TestABackupWaitsForNoStation` had a stand-in replica send `{}` as its backup, which the client now refuses. It sends an empty backup with a true end, and they demand all that they did.
-The stand-ins of two tests of exports likewise end their CSV with its empty line.
+So do the stand-ins of `TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNot` and `TestABackupWaitsForANationThatHasJustStarted`, which sent an event and nothing. Those of two tests of exports end their CSV with its empty line.

@@ -44,6 +44,7 @@ var layers = [][]string{
 	{"world/charter"},
 	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug", "platform/bubble", "world/release"},
 	{"client"},
+	{"client/backup"},
 }
 
 var pure = []string{"rules/campaign", "rules/fleet", "rules/roster", "rules/pilot", "rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"}
