@@ -5,6 +5,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 
 ## Where the time goes
 - [where-the-time-goes](where-the-time-goes.md): the main job at 39a8fefa, on 27 machines and on one, beside its limits.
+- [hard-workloads](hard-workloads.md): four kinds of traffic that we handled badly, and why the PostgreSQL peer deadlocked.
 
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.

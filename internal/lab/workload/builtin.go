@@ -17,7 +17,7 @@ type Builtin struct {
 
 // Builtins lists the built-in workloads, the everyday ones first.
 func Builtins() []Builtin {
-	return []Builtin{
+	return append([]Builtin{
 		{"smoke", "a small Accord with borrowing, a cut and a kill", smoke},
 		{"calm", "7 nations, 240 satellites and 40,000 orders an hour", calm},
 		{"crisis", "80% of orders on 12 satellites, a hunger that moves, one nation cut off", crisis{}.script},
@@ -25,7 +25,7 @@ func Builtins() []Builtin {
 		{"exact", "6,000 orders for nearly exact seconds on a nearly empty fleet", exact},
 		{"plans", "whole plans that each fill a satellite's hour with exact windows", plans},
 		{"region", "a crisis whose orders name places in one region", region},
-		{"random", "traffic whose whole character the seed draws (see --describe)", func(seed uint64) *script { return drawMix(seed).script() }},
+		{"random", "traffic whose whole character the seed draws (see --describe)", anyKind},
 		{"physical", "region on the physical fleet, with limits on sensor, sun and angle", physical},
 		{"physical-smoke", "smoke on the physical fleet, mostly by place", func(seed uint64) *script { return smoke(seed).madePhysical(0.6) }},
 		{"physical-chaos", "chaos on the physical fleet, with a fifth of the images ordered by place", func(seed uint64) *script { return chaos(seed).madePhysical(0.2) }},
@@ -52,7 +52,7 @@ func Builtins() []Builtin {
 		{"crisis-long", "a crisis of orders so long that each needs several lenders", crisis{perHour: accordPerHour / 8, image: size{30, 90, 200, 100}}.script},
 		{"crisis-energy", "a crisis in which energy runs out first", crisis{perHour: accordPerHour / 4, image: size{2, 8, 500, 20}}.script},
 		{"crisis-storage", "a crisis in which storage runs out first", crisis{perHour: accordPerHour / 4, image: size{2, 8, 40, 250}}.script},
-	}
+	}, hardKinds...)
 }
 
 // Names lists the names of the built-in workloads.
@@ -84,8 +84,14 @@ func Generate(name string, seed uint64) (*Workload, error) {
 
 // Describe says in one line what Generate would make.
 func Describe(name string, seed uint64) (string, error) {
-	if name == "random" {
+	drawn, isHard := randomKind(seed)
+	if name == "random" && !isHard {
 		return drawMix(seed).String(), nil
+	}
+	for _, hard := range hardKinds {
+		if name == hard.Name || name == "random" && drawn.Name == hard.Name {
+			return hard.Name + ": " + hard.make(seed).about, nil
+		}
 	}
 	if world, ok := Worlds[name]; ok {
 		return world.describe(seed), nil

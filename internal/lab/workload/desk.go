@@ -92,6 +92,7 @@ type script struct {
 	random *rand.Rand
 	sent   []int      // by nation, to number its ids
 	phases [2]float64 // of the swell
+	about  string     // what the seed drew, for a hard kind
 }
 
 func newScript(header Header, seed uint64) *script {
@@ -160,7 +161,7 @@ func habitLottery(habits []habit) lottery {
 }
 
 // order adds one order, and the second thoughts that may follow it.
-func (s *script) order(st stream, at float64, nation int, h habit) {
+func (s *script) order(st stream, at float64, nation int, h habit) *Order {
 	satellite := st.satellites.draw(s.random)
 	imaging := satellite < s.Header.Imagers()
 	size := typicalRelay
@@ -187,6 +188,7 @@ func (s *script) order(st stream, at float64, nation int, h habit) {
 	}
 	s.add(Event{At: at, Order: order})
 	s.secondThoughts(at, order, 0.02)
+	return order
 }
 
 // newOrder is the nation's next order, in turn and as yet with no range.
