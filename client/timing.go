@@ -17,13 +17,15 @@ type Timing struct {
 	Spans    []Span    `json:"spans" doc:"The critical path, in order. Of things that went on together, it has the one that ended last"`
 	JoinedUS int64     `json:"joined_us,omitzero" doc:"The request was a repeat, and joined the order so long into its wait"`
 	Batch    int       `json:"batch,omitzero" doc:"It came in a batch of so many orders, which share one answer, and so this timing"`
-	TraceID  string    `json:"trace_id,omitempty" doc:"If the caller sent a traceparent, or the wait was exported as a trace"`
+	TraceID  string    `json:"trace_id,omitempty" doc:"If the wait was exported as a trace"`
+
+	Unanswered bool `json:"unanswered,omitzero" doc:"The request ran out of time, and the order was sent again or looked up"`
 }
 
 // A Span is a part of a wait.
 type Span struct {
 	Phase  Phase  `json:"phase" enum:"admission,search,lender,witnesses,commit,stations,unexplained"`
-	Step   string `json:"step,omitempty" doc:"Of search: sightings, controller, leader or other_orders. Of lender: pace, ask or silent. Of commit: request or decision. Of unexplained: earlier_leader"`
+	Step   string `json:"step,omitempty" doc:"Of search: sightings, controller, leader or other_orders. Of lender: pace, ask or silent. Of commit: request or decision. Of stations: news, or none. Of unexplained: earlier_leader"`
 	US     int64  `json:"us" doc:"In microseconds"`
 	Lender *int   `json:"lender,omitempty" doc:"The nation that was asked, or whose witnesses were waited for"`
 	Asks   int    `json:"asks,omitzero" doc:"How many asks to the lender it took"`
@@ -61,7 +63,7 @@ func (t Timing) In(phase Phase) (sum time.Duration) {
 // A KeptTiming has an order's timing, or says why there is none. Replicas keep timings only in memory.
 type KeptTiming struct {
 	Timing  *Timing `json:"timing,omitempty" doc:"If the order was sent several times, the longest wait"`
-	Missing string  `json:"missing,omitempty" doc:"Why there is no timing"`
+	Missing string  `json:"missing,omitempty" doc:"Why there is no timing, or why there may be a longer one"`
 }
 
 // OrderTiming says where an order's wait went, whichever replica answered it.

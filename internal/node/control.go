@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"accord.example/boreal/internal/node/timing"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/threads"
@@ -54,6 +55,7 @@ func (d *driver) run(ctx context.Context) {
 	controller, began := control.New(), time.Now()
 	for rest := time.Duration(0); d.events.await(ctx, rest); {
 		var actions []control.Action
+		round := timing.Round{Zero: began, Woke: time.Now()}
 		rest = tickInterval // if a snapshot is replacing the ledger
 		d.node.look(func(l *ledger.Ledger) {
 			if d.term.Load() != 0 && l.Waitlist().Len() >= manyWaiting {
@@ -63,7 +65,9 @@ func (d *driver) run(ctx context.Context) {
 			for _, event := range append(d.events.take(), control.Tick{}) {
 				actions = append(actions, controller.Step(now, event, view)...)
 			}
+			round.Term, round.Stages = view.Term, controller.Stages(view)
 		})
+		d.node.timings.Note(round)
 		for _, action := range actions {
 			switch a := action.(type) {
 			case control.Wake:
@@ -178,6 +182,7 @@ func (d *driver) ask(ctx context.Context, a control.Ask) control.Event {
 		d.borrowedAt.Store(new(time.Now()))
 	}
 	taken, err := wire.NewPartnerClient(n.peers.Leader(a.Lender)).Borrow(ctx, a.Ask)
+	n.timings.Heard(control.ForLender, a.Lender)
 	var mandates *escrow.Mandates
 	if n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() }); err != nil || mandates == nil {
 		return control.Failed{ID: a.ID}

@@ -48,6 +48,7 @@ func (s *partnerService) Deliver(ctx context.Context, delivery *msg.Delivery) (*
 	case delivery.Giver < 0 || int(delivery.Giver) >= len(n.charter.Nations):
 		return nil, status.Error(codes.InvalidArgument, "the giver is no nation of the charter")
 	}
+	n.timings.Heard(control.ForWitnesses, int(delivery.Giver))
 	var panel *escrow.Panel
 	if n.look(func(l *ledger.Ledger) { panel = l.Mandates().Panel(int(delivery.Giver)) }); panel != nil {
 		n.driver.events.put(control.OpenDelivery(panel, caller.Nation, delivery))

@@ -16,17 +16,23 @@ import (
 const dryRunSightings = 1024
 
 // SubmitTogether grants all of some orders in one commit, or refuses them all. Otherwise it is like Submit.
-func (n *Node) SubmitTogether(ctx context.Context, requests []*ledger.Request, by string) ([]*ledger.Order, error) {
+func (n *Node) SubmitTogether(ctx context.Context, requests []*ledger.Request, by string) (orders []*ledger.Order, err error) {
 	ledger.Bind(requests)
 	var result ledger.Result
 	ctx, watch := timing.Ensure(ctx)
 	watch.Batch = len(requests)
+	defer func() {
+		if err == nil {
+			n.timings.Finish(watch, orders...)
+		} else if ranOutOfTime(err) {
+			n.timings.GiveUp(watch, requests...)
+		}
+	}()
 	began, hold := time.Now(), n.machine.gate.Hold()
 	if err := n.admission.Do(ctx, by, func(bool) { result = n.admitTogether(ctx, requests, by) }); err != nil {
 		return nil, err
 	}
-	result, err := n.safeDecision(ctx, hold, result, by, time.Now().Add(submitWithin))
-	if err != nil {
+	if result, err = n.safeDecision(ctx, hold, result, by, time.Now().Add(submitWithin)); err != nil {
 		return nil, err
 	}
 	for _, o := range result.Orders {
@@ -34,7 +40,6 @@ func (n *Node) SubmitTogether(ctx context.Context, requests []*ledger.Request, b
 			return nil, err
 		}
 	}
-	n.timings.Finish(watch, result.Orders...)
 	return result.Orders, result.Err
 }
 

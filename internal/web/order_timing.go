@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/node/timing"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 var timingParameters = []*huma.Param{
@@ -31,12 +32,31 @@ func (s *server) askedTiming(r *http.Request) *client.Timing {
 	return s.viewTiming(&timing.Of(r.Context()).Timing)
 }
 
+func (s *server) getTiming(ctx context.Context, in *orderPath) (kept client.KeptTiming, err error) {
+	var order *ledger.Order
+	if err := s.browse(ctx, func(archive ledger.Archive) error {
+		if order = archive.Find(in.ID); order == nil {
+			return s.noSuch(ctx, "order", in.ID)
+		}
+		return nil
+	}); err != nil {
+		return kept, err
+	}
+	found, silent := s.node.Timing(ctx, order)
+	if kept.Timing = s.viewTiming(found); len(silent) > 0 {
+		kept.Missing = fmt.Sprintf("replicas %v did not answer, and may have had the request", silent)
+	} else if kept.Timing == nil {
+		kept.Missing = "no replica has it: newer orders have taken its place, the replica that had the request has restarted, or a campaign made the order"
+	}
+	return kept, nil
+}
+
 func (s *server) viewTiming(t *timing.Timing) *client.Timing {
 	if t == nil || len(t.Spans) == 0 {
 		return nil
 	}
 	view := &client.Timing{
-		Replica: t.Replica, Began: t.Began.UTC(), WaitUS: t.Wait().Microseconds(), Cause: s.wordCause(t.Cause()), JoinedUS: t.Joined.Microseconds(), Batch: t.Batch,
+		Replica: t.Replica, Began: t.Began.UTC(), WaitUS: t.Wait().Microseconds(), Cause: s.wordCause(t.Cause()), JoinedUS: t.Joined.Microseconds(), Batch: t.Batch, Unanswered: t.Unanswered,
 	}
 	if t.TraceID != [16]byte{} {
 		view.TraceID = hex.EncodeToString(t.TraceID[:])
@@ -55,7 +75,7 @@ var causes = map[timing.Step]string{
 	timing.Unexplained: "something that was not timed", timing.EarlierLeader: "a change of leader", timing.Admission: "admission",
 	timing.Sightings: "the search for sightings", timing.Controller: "the leader's controller", timing.Search: "the leader's search", timing.OtherOrders: "other orders",
 	timing.Pace: "the pace of asks to the lender %s", timing.Ask: "the lender %s", timing.Silent: "the silence of the lender %s", timing.Witnesses: "the witnesses of the lender %s",
-	timing.Commit: "the nation's commits", timing.Decision: "the nation's commits", timing.Stations: "the nation's stations",
+	timing.Commit: "the nation's commits", timing.Decision: "the nation's commits", timing.Stations: "the nation's stations", timing.News: "news of the stations",
 }
 
 func (s *server) wordCause(cause timing.Span) string {

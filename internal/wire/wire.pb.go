@@ -1382,6 +1382,151 @@ func (x *Downlink) GetConfirm() bool {
 	return false
 }
 
+type TimingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimingRequest) Reset() {
+	*x = TimingRequest{}
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimingRequest) ProtoMessage() {}
+
+func (x *TimingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimingRequest.ProtoReflect.Descriptor instead.
+func (*TimingRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TimingRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *TimingRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *TimingRequest) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// A KeptTiming is a timing.Timing. It is empty if the replica has none.
+type KeptTiming struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BeganUs       int64                  `protobuf:"varint,1,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
+	Spans         []uint32               `protobuf:"varint,2,rep,packed,name=spans,proto3" json:"spans,omitempty"`
+	JoinedUs      int64                  `protobuf:"varint,3,opt,name=joined_us,json=joinedUs,proto3" json:"joined_us,omitempty"`
+	Batch         int32                  `protobuf:"varint,4,opt,name=batch,proto3" json:"batch,omitempty"`
+	Unanswered    bool                   `protobuf:"varint,5,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	TraceId       []byte                 `protobuf:"bytes,6,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptTiming) Reset() {
+	*x = KeptTiming{}
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptTiming) ProtoMessage() {}
+
+func (x *KeptTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptTiming.ProtoReflect.Descriptor instead.
+func (*KeptTiming) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *KeptTiming) GetBeganUs() int64 {
+	if x != nil {
+		return x.BeganUs
+	}
+	return 0
+}
+
+func (x *KeptTiming) GetSpans() []uint32 {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *KeptTiming) GetJoinedUs() int64 {
+	if x != nil {
+		return x.JoinedUs
+	}
+	return 0
+}
+
+func (x *KeptTiming) GetBatch() int32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *KeptTiming) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
+}
+
+func (x *KeptTiming) GetTraceId() []byte {
+	if x != nil {
+		return x.TraceId
+	}
+	return nil
+}
+
 type SafeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1392,7 +1537,7 @@ type SafeRequest struct {
 
 func (x *SafeRequest) Reset() {
 	*x = SafeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1549,7 @@ func (x *SafeRequest) String() string {
 func (*SafeRequest) ProtoMessage() {}
 
 func (x *SafeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1562,7 @@ func (x *SafeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeRequest.ProtoReflect.Descriptor instead.
 func (*SafeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SafeRequest) GetPosition() uint64 {
@@ -1443,7 +1588,7 @@ type Safety struct {
 
 func (x *Safety) Reset() {
 	*x = Safety{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1600,7 @@ func (x *Safety) String() string {
 func (*Safety) ProtoMessage() {}
 
 func (x *Safety) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1613,7 @@ func (x *Safety) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Safety.ProtoReflect.Descriptor instead.
 func (*Safety) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Safety) GetStationClocks() map[int32]int64 {
@@ -1486,7 +1631,7 @@ type FitRequest struct {
 
 func (x *FitRequest) Reset() {
 	*x = FitRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1643,7 @@ func (x *FitRequest) String() string {
 func (*FitRequest) ProtoMessage() {}
 
 func (x *FitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1656,7 @@ func (x *FitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
 func (*FitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 // Fitness says what a replica would lack as a leader.
@@ -1525,7 +1670,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1682,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1695,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fitness) GetKeyless() int32 {
@@ -1575,7 +1720,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1732,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1745,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 type Health struct {
@@ -1614,7 +1759,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1771,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1784,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1673,7 +1818,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1830,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1843,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1725,7 +1870,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1882,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1895,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1777,7 +1922,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1934,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1947,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1827,7 +1972,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1984,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1997,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -1870,7 +2015,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2027,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2040,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -1952,7 +2097,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2109,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2122,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Count) GetBoot() uint64 {
@@ -2101,7 +2246,21 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\bDownlink\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.boreal.SignedR\x06report\x12\x19\n" +
-	"\aconfirm\x18\xcc\b \x01(\bR\aconfirm\"=\n" +
+	"\aconfirm\x18\xcc\b \x01(\bR\aconfirm\"Q\n" +
+	"\rTimingRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"\xab\x01\n" +
+	"\n" +
+	"KeptTiming\x12\x19\n" +
+	"\bbegan_us\x18\x01 \x01(\x03R\abeganUs\x12\x14\n" +
+	"\x05spans\x18\x02 \x03(\rR\x05spans\x12\x1b\n" +
+	"\tjoined_us\x18\x03 \x01(\x03R\bjoinedUs\x12\x14\n" +
+	"\x05batch\x18\x04 \x01(\x05R\x05batch\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x05 \x01(\bR\n" +
+	"unanswered\x12\x19\n" +
+	"\btrace_id\x18\x06 \x01(\fR\atraceId\"=\n" +
 	"\vSafeRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x99\x01\n" +
@@ -2163,12 +2322,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x01\x126\n" +
 	"\x06Uptime\x12\x18.boreal.wire.TimeRequest\x1a\x12.boreal.wire.Count2C\n" +
 	"\tSatellite\x126\n" +
-	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xeb\x01\n" +
+	"\x04Pass\x12\x13.boreal.wire.Uplink\x1a\x15.boreal.wire.Downlink(\x010\x012\xaa\x02\n" +
 	"\aSibling\x126\n" +
 	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading\x12;\n" +
 	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x124\n" +
 	"\x03Fit\x12\x17.boreal.wire.FitRequest\x1a\x14.boreal.wire.Fitness\x125\n" +
-	"\x04Safe\x12\x18.boreal.wire.SafeRequest\x1a\x13.boreal.wire.Safety2n\n" +
+	"\x04Safe\x12\x18.boreal.wire.SafeRequest\x1a\x13.boreal.wire.Safety\x12=\n" +
+	"\x06Timing\x12\x1a.boreal.wire.TimingRequest\x1a\x17.boreal.wire.KeptTiming2n\n" +
 	"\x06Mirror\x120\n" +
 	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x122\n" +
 	"\x04Copy\x12\x12.boreal.wire.Shelf\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
@@ -2185,7 +2345,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*Challenge)(nil),           // 0: boreal.wire.Challenge
 	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
@@ -2207,110 +2367,114 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Plan)(nil),                // 17: boreal.wire.Plan
 	(*Uplink)(nil),              // 18: boreal.wire.Uplink
 	(*Downlink)(nil),            // 19: boreal.wire.Downlink
-	(*SafeRequest)(nil),         // 20: boreal.wire.SafeRequest
-	(*Safety)(nil),              // 21: boreal.wire.Safety
-	(*FitRequest)(nil),          // 22: boreal.wire.FitRequest
-	(*Fitness)(nil),             // 23: boreal.wire.Fitness
-	(*ServingRequest)(nil),      // 24: boreal.wire.ServingRequest
-	(*Health)(nil),              // 25: boreal.wire.Health
-	(*Shelf)(nil),               // 26: boreal.wire.Shelf
-	(*Reach)(nil),               // 27: boreal.wire.Reach
-	(*Records)(nil),             // 28: boreal.wire.Records
-	(*TimeRequest)(nil),         // 29: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 30: boreal.wire.Reading
-	(*Count)(nil),               // 31: boreal.wire.Count
-	nil,                         // 32: boreal.wire.Safety.StationClocksEntry
-	(*msg.DeedsHeld)(nil),       // 33: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 34: boreal.Signed
-	(*msg.Certificate)(nil),     // 35: boreal.Certificate
-	(*msg.Assents)(nil),         // 36: boreal.Assents
-	(*msg.KeyHeld)(nil),         // 37: boreal.KeyHeld
-	(msg.Log)(0),                // 38: boreal.Log
-	(*msg.Answer)(nil),          // 39: boreal.Answer
-	(*msg.Timetable)(nil),       // 40: boreal.Timetable
-	(*msg.Contact)(nil),         // 41: boreal.Contact
-	(*KeepRequest)(nil),         // 42: boreal.wire.KeepRequest
-	(*KeptRequest)(nil),         // 43: boreal.wire.KeptRequest
-	(*msg.Ask)(nil),             // 44: boreal.Ask
-	(*msg.Delivery)(nil),        // 45: boreal.Delivery
-	(*Newest)(nil),              // 46: boreal.wire.Newest
-	(*KeptPieces)(nil),          // 47: boreal.wire.KeptPieces
-	(*msg.Chunk)(nil),           // 48: boreal.Chunk
+	(*TimingRequest)(nil),       // 20: boreal.wire.TimingRequest
+	(*KeptTiming)(nil),          // 21: boreal.wire.KeptTiming
+	(*SafeRequest)(nil),         // 22: boreal.wire.SafeRequest
+	(*Safety)(nil),              // 23: boreal.wire.Safety
+	(*FitRequest)(nil),          // 24: boreal.wire.FitRequest
+	(*Fitness)(nil),             // 25: boreal.wire.Fitness
+	(*ServingRequest)(nil),      // 26: boreal.wire.ServingRequest
+	(*Health)(nil),              // 27: boreal.wire.Health
+	(*Shelf)(nil),               // 28: boreal.wire.Shelf
+	(*Reach)(nil),               // 29: boreal.wire.Reach
+	(*Records)(nil),             // 30: boreal.wire.Records
+	(*TimeRequest)(nil),         // 31: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 32: boreal.wire.Reading
+	(*Count)(nil),               // 33: boreal.wire.Count
+	nil,                         // 34: boreal.wire.Safety.StationClocksEntry
+	(*msg.DeedsHeld)(nil),       // 35: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 36: boreal.Signed
+	(*msg.Certificate)(nil),     // 37: boreal.Certificate
+	(*msg.Assents)(nil),         // 38: boreal.Assents
+	(*msg.KeyHeld)(nil),         // 39: boreal.KeyHeld
+	(msg.Log)(0),                // 40: boreal.Log
+	(*msg.Answer)(nil),          // 41: boreal.Answer
+	(*msg.Timetable)(nil),       // 42: boreal.Timetable
+	(*msg.Contact)(nil),         // 43: boreal.Contact
+	(*KeepRequest)(nil),         // 44: boreal.wire.KeepRequest
+	(*KeptRequest)(nil),         // 45: boreal.wire.KeptRequest
+	(*msg.Ask)(nil),             // 46: boreal.Ask
+	(*msg.Delivery)(nil),        // 47: boreal.Delivery
+	(*Newest)(nil),              // 48: boreal.wire.Newest
+	(*KeptPieces)(nil),          // 49: boreal.wire.KeptPieces
+	(*msg.Chunk)(nil),           // 50: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	33, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	34, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	35, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	34, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	36, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
-	37, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
-	38, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
-	34, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	34, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	39, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
-	40, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	35, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	36, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	37, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	36, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	38, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
+	39, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
+	40, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
+	36, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	36, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	41, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
+	42, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
 	12, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
 	13, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	34, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	34, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	34, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	34, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	36, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	36, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	36, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	36, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
 	15, // 17: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
 	17, // 18: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
 	16, // 19: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
-	34, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	41, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	34, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	34, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	32, // 24: boreal.wire.Safety.station_clocks:type_name -> boreal.wire.Safety.StationClocksEntry
-	42, // 25: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
-	43, // 26: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
+	36, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	43, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	36, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	36, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	34, // 24: boreal.wire.Safety.station_clocks:type_name -> boreal.wire.Safety.StationClocksEntry
+	44, // 25: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
+	45, // 26: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
 	9,  // 27: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
 	0,  // 28: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	44, // 29: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	34, // 30: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	34, // 31: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
-	45, // 32: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
+	46, // 29: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	36, // 30: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	36, // 31: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
+	47, // 32: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
 	3,  // 33: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
 	5,  // 34: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
 	7,  // 35: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	29, // 36: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	42, // 37: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
-	43, // 38: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	31, // 36: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	44, // 37: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	45, // 38: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
 	11, // 39: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	29, // 40: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	31, // 40: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
 	18, // 41: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	29, // 42: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	24, // 43: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	22, // 44: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	20, // 45: boreal.wire.Sibling.Safe:input_type -> boreal.wire.SafeRequest
-	26, // 46: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	26, // 47: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	46, // 48: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
-	47, // 49: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
-	48, // 50: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	34, // 51: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	10, // 52: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 53: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	34, // 54: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
-	2,  // 55: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
-	4,  // 56: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	6,  // 57: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	8,  // 58: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	30, // 59: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	46, // 60: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
-	47, // 61: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
-	14, // 62: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	31, // 63: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	19, // 64: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	30, // 65: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	25, // 66: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	23, // 67: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	21, // 68: boreal.wire.Sibling.Safe:output_type -> boreal.wire.Safety
-	27, // 69: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	28, // 70: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	48, // [48:71] is the sub-list for method output_type
-	25, // [25:48] is the sub-list for method input_type
+	31, // 42: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	26, // 43: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	24, // 44: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	22, // 45: boreal.wire.Sibling.Safe:input_type -> boreal.wire.SafeRequest
+	20, // 46: boreal.wire.Sibling.Timing:input_type -> boreal.wire.TimingRequest
+	28, // 47: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	28, // 48: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	48, // 49: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	49, // 50: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	50, // 51: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	36, // 52: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	10, // 53: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 54: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	36, // 55: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
+	2,  // 56: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
+	4,  // 57: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	6,  // 58: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	8,  // 59: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	32, // 60: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	48, // 61: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	49, // 62: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	14, // 63: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	33, // 64: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	19, // 65: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	32, // 66: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	27, // 67: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	25, // 68: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	23, // 69: boreal.wire.Sibling.Safe:output_type -> boreal.wire.Safety
+	21, // 70: boreal.wire.Sibling.Timing:output_type -> boreal.wire.KeptTiming
+	29, // 71: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	30, // 72: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	49, // [49:73] is the sub-list for method output_type
+	25, // [25:49] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2346,7 +2510,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

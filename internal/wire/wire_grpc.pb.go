@@ -908,6 +908,7 @@ const (
 	Sibling_Serving_FullMethodName = "/boreal.wire.Sibling/Serving"
 	Sibling_Fit_FullMethodName     = "/boreal.wire.Sibling/Fit"
 	Sibling_Safe_FullMethodName    = "/boreal.wire.Sibling/Safe"
+	Sibling_Timing_FullMethodName  = "/boreal.wire.Sibling/Timing"
 )
 
 // SiblingClient is the client API for Sibling service.
@@ -922,6 +923,8 @@ type SiblingClient interface {
 	Fit(ctx context.Context, in *FitRequest, opts ...grpc.CallOption) (*Fitness, error)
 	// Safe is for the leader. It returns once a quorum of the nation's stations has flushed the caller's log of changes so far.
 	Safe(ctx context.Context, in *SafeRequest, opts ...grpc.CallOption) (*Safety, error)
+	// Timing says where an order's wait went, if this replica remembers.
+	Timing(ctx context.Context, in *TimingRequest, opts ...grpc.CallOption) (*KeptTiming, error)
 }
 
 type siblingClient struct {
@@ -972,6 +975,16 @@ func (c *siblingClient) Safe(ctx context.Context, in *SafeRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *siblingClient) Timing(ctx context.Context, in *TimingRequest, opts ...grpc.CallOption) (*KeptTiming, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeptTiming)
+	err := c.cc.Invoke(ctx, Sibling_Timing_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SiblingServer is the server API for Sibling service.
 // All implementations must embed UnimplementedSiblingServer
 // for forward compatibility.
@@ -984,6 +997,8 @@ type SiblingServer interface {
 	Fit(context.Context, *FitRequest) (*Fitness, error)
 	// Safe is for the leader. It returns once a quorum of the nation's stations has flushed the caller's log of changes so far.
 	Safe(context.Context, *SafeRequest) (*Safety, error)
+	// Timing says where an order's wait went, if this replica remembers.
+	Timing(context.Context, *TimingRequest) (*KeptTiming, error)
 	mustEmbedUnimplementedSiblingServer()
 }
 
@@ -1005,6 +1020,9 @@ func (UnimplementedSiblingServer) Fit(context.Context, *FitRequest) (*Fitness, e
 }
 func (UnimplementedSiblingServer) Safe(context.Context, *SafeRequest) (*Safety, error) {
 	return nil, status.Error(codes.Unimplemented, "method Safe not implemented")
+}
+func (UnimplementedSiblingServer) Timing(context.Context, *TimingRequest) (*KeptTiming, error) {
+	return nil, status.Error(codes.Unimplemented, "method Timing not implemented")
 }
 func (UnimplementedSiblingServer) mustEmbedUnimplementedSiblingServer() {}
 func (UnimplementedSiblingServer) testEmbeddedByValue()                 {}
@@ -1099,6 +1117,24 @@ func _Sibling_Safe_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sibling_Timing_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TimingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SiblingServer).Timing(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sibling_Timing_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SiblingServer).Timing(ctx, req.(*TimingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Sibling_ServiceDesc is the grpc.ServiceDesc for Sibling service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1121,6 +1157,10 @@ var Sibling_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Safe",
 			Handler:    _Sibling_Safe_Handler,
+		},
+		{
+			MethodName: "Timing",
+			Handler:    _Sibling_Timing_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

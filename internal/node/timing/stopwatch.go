@@ -56,3 +56,11 @@ func (w *Stopwatch) lapAt(at time.Duration, s Span) {
 		w.Spans, w.timed = extend(w.Spans, s), w.timed+s.Took
 	}
 }
+
+// join has the timing of a repeated request begin when its order began to wait, since its desk has waited all that while. What the
+// repeat did meanwhile delayed nothing. A batch is timed by itself alone, since most of its orders may be new.
+func (w *Stopwatch) join(since time.Time) {
+	if w.Batch == 0 {
+		w.Began, w.Joined, w.Spans, w.timed = since, w.Began.Sub(since).Truncate(time.Microsecond), w.room[:0], 0
+	}
+}

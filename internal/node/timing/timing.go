@@ -4,9 +4,11 @@
 //   - stopwatch.go times one request, at the replica that has it.
 //   - leader.go times what the leader does for an order that waits in the ledger. That rides on the commit which decides the order.
 //   - recorder.go takes in each finished wait, for the histograms, for store.go to keep, and for export.go to send as a trace.
+//   - siblings.go finds a kept timing at whichever replica has it.
 package timing
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -29,23 +31,38 @@ const (
 	Commit
 	Decision // the commit of the outcome of an order that has waited
 	Stations
+	News // whether a station is up, or what its timetable is
 )
 
-// Phases group the steps, and are the API's words.
+// Phases group the steps.
+const (
+	inAdmission = iota
+	inSearch
+	inLender
+	inWitnesses
+	inCommit
+	inStations
+	inUnexplained
+)
+
+// The names of phases and steps are the API's words.
 var phases = [...]string{"admission", "search", "lender", "witnesses", "commit", "stations", "unexplained"}
 
-var steps = [...]struct{ phase, name string }{
-	Unexplained: {"unexplained", ""}, EarlierLeader: {"unexplained", "earlier_leader"},
-	Admission: {"admission", ""},
-	Sightings: {"search", "sightings"}, Controller: {"search", "controller"}, Search: {"search", "leader"}, OtherOrders: {"search", "other_orders"},
-	Pace: {"lender", "pace"}, Ask: {"lender", "ask"}, Silent: {"lender", "silent"},
-	Witnesses: {"witnesses", ""},
-	Commit:    {"commit", "request"}, Decision: {"commit", "decision"},
-	Stations: {"stations", ""},
+var steps = [...]struct {
+	phase int
+	name  string
+}{
+	Unexplained: {inUnexplained, ""}, EarlierLeader: {inUnexplained, "earlier_leader"},
+	Admission: {inAdmission, ""},
+	Sightings: {inSearch, "sightings"}, Controller: {inSearch, "controller"}, Search: {inSearch, "leader"}, OtherOrders: {inSearch, "other_orders"},
+	Pace: {inLender, "pace"}, Ask: {inLender, "ask"}, Silent: {inLender, "silent"},
+	Witnesses: {inWitnesses, ""},
+	Commit:    {inCommit, "request"}, Decision: {inCommit, "decision"},
+	Stations: {inStations, ""}, News: {inStations, "news"},
 }
 
 // Phase returns the group that a step belongs to.
-func (s Step) Phase() string { return steps[s].phase }
+func (s Step) Phase() string { return phases[steps[s].phase] }
 
 // Name tells the steps of one phase apart. It may be empty.
 func (s Step) Name() string { return steps[s].name }
@@ -63,12 +80,13 @@ type Span struct {
 
 // A Timing is one request's whole wait. Its durations are whole microseconds.
 type Timing struct {
-	Replica int
-	Began   time.Time
-	Spans   []Span
-	Joined  time.Duration // the request came so long after Began, and found its order waiting
-	Batch   int           // how many orders shared the request, if it was a batch
-	TraceID [16]byte
+	Replica    int
+	Began      time.Time
+	Spans      []Span
+	Joined     time.Duration // the request came so long after Began, and found its order waiting
+	Batch      int           // how many orders shared the request, if it was a batch
+	TraceID    [16]byte      // if it was exported
+	Unanswered bool          // the request ran out of time
 }
 
 // Wait adds up the spans.
@@ -118,4 +136,23 @@ func extend(path []Span, s Span) []Span {
 		}
 	}
 	return append(path, s)
+}
+
+// Between replicas a span is its step, lender, asks and microseconds.
+const numbersPerSpan = 4
+
+func (s Span) appendTo(numbers []uint32) []uint32 {
+	return append(numbers, uint32(s.Step), uint32(s.Lender), uint32(s.Asks), uint32(min(s.Took.Microseconds(), math.MaxUint32)))
+}
+
+// decodeSpans takes a later release's step for unexplained.
+func decodeSpans(numbers []uint32) (path []Span) {
+	for ; len(numbers) >= numbersPerSpan; numbers = numbers[numbersPerSpan:] {
+		s := Span{Took: time.Duration(numbers[3]) * time.Microsecond}
+		if int(numbers[0]) < len(steps) {
+			s.Step, s.Lender, s.Asks = Step(numbers[0]), uint16(numbers[1]), uint16(numbers[2])
+		}
+		path = append(path, s)
+	}
+	return path
 }

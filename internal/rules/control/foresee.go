@@ -68,7 +68,7 @@ func (f *foresight) adopt(w *waiter, a *asks) {
 	a.enlist(w)
 	w.came, w.rounds = f.asked[i].at, 1
 	for _, ln := range f.asked[i].loans {
-		ln.waiters = append(ln.waiters, w)
+		ln.waiters, w.loans = append(ln.waiters, w), append(w.loans, ln)
 	}
 	f.asked = slices.Delete(f.asked, i, i+1)
 }

@@ -73,17 +73,17 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 	booking, possible := p.find(hoped, w, chances, anybody)
 	if possible {
 		if _, blocked := p.find(p.quoted, w, chances, askable); blocked { // by bookings, which may yet fall through
-			p.park(w, chances)
+			p.park(w, chances, ForOtherOrders)
 			return
 		}
 		if _, unsure := p.find(hoped, w, chances, askable); unsure {
 			p.survey(w, chances, false)
-			p.park(w, chances)
+			p.park(w, chances, ForLender)
 			return
 		}
 		// An order that can be queued loses nothing by not waiting.
 		if _, soon := p.find(hoped, w, chances, expected); soon && !w.request.Queue {
-			p.park(w, nil)
+			p.park(w, nil, ForSilentLender)
 			return
 		}
 	}
@@ -92,7 +92,7 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 		p.broker.searches.add(p.now, w)
 	case w.turn != 0 && p.awaitsNews(w):
 		w.prospect = unsearched
-		p.park(w, nil)
+		p.park(w, nil, ForNews)
 	case possible:
 		p.refuse(w, p.silent(w, hoped, booking), msg.Reason_NO_REASON)
 	default:

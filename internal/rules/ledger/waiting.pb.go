@@ -387,9 +387,10 @@ type Decide struct {
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	Missing   *Missing    `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"` // the lenders that might have helped
 	// Someone was missing when the leader looked. If nobody is now, a loan may have become possible, so the order goes on waiting.
-	Retryable     bool       `protobuf:"varint,6,opt,name=retryable,proto3" json:"retryable,omitempty"`
-	Darkness      *Darkness  `protobuf:"bytes,600,opt,name=darkness,proto3" json:"darkness,omitempty"`
-	Lack          msg.Reason `protobuf:"varint,740,opt,name=lack,proto3,enum=boreal.Reason" json:"lack,omitempty"` // what the nation and all its partners lack between them, if anything
+	Retryable     bool          `protobuf:"varint,6,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Darkness      *Darkness     `protobuf:"bytes,600,opt,name=darkness,proto3" json:"darkness,omitempty"`
+	Lack          msg.Reason    `protobuf:"varint,740,opt,name=lack,proto3,enum=boreal.Reason" json:"lack,omitempty"` // what the nation and all its partners lack between them, if anything
+	Timing        *LeaderTiming `protobuf:"bytes,1580,opt,name=timing,proto3" json:"timing,omitempty"`                // the ledger ignores it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +495,74 @@ func (x *Decide) GetLack() msg.Reason {
 	return msg.Reason(0)
 }
 
+func (x *Decide) GetTiming() *LeaderTiming {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// A LeaderTiming says what an order has waited for, until its outcome was proposed. See package timing.
+type LeaderTiming struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Turn          uint64                 `protobuf:"varint,1,opt,name=turn,proto3" json:"turn,omitempty"`           // as its desk knows it
+	Inherited     bool                   `protobuf:"varint,2,opt,name=inherited,proto3" json:"inherited,omitempty"` // from an earlier leader
+	Spans         []uint32               `protobuf:"varint,3,rep,packed,name=spans,proto3" json:"spans,omitempty"`  // for each its step, lender, asks and microseconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderTiming) Reset() {
+	*x = LeaderTiming{}
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderTiming) ProtoMessage() {}
+
+func (x *LeaderTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderTiming.ProtoReflect.Descriptor instead.
+func (*LeaderTiming) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LeaderTiming) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *LeaderTiming) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
+func (x *LeaderTiming) GetSpans() []uint32 {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // A Darkness says that an order has no sighting for want of light.
 type Darkness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -506,7 +575,7 @@ type Darkness struct {
 
 func (x *Darkness) Reset() {
 	*x = Darkness{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +587,7 @@ func (x *Darkness) String() string {
 func (*Darkness) ProtoMessage() {}
 
 func (x *Darkness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +600,7 @@ func (x *Darkness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Darkness.ProtoReflect.Descriptor instead.
 func (*Darkness) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{5}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Darkness) GetNextLight() int64 {
@@ -553,7 +622,7 @@ type Restate struct {
 
 func (x *Restate) Reset() {
 	*x = Restate{}
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +634,7 @@ func (x *Restate) String() string {
 func (*Restate) ProtoMessage() {}
 
 func (x *Restate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_waiting_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +647,7 @@ func (x *Restate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restate.ProtoReflect.Descriptor instead.
 func (*Restate) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{6}
+	return file_internal_rules_ledger_waiting_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Restate) GetSerial() uint64 {
@@ -636,7 +705,7 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.AdmitR\x06orders\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\x04R\x04turn\x121\n" +
 	"\awindows\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\awindows\x12\x16\n" +
-	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"\xb5\x03\n" +
+	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"\xeb\x03\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
@@ -649,7 +718,12 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\amissing\x18\x05 \x01(\v2\x16.boreal.ledger.MissingR\amissing\x12\x1c\n" +
 	"\tretryable\x18\x06 \x01(\bR\tretryable\x124\n" +
 	"\bdarkness\x18\xd8\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12#\n" +
-	"\x04lack\x18\xe4\x05 \x01(\x0e2\x0e.boreal.ReasonR\x04lack\")\n" +
+	"\x04lack\x18\xe4\x05 \x01(\x0e2\x0e.boreal.ReasonR\x04lack\x124\n" +
+	"\x06timing\x18\xac\f \x01(\v2\x1b.boreal.ledger.LeaderTimingR\x06timing\"V\n" +
+	"\fLeaderTiming\x12\x12\n" +
+	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x1c\n" +
+	"\tinherited\x18\x02 \x01(\bR\tinherited\x12\x14\n" +
+	"\x05spans\x18\x03 \x03(\rR\x05spans\")\n" +
 	"\bDarkness\x12\x1d\n" +
 	"\n" +
 	"next_light\x18\x01 \x01(\x03R\tnextLight\"x\n" +
@@ -670,49 +744,51 @@ func file_internal_rules_ledger_waiting_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_waiting_proto_rawDescData
 }
 
-var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_rules_ledger_waiting_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_rules_ledger_waiting_proto_goTypes = []any{
-	(*Admit)(nil),    // 0: boreal.ledger.Admit
-	(*Waiting)(nil),  // 1: boreal.ledger.Waiting
-	(*Freed)(nil),    // 2: boreal.ledger.Freed
-	(*Together)(nil), // 3: boreal.ledger.Together
-	(*Decide)(nil),   // 4: boreal.ledger.Decide
-	(*Darkness)(nil), // 5: boreal.ledger.Darkness
-	(*Restate)(nil),  // 6: boreal.ledger.Restate
-	(*Request)(nil),  // 7: boreal.ledger.Request
-	(*Sighting)(nil), // 8: boreal.ledger.Sighting
-	(*Bounds)(nil),   // 9: boreal.ledger.Bounds
-	(*Missing)(nil),  // 10: boreal.ledger.Missing
-	(*Promised)(nil), // 11: boreal.ledger.Promised
-	(msg.Reason)(0),  // 12: boreal.Reason
+	(*Admit)(nil),        // 0: boreal.ledger.Admit
+	(*Waiting)(nil),      // 1: boreal.ledger.Waiting
+	(*Freed)(nil),        // 2: boreal.ledger.Freed
+	(*Together)(nil),     // 3: boreal.ledger.Together
+	(*Decide)(nil),       // 4: boreal.ledger.Decide
+	(*LeaderTiming)(nil), // 5: boreal.ledger.LeaderTiming
+	(*Darkness)(nil),     // 6: boreal.ledger.Darkness
+	(*Restate)(nil),      // 7: boreal.ledger.Restate
+	(*Request)(nil),      // 8: boreal.ledger.Request
+	(*Sighting)(nil),     // 9: boreal.ledger.Sighting
+	(*Bounds)(nil),       // 10: boreal.ledger.Bounds
+	(*Missing)(nil),      // 11: boreal.ledger.Missing
+	(*Promised)(nil),     // 12: boreal.ledger.Promised
+	(msg.Reason)(0),      // 13: boreal.Reason
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
-	7,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
-	8,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
-	9,  // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
-	5,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
-	7,  // 4: boreal.ledger.Admit.after:type_name -> boreal.ledger.Request
-	10, // 5: boreal.ledger.Admit.passed_over:type_name -> boreal.ledger.Missing
-	7,  // 6: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
-	8,  // 7: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
+	8,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
+	9,  // 1: boreal.ledger.Admit.sightings:type_name -> boreal.ledger.Sighting
+	10, // 2: boreal.ledger.Admit.searched:type_name -> boreal.ledger.Bounds
+	6,  // 3: boreal.ledger.Admit.darkness:type_name -> boreal.ledger.Darkness
+	8,  // 4: boreal.ledger.Admit.after:type_name -> boreal.ledger.Request
+	11, // 5: boreal.ledger.Admit.passed_over:type_name -> boreal.ledger.Missing
+	8,  // 6: boreal.ledger.Waiting.request:type_name -> boreal.ledger.Request
+	9,  // 7: boreal.ledger.Waiting.sightings:type_name -> boreal.ledger.Sighting
 	2,  // 8: boreal.ledger.Waiting.freed:type_name -> boreal.ledger.Freed
 	3,  // 9: boreal.ledger.Waiting.together:type_name -> boreal.ledger.Together
 	0,  // 10: boreal.ledger.Together.orders:type_name -> boreal.ledger.Admit
-	8,  // 11: boreal.ledger.Together.windows:type_name -> boreal.ledger.Sighting
-	8,  // 12: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	11, // 13: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
-	10, // 14: boreal.ledger.Decide.passed_over:type_name -> boreal.ledger.Missing
-	8,  // 15: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	10, // 16: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	5,  // 17: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	12, // 18: boreal.ledger.Decide.lack:type_name -> boreal.Reason
-	10, // 19: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	12, // 20: boreal.ledger.Restate.lack:type_name -> boreal.Reason
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 11: boreal.ledger.Together.windows:type_name -> boreal.ledger.Sighting
+	9,  // 12: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
+	12, // 13: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
+	11, // 14: boreal.ledger.Decide.passed_over:type_name -> boreal.ledger.Missing
+	9,  // 15: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	11, // 16: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	6,  // 17: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	13, // 18: boreal.ledger.Decide.lack:type_name -> boreal.Reason
+	5,  // 19: boreal.ledger.Decide.timing:type_name -> boreal.ledger.LeaderTiming
+	11, // 20: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	13, // 21: boreal.ledger.Restate.lack:type_name -> boreal.Reason
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
@@ -728,7 +804,7 @@ func file_internal_rules_ledger_waiting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_waiting_proto_rawDesc), len(file_internal_rules_ledger_waiting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

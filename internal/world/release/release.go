@@ -18,7 +18,7 @@ const (
 
 	// Wire is the version of all that processes send each other: the services and the signed records.
 	// It rises with any new kind of call or record.
-	Wire = 13
+	Wire = 14
 	// OldestWire is the oldest version that this program works with. Version 10 is left out, because
 	// it skips the records that it doesn't know.
 	OldestWire = 11
