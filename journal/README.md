@@ -4,6 +4,7 @@ One file for each decision: the problem, the options and their numbers, and our 
 when it was written. [The architecture](../docs/architecture.md) says how they stand now, and [the-first-plan](the-first-plan.md) where that departs from what we set out to build.
 
 ## Where the time goes
+- [an-orders-time](an-orders-time.md): how every order says where its wait went, and what that costs.
 - [where-the-time-goes](where-the-time-goes.md): the main job at 39a8fefa, on 27 machines and on one, beside its limits.
 - [hard-workloads](hard-workloads.md): four kinds of traffic that we handled badly, and why the PostgreSQL peer deadlocked.
 

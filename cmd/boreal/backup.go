@@ -23,22 +23,7 @@ func backupCommand() *cobra.Command {
 		if _, err := d.Rosters(ctx); err != nil { // a wrong token fails here, before a pipe waits for its reader
 			return err
 		}
-		path, size := args[0], int64(0)
-		err := d.download(path, func(to io.Writer) (err error) {
-			size, err = d.Backup(ctx, to)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		if isStream(path) {
-			d.out = cmd.ErrOrStderr() // the stream may be standard output
-		}
-		if d.asJSON {
-			return d.printJSON(map[string]any{"file": path, "bytes": size})
-		}
-		_, err = fmt.Fprintf(d.out, "Saved %d bytes to %s.\n", size, path)
-		return err
+		return d.save(cmd, args[0], func(to io.Writer) (int64, error) { return d.Backup(ctx, to) })
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !*check {
@@ -51,6 +36,26 @@ func backupCommand() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// save downloads to a path, and says so.
+func (d *desk) save(cmd *cobra.Command, path string, from func(io.Writer) (int64, error)) error {
+	var size int64
+	err := d.download(path, func(to io.Writer) (err error) {
+		size, err = from(to)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if isStream(path) {
+		d.out = cmd.ErrOrStderr() // the stream may be standard output
+	}
+	if d.asJSON {
+		return d.printJSON(map[string]any{"file": path, "bytes": size})
+	}
+	_, err = fmt.Fprintf(d.out, "Saved %d bytes to %s.\n", size, path)
+	return err
 }
 
 // readBackup opens a file, or standard input, and ends its reading with ctx.

@@ -13,7 +13,7 @@ import (
 
 func init() {
 	root.AddCommand(commandGroup("order", "Submit, follow and cancel the nation's orders",
-		orderSubmitCommand(), orderRetryCommand(), orderGetCommand(), orderListCommand(), orderExportCommand(), orderWatchCommand(), orderCancelCommand(), orderHistoryCommand()))
+		orderSubmitCommand(), orderRetryCommand(), orderGetCommand(), orderListCommand(), orderExportCommand(), orderWatchCommand(), orderCancelCommand(), orderHistoryCommand(), orderTimingCommand()))
 }
 
 func orderGetCommand() *cobra.Command {
@@ -44,15 +44,19 @@ func (d *desk) cancelOne(ctx context.Context, id string) error {
 }
 
 func orderHistoryCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "history ID", Short: "Show who did what to an order, when, why and through which pass", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "history ID", Short: "Show who did what to an order, when, why and through which pass, and where its wait went", Args: cobra.ExactArgs(1)}
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
 		order, err := d.Order(ctx, args[0])
 		if err != nil {
 			return err
 		}
-		return showRows(d, "WHEN|STATE|BY|PASS|WHY", func(e client.Event) []any {
+		err = showRows(d, "WHEN|STATE|BY|PASS|WHY", func(e client.Event) []any {
 			return []any{showTime(e.At), e.State, e.By, showPass(e.Pass), e.Why}
 		}, order.History...)
+		if err != nil || d.asJSON { // which has only events
+			return err
+		}
+		return d.addTiming(ctx, order.ID)
 	})
 }
 

@@ -34,6 +34,7 @@ type virtualAccord struct {
 type host struct {
 	*memnet.Network
 	lost atomic.Value // that address
+	far  sync.Map     // by address: how long each write to it takes
 }
 
 func (h *host) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -44,7 +45,22 @@ func (h *host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	conn = delayed{conn, func() {
+		if delay, far := h.far.Load(address); far {
+			time.Sleep(delay.(time.Duration))
+		}
+	}}
 	return lossy{conn, func() bool { return h.lost.Load() == address }}, nil
+}
+
+type delayed struct {
+	net.Conn
+	wait func()
+}
+
+func (c delayed) Write(p []byte) (int, error) {
+	c.wait()
+	return c.Conn.Write(p)
 }
 
 type lossy struct {

@@ -60,7 +60,7 @@ func (g *gate) leave(token string) {
 // Each sort of request has its own gate. So readers can't crowd out orders, and callers with
 // unknown tokens can't crowd out anyone.
 type gates struct {
-	orderGate, batchGate, plainGate, listGate, changeGate, orbitsGate, areaGate, exportGate, watchGate, backupGate, strangerGate *gate
+	orderGate, batchGate, plainGate, listGate, changeGate, orbitsGate, areaGate, exportGate, watchGate, backupGate, profileGate, strangerGate *gate
 
 	all []*gate
 }
@@ -73,7 +73,8 @@ func newGates() (g gates) {
 	g.orderGate, g.batchGate, g.plainGate, g.listGate = add("order", 8192), add("batch", 32), add("plain", 2048), add("list", 16)
 	g.watchGate, g.backupGate, g.strangerGate = add("watch", 256), add("backup", 1), add("stranger", 64)
 	g.changeGate, g.orbitsGate, g.areaGate = add("change", 16), add("orbits", 2), add("area", 4)
-	g.exportGate = add("export", 8)
+	g.exportGate, g.profileGate = add("export", 8), add("profile", 4)
+	g.profileGate.lasting = true
 	g.watchGate.lasting, g.backupGate.lasting, g.exportGate.lasting = true, true, true
 	g.orderGate.shared, g.batchGate.shared, g.plainGate.shared, g.listGate.shared, g.watchGate.shared = true, true, true, true, true
 	g.areaGate.shared, g.exportGate.shared = true, true
@@ -137,7 +138,7 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 				return
 			}
 		}
-		if to.role == client.Administer {
+		if to.role == client.Administer && !to.diagnoses {
 			if err := s.vouchForAdministrator(ctx, to); err != nil {
 				writeProblem(w, explain(err))
 				return

@@ -131,6 +131,7 @@ func (s *server) newHandler() (http.Handler, error) {
 	s.mountLending(r)
 	s.mountMandates(r)
 	s.mountAdministration(r)
+	s.mountProfiles(r)
 	s.mountUpgrade(r)
 	s.mountRosters(r)
 	s.mountHealth(r)

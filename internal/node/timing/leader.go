@@ -187,7 +187,9 @@ func (t *turn) rewind(since time.Time, s Span) {
 func (t *turn) tell() *ledger.LeaderTiming {
 	var path []Span
 	for i, m := range t.marks[:len(t.marks)-1] {
-		m.Took = t.marks[i+1].at.Sub(m.at)
+		if m.Took = t.marks[i+1].at.Sub(m.at); m.Took == 0 && m.Asks > 0 && len(path) > 0 && path[len(path)-1].Step == Ask && path[len(path)-1].Lender == m.Lender {
+			path[len(path)-1].Asks += m.Asks // it failed at once, and counts all the same
+		}
 		path = extend(path, m.Span)
 	}
 	told := &ledger.LeaderTiming{Turn: t.stage.Turn, Inherited: t.marks[0].Step == EarlierLeader, Spans: make([]uint32, 0, numbersPerSpan*len(path))}
@@ -221,9 +223,20 @@ func (all *Turns) Waited(w *Stopwatch, number uint64) {
 		w.join(t.came)
 	}
 	at := began.Sub(w.Began)
+	if t.decided.Sub(w.Began) > w.timed+time.Microsecond { // it has outlasted the earlier orders of its batch
+		w.rewind(at + behindOthers(path))
+	}
 	for _, s := range path {
 		at += s.Took
 		w.lapAt(at, s)
 	}
-	w.Lap(Decision)
+	w.lapAt(time.Since(w.Began), Span{Step: Decision})
+}
+
+// behindOthers returns how much of a path had passed when no other order was in the way any more.
+func behindOthers(path []Span) time.Duration {
+	for len(path) > 0 && path[len(path)-1].Step != OtherOrders {
+		path = path[:len(path)-1]
+	}
+	return sum(path)
 }

@@ -96,7 +96,7 @@ func (r *Recorder) stop(w *Stopwatch, id string) Timing {
 		sums[steps[s.Step].phase] += s.Took
 	}
 	for phase, took := range sums {
-		if took > 0 {
+		if took > 0 || phase == inAdmission { // which so counts the requests
 			r.byPhase[phase].Observe(took.Seconds())
 		}
 	}

@@ -12,6 +12,7 @@ type Stopwatch struct {
 	Timing
 	traceParent string
 	timed       time.Duration // since Began: the sum of the spans
+	ownLap      time.Duration // since Began: the end of the last Lap. It has waited only for the leader since
 	room        [5]Span       // enough for an order that needs no loan
 }
 
@@ -48,7 +49,10 @@ func Of(ctx context.Context) *Stopwatch {
 }
 
 // Lap puts the time since the last lap down to a step.
-func (w *Stopwatch) Lap(step Step) { w.lapAt(time.Since(w.Began), Span{Step: step}) }
+func (w *Stopwatch) Lap(step Step) {
+	w.lapAt(time.Since(w.Began), Span{Step: step})
+	w.ownLap = w.timed
+}
 
 // lapAt is Lap for some time after Began. One that has been timed already adds nothing.
 func (w *Stopwatch) lapAt(at time.Duration, s Span) {
@@ -57,10 +61,22 @@ func (w *Stopwatch) lapAt(at time.Duration, s Span) {
 	}
 }
 
+// rewind takes back what has been timed since some time after Began, but none of the request's own laps.
+func (w *Stopwatch) rewind(to time.Duration) {
+	for to = max(to.Truncate(time.Microsecond), w.ownLap); w.timed > to; {
+		last := &w.Spans[len(w.Spans)-1]
+		cut := min(last.Took, w.timed-to)
+		if last.Took, w.timed = last.Took-cut, w.timed-cut; last.Took == 0 {
+			w.Spans = w.Spans[:len(w.Spans)-1]
+		}
+	}
+}
+
 // join has the timing of a repeated request begin when its order began to wait, since its desk has waited all that while. What the
 // repeat did meanwhile delayed nothing. A batch is timed by itself alone, since most of its orders may be new.
 func (w *Stopwatch) join(since time.Time) {
 	if w.Batch == 0 {
-		w.Began, w.Joined, w.Spans, w.timed = since, w.Began.Sub(since).Truncate(time.Microsecond), w.room[:0], 0
+		w.Began, w.Joined, w.Spans = since, w.Began.Sub(since).Truncate(time.Microsecond), w.room[:0]
+		w.timed, w.ownLap = 0, 0
 	}
 }

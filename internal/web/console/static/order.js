@@ -3,6 +3,7 @@
 import { get, poll, post } from './api.js';
 import { fact, h, show } from './dom.js';
 import { address, mayTask, now, seconds } from './live.js';
+import { describeTiming } from './order_timing.js';
 import { badge, degrees, energy, failure, limits, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
@@ -37,7 +38,7 @@ export const stateOf = order => [
 // followOrder keeps root showing an order. It returns the function that says
 // which, or none, with a complaint to show above it if there is one.
 export function followOrder(root, signal, onChange) {
-  let id, order, complaint, hasTakenEffect;
+  let id, order, complaint, hasTakenEffect, timed;
 
   const hurry = poll(signal, 1000, async () => {
     const wanted = id;
@@ -52,7 +53,19 @@ export function followOrder(root, signal, onChange) {
       if (wanted === id) complaint ??= sentence(problem.message);
     }
     draw();
+    if (order) fetchTiming(order);
   });
+
+  // An attempt's timing doesn't change, so it is fetched once. It may take a second, which the order doesn't wait for.
+  async function fetchTiming({ id, attempt }) {
+    if (timed?.id === id && timed.attempt === attempt) return;
+    const mine = timed = { id, attempt };
+    mine.kept = await get(`orders/${encodeURIComponent(id)}/timing`).catch(problem => {
+      if (!problem.final && timed === mine) timed = null;
+      return { missing: problem.message };
+    });
+    if (!signal.aborted) draw();
+  }
 
   // A write's failure is shown until the order passes isDone.
   async function write(path, body, isDone) {
@@ -81,7 +94,8 @@ export function followOrder(root, signal, onChange) {
         order && mayTask() && !endings.includes(order.state) && !order.cancelling && !hasOpened(order) && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
         order?.retryable && !order.all_or_nothing && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
         h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×')),
-      h('div.scroll', complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order)));
+      h('div.scroll', complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order),
+        order && timed?.id === id && timed.kept && describeTiming(timed.kept)));
   }
 
   function watch(next, why) {
