@@ -111,7 +111,7 @@ func TestAnOrderNamesItsSlowLenderThroughEachDoor(t *testing.T) {
 	}
 	launchtest.Await(t, time.Minute, func(ctx context.Context) error { // or the cause would be its silence
 		status, err := launchtest.Client(t, a, 0).Status(ctx)
-		if err == nil && !status.Partners[0].Reachable {
+		if err == nil && status.Partners[0].AgeMs < 0 {
 			return errors.New("the lender has not been heard")
 		}
 		return err

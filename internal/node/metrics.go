@@ -62,7 +62,7 @@ func newMetrics(n *Node) *metrics {
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "boreal_asks_total", Help: "Messages in which this replica asked a partner for quota.",
 		}, func() float64 { return float64(n.driver.asksSent.Load()) }))
-	m.registry.MustRegister(buildInfo(), n.timings.Metrics())
+	m.registry.MustRegister(buildInfo())
 	m.stationDetours = prometheus.NewGauge(prometheus.GaugeOpts{Name: "boreal_station_detours", Help: "Stations that this leader reaches through a sibling."})
 	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "boreal_admission_limit", Help: "How many orders this replica lets be at work at once. It falls under overload.",

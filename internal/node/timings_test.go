@@ -91,10 +91,16 @@ func (a *virtualAccord) slowBetween(rtt time.Duration, nation int, others ...int
 	time.Sleep(10 * time.Second)
 }
 
+// moveAway delays all that a replica writes to an address. No write may still be under way when the bubble ends.
+func (a *virtualAccord) moveAway(n *Node, address string, delay time.Duration) {
+	a.hosts[n].far.Store(address, delay)
+	a.Cleanup(func() { a.hosts[n].far.Clear(); time.Sleep(delay) })
+}
+
 func TestAnOrderNamesFarStations(t *testing.T) {
 	inVirtualTime(t, 1, 3, func(a *virtualAccord) {
 		for _, n := range a.nodes[0] {
-			a.hosts[n].far.Store(a.charter.Stations[0].Address, 100*ms)
+			a.moveAway(n, a.charter.Stations[0].Address, 100*ms)
 		}
 		leader, follower := a.leaderAndFollower()
 		a.wantCause(a.timeOrder(leader, a.secondOf(0, 10)), timing.Stations, 0, 100*ms, 400*ms)
@@ -106,7 +112,7 @@ func TestAnOrderNamesASlowCommit(t *testing.T) {
 	inVirtualTime(t, 2, 3, func(a *virtualAccord) {
 		for _, n := range a.nodes[0] {
 			for _, sibling := range a.charter.Nations[0].Replicas {
-				a.hosts[n].far.Store(sibling.Address, 20*ms)
+				a.moveAway(n, sibling.Address, 20*ms)
 			}
 		}
 		leader, follower := a.leaderAndFollower()

@@ -218,9 +218,9 @@ func (all *Turns) Waited(w *Stopwatch, number uint64) {
 	if t.told.Inherited {
 		path = slices.Insert(path, 0, Span{Step: EarlierLeader, Took: max(rest, 0)})
 	}
-	began := t.came.Add(min(rest, 0)) // this replica may have been slow to hear of the order
-	if t.came.Before(w.Began) {
-		w.join(t.came)
+	began := t.came.Add(min(rest, 0)) // a follower may hear late of an order that another replica took
+	if began.Before(w.Began) {
+		w.join(began)
 	}
 	at := began.Sub(w.Began)
 	if t.decided.Sub(w.Began) > w.timed+time.Microsecond { // it has outlasted the earlier orders of its batch

@@ -8,11 +8,12 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
 
+	"accord.example/boreal/internal/lab/seeds"
+	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/ledger"
 )
@@ -29,7 +30,7 @@ func newTestRecorder(t testing.TB, endpoint string) *Recorder {
 
 // Computing takes no virtual time, so the controller's rounds are played here.
 func TestTheLeadersSearchAndItsBusyControllerAreNotPutDownToALender(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var leader, follower Turns
 		zero, w := time.Now(), Start(t.Context(), time.Now(), "")
 		round := func(takes time.Duration, stage control.Stage) {
@@ -64,7 +65,7 @@ func TestTheLeadersSearchAndItsBusyControllerAreNotPutDownToALender(t *testing.T
 }
 
 func TestSpansAreFewAndAddUpHoweverTheyAreTimedAndTakenBack(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeds.Check(t, func(t *rapid.T) {
 		w, latest := Start(context.Background(), time.Now(), ""), time.Duration(0)
 		for range rapid.IntRange(1, 400).Draw(t, "laps") {
 			at := latest + time.Duration(rapid.IntRange(-5000, 50_000).Draw(t, "ns"))
@@ -81,7 +82,7 @@ func TestSpansAreFewAndAddUpHoweverTheyAreTimedAndTakenBack(t *testing.T) {
 }
 
 func TestAFloodOfQuickOrdersPushesOutNoSlowOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newTestRecorder(t, "")
 		order := func(serial uint64, wait time.Duration) Key {
 			w, o := Start(t.Context(), time.Now().Add(-wait), ""), &ledger.Order{Serial: serial, Request: &ledger.Request{Id: fmt.Sprint(serial)}}
