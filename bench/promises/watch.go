@@ -86,6 +86,7 @@ func checkResumedWatch(f *Facts, v *Finding) {
 				continue
 			} else if c.NoID {
 				v.expect(f.fault(0, c.Got, about(n, "old_ledger")) != nil && f.fault(0, c.Sent-10+grace, about(n, "new_life")) == nil, "%v gave no id, though its nation had not halted", c)
+				v.expect(from == forever, "%v took an id from before its nation's halt", c)
 				shown, from = map[int]*Order{}, forever
 				continue
 			}
