@@ -33,7 +33,7 @@ func (c *Client) roundTrip(ctx context.Context, to *replica, call call, payload 
 	if position, resumes := ctx.Value(lastEvent{}).(string); resumes {
 		request.Header.Set(LastEventHeader, position)
 	}
-	if c.config.Timing {
+	if c.config.Timing || ctx.Value(wantsTiming{}) != nil {
 		request.Header.Set(TimingHeader, "1")
 	}
 	if parent, traced := ctx.Value(traceParent{}).(string); traced {

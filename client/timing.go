@@ -71,6 +71,13 @@ func (c *Client) OrderTiming(ctx context.Context, id string) (KeptTiming, error)
 	return get[KeptTiming](ctx, c, pathOf("orders", id, "timing"), nil)
 }
 
+type wantsTiming struct{}
+
+// WithTiming is Config.Timing for only the calls that are made with the context, such as a sample of a heavy load.
+func WithTiming(ctx context.Context) context.Context {
+	return context.WithValue(ctx, wantsTiming{}, true)
+}
+
 type traceParent struct{}
 
 // WithTraceParent has the calls that are made with the context send a W3C traceparent, so that the nation's spans join the caller's trace.

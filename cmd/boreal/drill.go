@@ -218,7 +218,7 @@ func (f *drillFlags) report(cmd *cobra.Command, result *drill.Result) error {
 	return err
 }
 
-// leavePage saves the plots. Without --out they go to a temporary folder, and
+// leavePage saves the plots and the table of where the time went. Without --out they go to a temporary folder, and
 // so does the record if there is something in it to look into.
 func (f *drillFlags) leavePage(cmd *cobra.Command, result *drill.Result, report *drill.Report) (err error) {
 	dir := f.out
@@ -232,6 +232,9 @@ func (f *drillFlags) leavePage(cmd *cobra.Command, result *drill.Result, report 
 	}
 	path := filepath.Join(dir, "report.html")
 	if err := report.SavePage(path); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, "time.md"), []byte(report.Time.Markdown()), 0o644); err != nil {
 		return err
 	}
 	if !f.asJSON {

@@ -41,10 +41,13 @@ type Fate struct {
 	Needless  bool  // it was turned down though quota was free; see the type of that name
 	Lenders   []int // that its grant waited for
 
-	held   bool // its grant was wholly on quota that its nation held when it was sent
+	held   bool
 	story  *story
 	answer *record.Exchange // the first; nil if there was none
 }
+
+// Held reports whether its grant was wholly on quota that its nation held when it was sent.
+func (f *Fate) Held() bool { return f.held }
 
 // Waits sums up some waits, in milliseconds of wall time.
 type Waits struct {

@@ -50,6 +50,8 @@ func Afar(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 	// The machines start the clock whether or not the history is in.
 	var r *record.Record
 	both, playing := errgroup.WithContext(ctx)
+	var trips []*time.Duration
+	both.Go(func() error { trips = probeHosts(playing, spread); return nil })
 	both.Go(func() error {
 		_, err := d.load(playing, func(cut workload.Event, _ []int) error {
 			d.sleepUntil(playing, historyWall(cut.At))
@@ -69,7 +71,7 @@ func Afar(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 		return nil, err
 	}
 	d.say("gathering the machines' logs")
-	if err := d.gather(ctx, spread, r, options.LogDir); err != nil {
+	if err := d.gather(ctx, spread, trips, r, options.LogDir); err != nil {
 		return nil, err
 	}
 	return &Result{Workload: w, Record: r}, r.ReadLogs(options.LogDir)
@@ -110,7 +112,7 @@ func (scheduledBreaker) prepare(context.Context, *workload.Fault) (strike, error
 
 // gather adds each machine's account to the record. One that can't be had is a
 // mishap, so that the rest of a long run is not lost with it.
-func (d *drill) gather(ctx context.Context, spread launch.Spread, r *record.Record, logDir string) error {
+func (d *drill) gather(ctx context.Context, spread launch.Spread, trips []*time.Duration, r *record.Record, logDir string) error {
 	if err := os.MkdirAll(logDir, 0o755); err != nil {
 		return err
 	}
@@ -139,6 +141,8 @@ func (d *drill) gather(ctx context.Context, spread launch.Spread, r *record.Reco
 		}
 		r.Run.PeakReplicaMiB = max(r.Run.PeakReplicaMiB, math.Round(a.PeakReplicaMiB))
 		total.Add(a.Cost)
+		a.Machine.Name, a.Machine.RoundTrip = spread.Hosts[i], trips[i]
+		r.Machines = append(r.Machines, a.Machine)
 	}
 	r.Run.Cost, r.Run.Cores, r.Run.ClockSlack = total, total.Cores(r.Run.Ended), clockSlack
 	d.noteInjected(r, accounts)

@@ -68,7 +68,7 @@ func (d *drill) observe(ctx context.Context, k *desk, replica int, a client.Atte
 	case a.Err != nil:
 		x.Error = a.Err.Error()
 	case (a.Status < 300 || a.Status == http.StatusConflict) && json.Unmarshal(a.Response, &order) == nil && order.State != "":
-		x.Order = new(recordedOrder(&order))
+		x.Order, x.Timing = new(recordedOrder(&order)), recordedTiming(order.Timing)
 		if x.Verb != record.Read {
 			k.answerer.Store(int32(replica))
 		}

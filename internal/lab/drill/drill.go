@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/host"
+	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
 	"accord.example/boreal/internal/platform/clock"
@@ -37,6 +38,9 @@ type drill struct {
 	progress io.Writer
 	// meter starts to count what the Accord uses. It is nil if the Accord runs elsewhere.
 	meter func() func() record.Cost
+	// local is the Accord, if it runs on this machine. machine then has what was measured before it started.
+	local   *launch.Accord
+	machine record.Machine
 	// patience is how much longer the drill's end waits after a stall, in time that the machine is given.
 	// What comes in it was late. What doesn't is lost, and the audit lets no stall explain that.
 	patience time.Duration
@@ -113,6 +117,7 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	}
 	scoring, stopScoring := context.WithCancel(ctx)
 	defer stopScoring()
+	watchers.Go(func() { d.measureMachine(scoring) })
 	if d.meter != nil {
 		watchers.Go(func() { d.measureCores(scoring) })
 		watchers.Go(func() { d.measureCost(scoring) })

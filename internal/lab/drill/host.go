@@ -28,6 +28,7 @@ type account struct {
 	PeakReplicaMiB float64         `json:"peak_replica_mib"`
 	Crashes        []launch.Crash  `json:"crashes"`
 	Struck         []injectedFault `json:"struck"`
+	Machine        record.Machine  `json:"machine"`
 }
 
 // spreadConfig is the same on every machine, and where the drill runs.
@@ -54,6 +55,7 @@ func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 		return err
 	}
 	defer listener.Close()
+	flush := probeDisk(options.DataDir)
 	accord, err := launch.Start(ctx, config)
 	if err != nil {
 		return err
@@ -68,7 +70,7 @@ func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 		return err
 	}
 	defer d.close()
-	d.began = spread.Start
+	d.began, d.machine.Flush = spread.Start, flush
 	struck, cost, err := d.keepSchedule(ctx, accord)
 	if err != nil || ctx.Err() != nil {
 		return err
@@ -76,7 +78,7 @@ func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /account", func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(account{cost, accord.PeakReplicaMiB(), accord.Crashes(), struck})
+		_ = json.NewEncoder(w).Encode(account{cost, accord.PeakReplicaMiB(), accord.Crashes(), struck, d.machine})
 	})
 	routes.HandleFunc("GET /logs", func(w http.ResponseWriter, _ *http.Request) {
 		if err := pack(w, accord.LogDir()); err != nil {
@@ -131,6 +133,14 @@ func (d *drill) keepSchedule(ctx context.Context, accord *launch.Accord) (struck
 			cost = used()
 		}
 		return err
+	})
+	tasks.Go(func() error {
+		playing, stop := context.WithTimeout(ctx, d.wall(d.workload.Header.Ends)-d.now())
+		defer stop()
+		if d.sleepUntil(playing, 0) {
+			d.machine.Uses = d.watchMachine(playing, accord)
+		}
+		return nil
 	})
 	err := tasks.Wait()
 	return struck, cost, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/audit"
+	"accord.example/boreal/internal/lab/breakdown"
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/reference"
 	"accord.example/boreal/internal/lab/workload"
@@ -65,9 +66,10 @@ type Report struct {
 	// NationMsPerOrder is the processor time of one nation's replicas, on average, for each order sent to any nation.
 	NationMsPerOrder float64 `json:"nation_ms_per_order,omitempty"`
 	// GeneratorBehind means that the drill itself sent orders late, which the waits include.
-	GeneratorBehind bool            `json:"generator_behind"`
-	StalledS        float64         `json:"stalled_s,omitempty"` // in all, by the machine's host
-	Checks          []audit.Finding `json:"checks"`
+	GeneratorBehind bool             `json:"generator_behind"`
+	StalledS        float64          `json:"stalled_s,omitempty"` // in all, by the machine's host
+	Checks          []audit.Finding  `json:"checks"`
+	Time            *breakdown.Table `json:"time"`
 
 	result *Result
 	fates  []audit.Fate
@@ -120,6 +122,7 @@ func (r *Result) Judge() (*Report, error) {
 		Name: run.Name, Violations: verdict.Violations, Figures: verdict.Figures, Checks: verdict.Findings,
 		Fill: score.Fill, NationFill: score.Nations, LaterS: score.LaterS, HotOrders: plan.HotOrders, Cost: run.Cost,
 		GeneratorBehind: verdict.Figures.SentLateMs.P99 > behindMs, StalledS: stalledS,
+		Time:   breakdown.Make(r.Workload.Header, r.Record, breakdown.Orders(verdict.Fates)),
 		result: r, fates: verdict.Fates, plan: plan, keys: keys,
 	}, nil
 }

@@ -18,6 +18,7 @@ import (
 	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/record"
+	"accord.example/boreal/internal/lab/usage"
 	"accord.example/boreal/internal/lab/workload"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -62,6 +63,7 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 	if options.PinCores != 0 {
 		config.Pin = &launch.Pin{Nation: busiestNation(w), CoresEach: options.PinCores}
 	}
+	machine := record.Machine{Flush: usage.Flush(dir), RoundTrip: usage.Loopback()}
 	accord, err := launch.Start(ctx, config)
 	if err != nil {
 		return nil, err
@@ -78,6 +80,7 @@ func Fresh(ctx context.Context, w *workload.Workload, options Options) (_ *Resul
 		return nil, err
 	}
 	defer d.close()
+	d.machine = machine
 	releaseCuts, err := d.loadInLab(ctx, accord)
 	if err != nil {
 		return nil, err
@@ -102,7 +105,7 @@ func newLabDrill(w *workload.Workload, accord *launch.Accord, options Options) (
 	}
 	d, err := newDrill(w, accord.Charter, profile, options)
 	if err == nil {
-		d.breaker, d.meter = labBreaker{accord}, accord.Meter
+		d.breaker, d.meter, d.local = labBreaker{accord}, accord.Meter, accord
 	}
 	return d, err
 }

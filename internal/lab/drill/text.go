@@ -148,6 +148,9 @@ func byReason(counts map[string]int) string {
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(to io.Writer) error {
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	if r.Time != nil {
+		fmt.Fprintf(w, "\n%s", r.Time.Markdown())
+	}
 	fmt.Fprintf(w, "\nwait\tn\tp50\tp99\tp99.9\tmax\n")
 	for _, row := range r.waitRows() {
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\n", row.Name, row.N, row.P50, row.P99, row.P999, row.Max)

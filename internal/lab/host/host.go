@@ -45,9 +45,11 @@ func Read() Reading {
 	return r
 }
 
-// count sums up some cores, or the whole machine if the kernel doesn't list each of them.
-func count(stat procfs.Stat, cores []uint64) (workedS, stolenS float64) {
-	var rows []procfs.CPUStat
+// OwnRows returns the counts of this process's cores.
+func OwnRows(stat procfs.Stat) []procfs.CPUStat { return rowsOf(stat, ownCores()) }
+
+// rowsOf returns those of some cores, or of the whole machine if the kernel doesn't list each of them.
+func rowsOf(stat procfs.Stat, cores []uint64) (rows []procfs.CPUStat) {
 	for _, core := range cores {
 		if row, listed := stat.CPU[int64(core)]; listed {
 			rows = append(rows, row)
@@ -56,7 +58,11 @@ func count(stat procfs.Stat, cores []uint64) (workedS, stolenS float64) {
 	if len(rows) < max(1, len(cores)) {
 		rows = []procfs.CPUStat{stat.CPUTotal}
 	}
-	for _, s := range rows {
+	return rows
+}
+
+func count(stat procfs.Stat, cores []uint64) (workedS, stolenS float64) {
+	for _, s := range rowsOf(stat, cores) {
 		workedS, stolenS = workedS+s.User+s.Nice+s.System+s.IRQ+s.SoftIRQ, stolenS+s.Steal
 	}
 	return workedS, stolenS

@@ -17,7 +17,10 @@ import (
 
 const (
 	charterFile = "charter.yaml"
-	noticesFile = "notices.jsonl" // which the records of earlier releases lack
+
+	// The records of earlier releases lack these.
+	noticesFile  = "notices.jsonl"
+	machinesFile = "machines.jsonl"
 )
 
 // A list is one of a record's slices, with the file that keeps it.
@@ -46,6 +49,7 @@ func (r *Record) lists(runs *[]Run) []list {
 		listOf("pulses.jsonl", &r.Pulses),
 		listOf("mishaps.jsonl", &r.Mishaps),
 		listOf(noticesFile, &r.Notices),
+		listOf(machinesFile, &r.Machines),
 		listOf("orders.jsonl", &r.Orders),
 		listOf("deeds.jsonl", &r.Deeds),
 		listOf("holdings.jsonl", &r.Holdings),
@@ -86,7 +90,7 @@ func Load(dir string) (*Record, error) {
 	var files errgroup.Group
 	for _, l := range r.lists(&runs) {
 		files.Go(func() error {
-			if err := readFile(filepath.Join(dir, l.file), l.read); l.file != noticesFile || !errors.Is(err, fs.ErrNotExist) {
+			if err := readFile(filepath.Join(dir, l.file), l.read); l.file != noticesFile && l.file != machinesFile || !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			return nil

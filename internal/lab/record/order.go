@@ -19,6 +19,8 @@ type Exchange struct {
 	Status int    `json:"status"` // HTTP's; 0 without an answer
 	Error  string `json:"error,omitempty"`
 	Order  *Order `json:"order,omitempty"`
+
+	Timing *Timing `json:"timing,omitempty"` // if the replica was asked for it
 }
 
 // Rejected reports whether the request certainly changed nothing, and never

@@ -37,6 +37,7 @@ type Record struct {
 	Sightings     []Sighting
 	Pulses        []Pulse
 	Mishaps       []Mishap
+	Machines      []Machine
 	Notices       []Notice
 	LateKeys      []LateKey
 	KeysAway      []LateKey // from when any new key was proposed until its nation had it, if that was later
