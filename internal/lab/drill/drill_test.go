@@ -59,6 +59,7 @@ func TestSmoke(t *testing.T) {
 		t.Errorf("the drill should have borrowed, cut and killed; it had %d borrowed grants, a catch-up of %v s and faults %+v",
 			report.WaitMs.Borrowed.N, report.CatchUpS, result.Record.Faults)
 	}
+	requireMeasured(t, report, 1)
 	beyondSmoke := []string{"revocations_hold", "lost_ledger_halts", "targets_are_lit", "darkness_is_true", "time_to_slew", "blackouts_hold", "outages_hold"}
 	for _, check := range report.Checks {
 		if check.Judged == 0 && !slices.Contains(beyondSmoke, check.Check) {
@@ -95,6 +96,8 @@ func TestSmoke(t *testing.T) {
 	if second, _ := json.Marshal(again); string(first) != string(second) {
 		t.Errorf("the saved record is judged differently:\n%s\n%s", first, second)
 	}
+
+	requireReadWithoutMachines(t, dir)
 
 	path := filepath.Join(dir, "report.html")
 	if err := report.SavePage(path); err != nil {
