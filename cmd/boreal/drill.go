@@ -30,6 +30,7 @@ type drillFlags struct {
 	out, logs, faults string
 	profile, charter  string
 	asJSON, again     bool
+	inService         bool
 	spread            spreadFlags
 }
 
@@ -62,6 +63,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.Float64Var(&f.ends, "ends", 0, "stop at this mission second, whatever the workload says")
 	flags.Float64SliceVar(&f.score, "score", nil, "score only orders sent in these mission seconds: `FROM,TO`")
 	flags.Float64Var(&f.speed, "speed", 0, "run the mission clock this many times as fast as the wall clock")
+	flags.BoolVar(&f.inService, "in-service", false, inServiceUsage)
 	flags.BoolVar(&f.asJSON, "json", false, "print only the report, as JSON")
 	flags.StringVar(&f.out, "out", "", "keep the record, the page of plots and every process's output in `DIR`")
 	flags.StringVar(&f.options.DataDir, "data", "", "put the Accord's disks under `DIR` while it runs (default: the temporary folder)")
@@ -78,7 +80,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	cmd.MarkFlagsRequiredTogether("profile", "charter")
 	cmd.MarkFlagsMutuallyExclusive("profile", "speed")
 	cmd.MarkFlagsMutuallyExclusive("profile", "pin")
-	for _, name := range []string{"seed", "ends", "score", "speed", "out", "profile"} {
+	for _, name := range []string{"seed", "ends", "score", "speed", "in-service", "out", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("audit", name)
 	}
 	return cmd
@@ -98,6 +100,9 @@ func (f *drillFlags) workload(cmd *cobra.Command, name string) (*workload.Worklo
 	}
 	if err != nil {
 		return nil, err
+	}
+	if f.inService {
+		w.Header.InService()
 	}
 	if cmd.Flags().Changed("ends") {
 		if w.Header.Ends = f.ends; !(f.ends > 0) || math.IsInf(f.ends, 0) {

@@ -62,6 +62,7 @@ with an empty disk is told everything again.`,
 	flags.StringVar(&config.LogDir, "log-dir", "", "a `folder` outside --data for its log of plans and passes")
 	flags.StringVar(&clockPath, "clock", "", "a trial's clock `file` (default UTC)")
 	flags.StringVar(&address, "listen", "", "the `host:port` to listen on (default the charter's)")
+	addSlowDisk(cmd)
 	needFlags(cmd, "charter", "station", "key", "data")
 	return cmd
 }

@@ -14,6 +14,8 @@ import (
 
 func init() { root.AddCommand(workloadCommand()) }
 
+const inServiceUsage = "give each nation the distances of service: replicas 15 ms apart, stations 20 to 600 ms away, and flushes 4 ms longer"
+
 func workloadCommand() *cobra.Command {
 	var long strings.Builder
 	long.WriteString("Write a built-in workload to standard output, as JSON Lines that `boreal drill` can play.\n" +
@@ -22,7 +24,7 @@ func workloadCommand() *cobra.Command {
 		fmt.Fprintf(&long, "  %-15s %s\n", builtin.Name, builtin.About)
 	}
 	var seed uint64
-	var describe bool
+	var describe, inService bool
 	var scale workload.Scale
 	cmd := &cobra.Command{
 		Use:       "workload NAME",
@@ -43,12 +45,16 @@ func workloadCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if inService {
+				w.Header.InService()
+			}
 			return w.Write(cmd.OutOrStdout())
 		},
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&seed, "seed", 1, "chooses the orders, and whom the faults strike")
 	flags.BoolVar(&describe, "describe", false, "say in one line what the workload is like, instead of writing it")
+	flags.BoolVar(&inService, "in-service", false, inServiceUsage)
 	flags.IntVar(&scale.Nations, "nations", 0, "how many nations (large, world and world-small only)")
 	flags.IntVar(&scale.Satellites, "satellites", 0, "how many satellites (large, world and world-small only)")
 	flags.IntVar(&scale.Stations, "stations", 0, "how many stations (large, world and world-small only)")

@@ -145,7 +145,11 @@ func launchConfig(w *workload.Workload, dir, binary string) launch.Config {
 		Size:                 h.Size(),
 		Burns:                w.Truth(0).Burns,
 		UnevenLinks:          func(way links.Way) links.Conditions { return conditions(h.Link(way.From, way.To)) },
+		Distances:            launch.Distances{ReplicaRTT: h.ReplicaRoundTrip(), Flush: h.FlushDelay()},
 		SatellitesPerProcess: (h.Satellites + mostProcesses - 1) / mostProcesses,
+	}
+	if slices.ContainsFunc(h.StationRTTMs, func(ms float64) bool { return ms > 0 }) {
+		config.Distances.StationRTT = h.StationRoundTrip
 	}
 	for _, event := range w.Events {
 		if f := event.Fault; f != nil && f.Satellite != nil && !f.OfFlight() && !slices.Contains(config.Alone, *f.Satellite) {
@@ -182,6 +186,9 @@ func Running(ctx context.Context, w *workload.Workload, c *charter.Charter, prof
 	}
 	if len(w.History()) > 0 {
 		return nil, errors.New("the workload has events before 0, and the drill can load those only into an Accord whose clock it starts")
+	}
+	if h := w.Header; h.ReplicaRTTMs != 0 || len(h.StationRTTMs) > 0 || h.FsyncMs != 0 {
+		return nil, errors.New("the workload has distances inside a nation, and the drill can't add those to an Accord that it did not start")
 	}
 	if w.Truth(0).Burns != nil {
 		return nil, errors.New("the workload has a burn, and the drill can't move satellites that it did not start")

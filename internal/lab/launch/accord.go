@@ -52,6 +52,7 @@ type Config struct {
 	Links links.Conditions // between any two nations
 	// UnevenLinks, if set, gives each way between two nations conditions of its own, where those are worse than Links.
 	UnevenLinks func(links.Way) links.Conditions
+	Distances   Distances
 	BasePort    int // the first of a run of ports; 0 finds free ones
 
 	Spread *Spread // nil runs the whole Accord here

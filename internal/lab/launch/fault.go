@@ -23,8 +23,12 @@ type Fault struct {
 func (f *Fault) Undo() error { return f.undo() }
 
 func (a *Accord) startLinks() (err error) {
-	if a.network, err = links.Start(a.Charter, a.config.Links); err != nil || a.config.UnevenLinks == nil {
+	if a.network, err = links.Start(a.Charter, a.config.Links); err != nil {
 		return err
+	}
+	a.network.SetDistances(a.config.Distances.ReplicaRTT, a.config.Distances.StationRTT)
+	if a.config.UnevenLinks == nil {
+		return nil
 	}
 	for from := range a.Charter.Nations {
 		for to := range a.Charter.Nations {

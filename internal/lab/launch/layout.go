@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -69,8 +70,9 @@ func (a *Accord) newProcess(name string, threads int, hosted []wire.Identity, ad
 }
 
 func (a *Accord) newStation(i int, address string) *process {
+	args := []string{"station", "--station", strconv.Itoa(i), "--key", a.folder.stationKey(i), "--log-dir", a.LogDir()}
 	return a.newProcess(fmt.Sprintf("station-%d", i), 1, []wire.Identity{Station(i).Identity()}, []string{address},
-		"station", "--station", strconv.Itoa(i), "--key", a.folder.stationKey(i), "--log-dir", a.LogDir())
+		append(args, a.config.Distances.diskArgs()...)...)
 }
 
 // large reports whether the Accord has so many processes that their wake-ups are worth saving.
@@ -109,7 +111,7 @@ func (a *Accord) nodeArgs(nation, replica int) []string {
 	if timeout != 0 {
 		args = append(args, "--election-timeout", timeout.String())
 	}
-	return args
+	return slices.Concat(args, a.config.Distances.proxyArgs(), a.config.Distances.diskArgs())
 }
 
 // startAll starts a few processes at a time, which leaves the machine usable.

@@ -28,7 +28,7 @@ func over(ctx context.Context, l *link) (*io.PipeWriter, *io.PipeReader) {
 	out, dst := io.Pipe()
 	context.AfterFunc(ctx, func() { src.Close(); out.Close() })
 	go func() {
-		carry(ctx, l, dst, src)
+		carry(ctx, l, 0, dst, src)
 		dst.Close()
 	}()
 	return in, out

@@ -18,7 +18,8 @@ const maxHeldBytes = 8 << 20
 // once and each is delayed by the same amount.
 type pipe struct {
 	link    *link
-	arrival *time.Timer // set for the first parcel in flight
+	beyond  time.Duration // the way on from the link's end, inside a nation
+	arrival *time.Timer   // set for the first parcel in flight
 	freed   clock.Bell
 
 	mu        sync.Mutex // guards all below
@@ -32,10 +33,10 @@ type parcel struct {
 	arrives time.Time
 }
 
-// carry copies from src to dst over a link. It returns once the end of src has
+// carry copies from src to dst over a link, and for some time beyond it. It returns once the end of src has
 // arrived, or ctx ends; the caller then closes both.
-func carry(ctx context.Context, over *link, dst io.Writer, src io.Reader) {
-	p := &pipe{link: over, arrival: time.NewTimer(time.Hour), freed: clock.NewBell()}
+func carry(ctx context.Context, over *link, beyond time.Duration, dst io.Writer, src io.Reader) {
+	p := &pipe{link: over, beyond: beyond, arrival: time.NewTimer(time.Hour), freed: clock.NewBell()}
 	p.arrival.Stop()
 	go p.send(ctx, src)
 	p.deliver(ctx, dst)
@@ -57,13 +58,13 @@ func (p *pipe) send(ctx context.Context, src io.Reader) {
 			}
 			// Booking only a turn ahead lets small, urgent writes on other
 			// connections in between those of a bulk transfer.
-			if !p.push(ctx, parcel{append([]byte(nil), buffer[:n]...), arrives}) || !clock.Pause(ctx, time.Until(leaves.Add(-turn))) {
+			if !p.push(ctx, parcel{append([]byte(nil), buffer[:n]...), arrives.Add(p.beyond)}) || !clock.Pause(ctx, time.Until(leaves.Add(-turn))) {
 				return
 			}
 		}
 		if err != nil {
 			_, arrives := p.link.book(0)
-			p.push(ctx, parcel{arrives: arrives})
+			p.push(ctx, parcel{arrives: arrives.Add(p.beyond)})
 			return
 		}
 		if n == len(buffer) && n < limit {

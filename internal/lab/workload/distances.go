@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-const maxFsyncMs = 10_000
+const maxFsyncMs = 1000
 
 // ReplicaRoundTrip is that between two replicas of one nation.
 func (h Header) ReplicaRoundTrip() time.Duration { return milliseconds(h.ReplicaRTTMs) }

@@ -94,11 +94,11 @@ func write(path string, mode os.FileMode, fill func(io.Writer) error, place func
 	if err := fill(file); err != nil {
 		return err
 	}
-	if err := errors.Join(file.Chmod(mode), file.Sync()); err != nil {
+	if err := errors.Join(file.Chmod(mode), Sync(file)); err != nil {
 		return err
 	}
 	// The second sync is for the count of the file's names.
-	if err := errors.Join(giveName(draft), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(giveName(draft), Sync(file), file.Close()); err != nil {
 		return err
 	}
 	if err := place(draft, path); err != nil {
@@ -113,5 +113,5 @@ func SyncFolderOf(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return errors.Join(Sync(folder), folder.Close())
 }

@@ -90,7 +90,7 @@ func (l *logFile) append(lines []byte) error {
 }
 
 func (l *logFile) sync() error {
-	if err := l.file.Sync(); err != nil {
+	if err := durable.Sync(l.file); err != nil {
 		return err
 	}
 	l.synced = l.size

@@ -7,7 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
-	"os"
+
+	"accord.example/boreal/internal/platform/durable"
 )
 
 // A record comes after its length and its checksum.
@@ -15,7 +16,7 @@ const headerBytes = 8
 
 // Tests replace these with calls that fail.
 var (
-	syncFile = (*os.File).Sync
+	syncFile = durable.Sync
 	readFile = io.ReaderAt.ReadAt
 )
 
