@@ -173,7 +173,7 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 		return err
 	}
 	a.layOut()
-	if err := a.installAll(); err != nil {
+	if err := errors.Join(a.startRelays(), a.installAll()); err != nil {
 		return err
 	}
 	if err := a.pin(); err != nil {
@@ -264,14 +264,16 @@ func (a *Accord) shutDown() error {
 	// Read only now, the clock is no earlier than anything that a process saw.
 	stopped := clock.Setting{Mission: a.clock.Setting().At(time.Now())}
 	a.clock.Set(stopped)
+	var lostLinks error
 	if a.network != nil {
+		lostLinks = a.network.Err()
 		a.network.Close()
 	}
 	a.ports.Release()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.folder.Clock = stopped
-	return errors.Join(a.folder.save(), a.folder.close())
+	return errors.Join(lostLinks, a.folder.save(), a.folder.close())
 }
 
 // Speed returns how fast the mission clock goes once it runs.

@@ -1,21 +1,19 @@
 package launch
 
 import (
-	"os"
-
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/wire"
 )
 
 // Meter reads what the processes here have used, and returns a function that tells how much more they have used since.
 func (a *Accord) Meter() func() record.Cost {
-	launcherS, before := processorSeconds(os.Getpid()), make([]float64, len(a.processes))
+	launcherS, before := a.linksS(), make([]float64, len(a.processes))
 	for i, p := range a.processes {
 		before[i] = p.usedS()
 	}
 	partnerBytes, stationBytes := a.network.Carried()
 	return func() record.Cost {
-		cost := record.Cost{LinksS: processorSeconds(os.Getpid()) - launcherS}
+		cost := record.Cost{LinksS: a.linksS() - launcherS}
 		cost.PartnerBytes, cost.StationBytes = a.network.Carried()
 		cost.PartnerBytes -= partnerBytes
 		cost.StationBytes -= stationBytes

@@ -76,7 +76,7 @@ func (l *link) impair(i *impairment, on bool) {
 	} else {
 		delete(l.impairments, i)
 	}
-	next := state{Conditions: l.usual, changed: make(chan struct{})}
+	next := state{Conditions: l.usual}
 	for i := range l.impairments {
 		next.Conditions = next.worse(i.slow)
 		// No reset gets through a cable that is also lost.
@@ -84,8 +84,13 @@ func (l *link) impair(i *impairment, on bool) {
 			next.cut = i.cut
 		}
 	}
+	l.enter(next.Conditions, next.cut)
+}
+
+// enter replaces the state. The caller holds mu.
+func (l *link) enter(c Conditions, cut Break) {
 	close(l.state.changed)
-	l.state = next
+	l.state = state{c, cut, make(chan struct{})}
 }
 
 func (l *link) now() state {

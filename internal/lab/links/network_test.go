@@ -111,6 +111,12 @@ type rig struct {
 	station net.Listener
 }
 
+// bothWays runs a test with the connections carried here, and again by relays.
+func bothWays(t *testing.T, usual Conditions, test func(*testing.T, rig)) {
+	t.Run("alone", func(t *testing.T) { test(t, newRig(t, usual)) })
+	t.Run("relayed", func(t *testing.T) { test(t, newRig(t, usual).relayed()) })
+}
+
 func newRig(t testing.TB, usual Conditions) rig {
 	station, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -174,8 +180,9 @@ func hear(conn net.Conn, within time.Duration) error {
 	return err
 }
 
-func TestOneWaySilentCut(t *testing.T) {
-	r := newRig(t, Conditions{})
+func TestOneWaySilentCut(t *testing.T) { bothWays(t, Conditions{}, testOneWaySilentCut) }
+
+func testOneWaySilentCut(t *testing.T, r rig) {
 	near, far := r.connect(0)
 	heal := r.cut(Silent, Way{0, 1})
 	near.Write([]byte{1})
@@ -196,8 +203,9 @@ func TestOneWaySilentCut(t *testing.T) {
 	}
 }
 
-func TestResetCut(t *testing.T) {
-	r := newRig(t, Conditions{})
+func TestResetCut(t *testing.T) { bothWays(t, Conditions{}, testResetCut) }
+
+func testResetCut(t *testing.T, r rig) {
 	near, far := r.connect(0)
 	heal := r.cut(Reset, Around([]int{1}, 3)...)
 	for _, conn := range []net.Conn{near, far} {

@@ -49,7 +49,11 @@ func (n *Network) serve(ctx context.Context, nation int, caller net.Conn) {
 		answer(caller, http.StatusForbidden)
 		return
 	}
-	n.tunnel(ctx, caller, r)
+	if relay := n.relayOf(r.Way); relay == nil {
+		n.tunnel(ctx, caller, r)
+	} else if relay.handOver(caller, r) != nil {
+		answer(caller, http.StatusBadGateway)
+	}
 }
 
 // tunnel answers a caller, and carries its bytes until either end closes. The caller of tunnel then closes the connection.

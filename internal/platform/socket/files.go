@@ -7,7 +7,7 @@ const allLobbies = 16_384 + 4096
 // could otherwise take the descriptors that its disks need, and a store that can't open a file stops.
 func Afford(connections int) int {
 	const keptFiles, leastConnections = 4096, 256
-	files := mostFiles()
+	files := MostFiles()
 	if files == 0 {
 		return connections
 	}

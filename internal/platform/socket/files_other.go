@@ -2,4 +2,4 @@
 
 package socket
 
-func mostFiles() uint64 { return 0 }
+func MostFiles() uint64 { return 0 }
