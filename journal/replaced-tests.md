@@ -318,12 +318,3 @@ So did its seed for bug 421, which has `TestARulingInTheSequenceTakesRoomOnTheUp
 
 `TestABackupGoesWhereItsNameLeads` and `TestABackupWaitsForNoStation` had a stand-in replica send `{}` as its backup, which the client now refuses. It sends an empty backup with a true end, and they demand all that they did.
 So do the stand-ins of `TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNot` and `TestABackupWaitsForANationThatHasJustStarted`, which sent an event and nothing. Those of two tests of exports end their CSV with its empty line.
-
-## `world` leaves each nation a majority of its stations
-
-`world` was written before a nation needed a majority of its stations to confirm anything, and drew its dark stations freely.
-With `world-small --nations 8 --satellites 100 --stations 32 --per-hour 20000 --ends 1800 --seed 1` it killed two of one nation's four for 18 s.
-That nation answered nothing and told its partners nothing meanwhile, as the limits say, and the auditor counted 11 violations, all about that nation in that span. The slowest 1% of all orders waited 18 s.
-
-The auditor has no allowance for this, and got none. The workload kills as many stations as before, but passes over any that would cost a nation its majority.
-So it no longer shows that limit, which a free draw would meet with about half of all seeds, at either size (an estimate from the binomial distribution). The tests that `docs/limits.md` cites for it remain.

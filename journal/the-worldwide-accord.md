@@ -128,3 +128,12 @@ The seed drew much planning: 62% of orders were for exact seconds, and 73% waite
 4. Play a longer peak, in which orders run and the rooms for deeds fill.
 
 Dropping an antenna's scraps of time while planning was meant to halve the 0.33 s that an hour's plan took at 5,000 satellites. We timed it only on a busy machine, at 0.24 to 0.43 s, so its gain is not shown.
+
+## Dark stations, now that answers wait for them
+
+`world` draws its dark fifth of the stations freely, and was written before a nation needed a majority of its stations to confirm anything.
+With the desk back, `world-small --nations 8 --satellites 100 --stations 32 --per-hour 20000 --ends 1800 --seed 1` killed two of one nation's four for 18 s.
+That nation answered nothing and told its partners nothing meanwhile. The auditor counted 11 violations, and the slowest 1% of all orders waited 18 s. By the binomial distribution, about half of all seeds would do so, at either size.
+
+Commit e8fa6617 had the workload spare each nation's majority, and the drill then held. We took that back, since it mends the test and not the system: the target has a fifth of the stations dark, whichever they are.
+So `world` fails on such seeds until a nation can replace a dead keeper by a spare.

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-
-	"accord.example/boreal/internal/wire"
 )
 
 // A World is the size of a worldwide Accord. Its shares, links, crises and faults are alike at every size, and are
@@ -162,21 +160,11 @@ func (w World) script(seed uint64) *script {
 	return s
 }
 
-// darkenStations kills a fifth of the stations together, for the second half of a span. It leaves each nation a majority
-// of its keepers, as the guarantees assume, so it kills fewer where nations have only one or two stations.
+// darkenStations kills a fifth of the stations together, for the second half of a span.
 func (s *script) darkenStations(during span) {
-	h, forS := s.Header, math.Round((during.most-during.least)/2)
-	left, darkKeepers := h.Stations/5, make([]int, h.Nations)
-	for _, station := range s.random.Perm(h.Stations) {
-		if nation := station % h.Nations; station/h.Nations < wire.KeepingStations {
-			owned := (h.Stations - nation + h.Nations - 1) / h.Nations
-			if darkKeepers[nation]++; 2*darkKeepers[nation] >= min(owned, wire.KeepingStations) {
-				continue
-			}
-		}
-		if left--; left >= 0 {
-			s.fault(during.most-forS, Fault{Do: Kill, Station: &station, For: forS})
-		}
+	forS := math.Round((during.most - during.least) / 2)
+	for _, station := range s.random.Perm(s.Header.Stations)[:s.Header.Stations/5] {
+		s.fault(during.most-forS, Fault{Do: Kill, Station: &station, For: forS})
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"accord.example/boreal/internal/wire"
 )
 
 func TestAWorldsSharesFallFromAHalfToAQuarterOfAPercent(t *testing.T) {
@@ -53,26 +51,6 @@ func TestAWorldHasItsHistoryPeakAndFaults(t *testing.T) {
 		}
 		if faults["away"] != 2 || faults[Cut] != 1 || faults["station"] != size.Stations/5 || faults["leader"] != 4 {
 			t.Errorf("seed %d has the faults %v", seed, faults)
-		}
-	}
-}
-
-func TestDarkStationsLeaveEachNationAMajorityOfItsKeepers(t *testing.T) {
-	for name, world := range Worlds {
-		for seed := range uint64(20) {
-			s := newScript(world.header(), seed)
-			s.darkenStations(span{0, hour})
-			events, dark := s.finish().Events, map[int]int{}
-			for _, e := range events {
-				if station := *e.Fault.Station; station < wire.KeepingStations*world.Nations {
-					dark[station%world.Nations]++
-				}
-			}
-			for nation, n := range dark {
-				if 2*n >= min(world.Stations/world.Nations, wire.KeepingStations) || len(events) != world.Stations/5 {
-					t.Errorf("%s, seed %d: %d stations go dark, and %d of them are keepers of nation %d", name, seed, len(events), n, nation)
-				}
-			}
 		}
 	}
 }
