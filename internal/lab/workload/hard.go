@@ -124,7 +124,8 @@ func (s *script) someAreas(n int, sideKm span) []area {
 }
 
 // planUploads has each nation in its turn send what its own planner has worked out: exact windows on many satellites.
-// Most of those seconds are dealt to partners. No two plans are for one hour of a satellite.
+// Most of those seconds are dealt to partners. No two plans are for one hour of a satellite. Nobody is cut off: an upload
+// that met the start of a cut would wait for the silent lender, and that would hide what uploads themselves cost.
 func planUploads(seed uint64) *script {
 	s := newScript(accord(hardEnds), seed)
 	nations, popular := s.random.Perm(s.Header.Nations), skewed(s.Header.Satellites, s.draw(span{0.4, 0.9}), s.random.Perm(s.Header.Imagers()))
@@ -156,7 +157,6 @@ func planUploads(seed uint64) *script {
 		}
 		at += s.draw(span{0.6, 1.4}) * float64(len(orders)) * hour / (accordPerHour * plansPart)
 	}
-	s.cutOff(nations[s.between(1, len(nations)-1)])
 	s.about = fmt.Sprintf("%.0f%% of orders come in uploads of up to %.0f exact windows, each within 2 wall seconds", 100*plansPart, mostOrders)
 	return s
 }
