@@ -81,15 +81,30 @@ func (l *limits) countLoan(h workload.Header, c *charter.Charter, borrower, lend
 	return way(borrower, lender) + l.save[lender] + signatures[c.Quorum()-1]
 }
 
-func (l *limits) of(o Order) time.Duration {
+func (l *limits) of(o *order) time.Duration {
 	if !l.known() {
 		return 0
 	}
 	var loan time.Duration
-	for _, lender := range o.Lenders {
-		loan = max(loan, l.loan[o.Nation][lender])
+	for _, lender := range o.lenders() {
+		if 0 <= lender && lender < len(l.loan) {
+			loan = max(loan, l.loan[o.Nation][lender])
+		}
 	}
 	return *l.roundTrip + loan + l.save[o.Nation]
+}
+
+// lenders are those that the auditor names. It dates deeds only to the mission second, and so may find none
+// for a grant that needed a loan. The last that the replica waited for then stands in.
+func (o *order) lenders() []int {
+	if answer, _ := o.answer(); o.Lenders == nil && o.class() == borrowed && answer != nil && answer.Timing != nil {
+		for _, span := range slices.Backward(answer.Timing.Spans) {
+			if span.Lender != nil {
+				return []int{*span.Lender}
+			}
+		}
+	}
+	return o.Lenders
 }
 
 func medianOf(machines []record.Machine, figure func(record.Machine) *time.Duration) *time.Duration {

@@ -94,9 +94,12 @@ func (t *Table) writeWaits(p *page) {
 	for _, w := range t.Waits {
 		p.row(w.Stretch, w.Class, strconv.Itoa(w.N), ends(w.LimitMs), figure(w.WaitMs.P50), figure(w.WaitMs.P90), figure(w.WaitMs.P99), figure(w.WaitMs.Max), ends(w.Times))
 	}
-	h := t.header
-	p.say("**The limit.** Measured before the run, in ms: a flush %s, a local round trip %s. The workload adds %g to a flush, %g between replicas and %v to stations, and has the links between nations.\n%s",
-		optional(t.FlushMs), optional(t.RoundTripMs), h.FsyncMs, h.ReplicaRTTMs, append(slices.Clone(h.StationRTTMs), 0)[:max(1, len(h.StationRTTMs))], howCounted)
+	h, toStations := t.header, "0"
+	if len(h.StationRTTMs) > 0 {
+		toStations = fmt.Sprintf("from %g to %g", slices.Min(h.StationRTTMs), slices.Max(h.StationRTTMs))
+	}
+	p.say("**The limit.** Measured before the run, in ms: a flush %s, a local round trip %s. The workload adds %g to a flush, %g between replicas and %s to stations, and has the links between nations.\n%s",
+		optional(t.FlushMs), optional(t.RoundTripMs), h.FsyncMs, h.ReplicaRTTMs, toStations, howCounted)
 	p.say("A grant is `borrowed` here if its nation lacked any of its quota when the order was sent. %s", howParted)
 }
 
@@ -166,7 +169,9 @@ func (t *Table) writeNations(p *page) {
 		last := rank(known, 100)
 		p.row(name, optional(of(rank(known, 50))), optional(of(rank(known, 90))), optional(of(last)), strconv.Itoa(last.Nation))
 	}
-	row("its orders", func(n Nation) *float64 { return new(float64(n.Orders)) })
+	byOrders := slices.SortedStableFunc(slices.Values(t.Nations), func(a, b Nation) int { return a.Orders - b.Orders })
+	busiest := rank(byOrders, 100)
+	p.row("its orders", strconv.Itoa(rank(byOrders, 50).Orders), strconv.Itoa(rank(byOrders, 90).Orders), strconv.Itoa(busiest.Orders), strconv.Itoa(busiest.Nation))
 	row("its last answer, s", func(n Nation) *float64 { return &n.FinishedS })
 	row("its typical wait, ms", func(n Nation) *float64 { return &n.WaitMs.P50 })
 	row("its slowest 1%, ms", func(n Nation) *float64 { return &n.WaitMs.P99 })

@@ -45,7 +45,7 @@ const (
 )
 
 const howBlamed = "`a fault` was on it or its lender for most of those orders. `waiting for others` is for lenders, witnesses or stations. " +
-	"`more work` is twice the median nation's orders. On `a slower machine`, its replicas waited for a core longer than they ran."
+	"`more work` is twice the median nation's orders. On `a slower machine`, its replicas waited for a core longer than they ran, and twice as much for each second's work as the median nation's."
 
 func rankNations(r *record.Record, orders []*order, limited bool) (nations []Nation, last []Laggard) {
 	byNation := make([][]*order, len(r.Charter.Nations))
@@ -74,15 +74,23 @@ func rankNations(r *record.Record, orders []*order, limited bool) (nations []Nat
 		return nil, nil
 	}
 	const mostLaggards = 3
-	usual := percentiles(nations, func(n Nation) float64 { return float64(n.Orders) }).P50
+	usualOrders, usualCrowding := percentiles(nations, func(n Nation) float64 { return float64(n.Orders) }).P50, percentiles(nations, Nation.crowding).P50
 	worst := slices.SortedStableFunc(slices.Values(nations), func(a, b Nation) int { return cmp.Compare(b.WaitMs.P99, a.WaitMs.P99) })
 	for _, n := range worst[:min(len(worst), mostLaggards)] {
-		last = append(last, explain(n, sumUpBand(r, all, slowest, slowestHundredth(byNation[n.Nation])), usual))
+		last = append(last, explain(n, sumUpBand(r, all, slowest, slowestHundredth(byNation[n.Nation])), usualOrders, usualCrowding))
 	}
 	return nations, last
 }
 
-func explain(n Nation, band Band, usualOrders float64) Laggard {
+// crowding is how long its replicas waited for a core, for each second that they ran. It is 0 if that is not known.
+func (n Nation) crowding() float64 {
+	if n.CoreWait == nil || *n.Computing+*n.Kernel == 0 {
+		return 0
+	}
+	return *n.CoreWait / (*n.Computing + *n.Kernel)
+}
+
+func explain(n Nation, band Band, usualOrders, usualCrowding float64) Laggard {
 	l := Laggard{Nation: n.Nation, P99Ms: n.WaitMs.P99, Slowest: band.N, Why: []string{}}
 	var phase client.Phase
 	var inFault int
@@ -100,7 +108,7 @@ func explain(n Nation, band Band, usualOrders float64) Laggard {
 	because(byFault, 2*inFault > band.N)
 	because(byOthers, phase == client.PhaseLender || phase == client.PhaseWitnesses || phase == client.PhaseStations)
 	because(byWork, float64(n.Orders) >= 2*usualOrders)
-	because(byMachine, n.CoreWait != nil && *n.CoreWait > *n.Computing+*n.Kernel)
+	because(byMachine, n.crowding() > max(1, 2*usualCrowding))
 	because(byDrill, phase == late)
 	return l
 }

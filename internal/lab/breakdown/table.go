@@ -121,7 +121,7 @@ func Make(h workload.Header, r *record.Record, given []Order) *Table {
 	stretches, orders := newStretches(r.Faults, given), gather(r, given)
 	var soonest, answered time.Duration
 	for _, o := range orders {
-		o.stretch, o.limit = stretches.at(o.Due), limits.of(o.Order)
+		o.stretch, o.limit = stretches.at(o.Due), limits.of(o)
 		t.LastDueS, soonest, answered = max(t.LastDueS, round(o.Due.Seconds())), max(soonest, o.Due+o.limit), max(answered, o.Due+o.Wait)
 		if o.Wait == audit.Forever {
 			t.Unanswered++

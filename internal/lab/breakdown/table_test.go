@@ -103,6 +103,20 @@ func TestALimitCountsTheLinksAndFlushesThatAnOrderHadToCross(t *testing.T) {
 	}
 }
 
+func TestOnlyAGrantThatLackedQuotaHasTheReplicasLenderInItsLimit(t *testing.T) {
+	for _, c := range []struct {
+		order  Order
+		wantMs float64
+	}{{Order{}, 134}, {Order{Held: true}, 5}, {Order{Class: audit.Refused}, 5}} {
+		s := newScene()
+		c.order.Wait = time.Second
+		s.send(c.order, record.Exchange{Answered: time.Second, Timing: &record.Timing{Spans: []record.Span{{Phase: "lender", Lender: new(1), Took: time.Second}}}})
+		if got := s.table().Waits[0].LimitMs.P50; got != c.wantMs {
+			t.Errorf("%+v has a limit of %v ms, want %v", c.order, got, c.wantMs)
+		}
+	}
+}
+
 func TestTimeThatTheReplicaDidNotSeeIsShown(t *testing.T) {
 	account := func(joined time.Duration) *record.Timing {
 		return &record.Timing{Joined: joined, Spans: []record.Span{{Phase: "lender", Took: 30 * milli}, {Phase: "commit", Took: 10 * milli}}}
@@ -200,8 +214,8 @@ func TestTheSlowestOrdersAndTheLastNationsNameTheirCauses(t *testing.T) {
 		"| its replicas' cores: computing (4 missing) | 0.60 | 0.60 | 0.60 | 1 |",
 		"| 1 | 900 | lender (most: ask, nation 4): 1 of 1 | waiting for others, a slower machine |",
 		"| 2 | 500 | stations: 1 of 1 | a fault, waiting for others |")
-	if why := explain(Nation{Orders: 200}, Band{N: 1}, 100).Why; !slices.Equal(why, []string{byWork}) {
-		t.Errorf("with twice the usual orders, the reasons are %v", why)
+	if why := explain(Nation{Orders: 200, Computing: new(1.0), Kernel: new(0.0), CoreWait: new(3.0)}, Band{N: 1}, 100, 2).Why; !slices.Equal(why, []string{byWork}) {
+		t.Errorf("with twice the usual orders, on a machine that is crowded for all, the reasons are %v", why)
 	}
 }
 
