@@ -41,11 +41,13 @@ const (
 	byOthers  = "waiting for others"
 	byWork    = "more work"
 	byMachine = "a slower machine"
+	byFull    = "a full machine"
 	byDrill   = "the drill itself"
 )
 
 const howBlamed = "`a fault` was on it or its lender for most of those orders. `waiting for others` is for lenders, witnesses or stations. " +
-	"`more work` is twice the median nation's orders. On `a slower machine`, its replicas waited for a core longer than they ran, and twice as much for each second's work as the median nation's."
+	"`more work` is twice the median nation's orders. On `a slower machine`, its replicas waited for a core longer than they ran, and twice as much for each second's work as the median nation's. " +
+	"`a full machine` had one of its replicas, and was idle for under a fifth of the run."
 
 func rankNations(r *record.Record, orders []*order, limited bool) (nations []Nation, last []Laggard) {
 	byNation := make([][]*order, len(r.Charter.Nations))
@@ -77,7 +79,7 @@ func rankNations(r *record.Record, orders []*order, limited bool) (nations []Nat
 	usualOrders, usualCrowding := percentiles(nations, func(n Nation) float64 { return float64(n.Orders) }).P50, percentiles(nations, Nation.crowding).P50
 	worst := slices.SortedStableFunc(slices.Values(nations), func(a, b Nation) int { return cmp.Compare(b.WaitMs.P99, a.WaitMs.P99) })
 	for _, n := range worst[:min(len(worst), mostLaggards)] {
-		last = append(last, explain(n, sumUpBand(r, all, slowest, slowestHundredth(byNation[n.Nation])), usualOrders, usualCrowding))
+		last = append(last, explain(n, sumUpBand(r, all, slowest, slowestHundredth(byNation[n.Nation])), usualOrders, usualCrowding, onFullMachine(r, n.Nation)))
 	}
 	return nations, last
 }
@@ -90,7 +92,7 @@ func (n Nation) crowding() float64 {
 	return *n.CoreWait / (*n.Computing + *n.Kernel)
 }
 
-func explain(n Nation, band Band, usualOrders, usualCrowding float64) Laggard {
+func explain(n Nation, band Band, usualOrders, usualCrowding float64, full bool) Laggard {
 	l := Laggard{Nation: n.Nation, P99Ms: n.WaitMs.P99, Slowest: band.N, Why: []string{}}
 	var phase client.Phase
 	var inFault int
@@ -109,8 +111,19 @@ func explain(n Nation, band Band, usualOrders, usualCrowding float64) Laggard {
 	because(byOthers, phase == client.PhaseLender || phase == client.PhaseWitnesses || phase == client.PhaseStations)
 	because(byWork, float64(n.Orders) >= 2*usualOrders)
 	because(byMachine, n.crowding() > max(1, 2*usualCrowding))
+	because(byFull, full)
 	because(byDrill, phase == late)
 	return l
+}
+
+func onFullMachine(r *record.Record, nation int) bool {
+	hosts := func(u record.Use) bool {
+		return slices.ContainsFunc(u.Replicas, func(replica record.ReplicaUse) bool { return replica.Nation == nation })
+	}
+	return slices.ContainsFunc(r.Machines, func(m record.Machine) bool {
+		whole := sumUpMachine(m.Name, m.Uses)
+		return whole != nil && whole.Idle < 20 && slices.ContainsFunc(m.Uses, hosts)
+	})
 }
 
 // replicasRate adds up, over the machines, how much of something a nation's replicas did in a second.

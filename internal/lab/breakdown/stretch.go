@@ -12,13 +12,14 @@ const (
 	wholeRun = "whole run"
 	calm     = "calm"
 	peak     = "peak"
-	faults   = "faults"
+	// The load still tells these apart, since a large Accord is seldom without a fault.
+	withFaults = " with faults"
 )
 
-var stretchNames = []string{wholeRun, calm, peak, faults}
+var stretchNames = []string{wholeRun, calm, peak, calm + withFaults, peak + withFaults}
 
-const howParted = "`faults` is while any fault was in force. Of the rest, `peak` is while orders came at over half the rate of the busiest tenth of them. " +
-	"An even load is all `calm`."
+const howParted = "`peak` is while orders came at over half the rate of the busiest tenth of them, and an even load is all `calm`. " +
+	"`with faults` is while any fault was in force, anywhere."
 
 // stretches tells which one a moment is in. A workload doesn't mark its peak, so that is found from the orders' times.
 type stretches struct {
@@ -53,11 +54,12 @@ func newStretches(faults []record.Fault, orders []Order) stretches {
 }
 
 func (s stretches) at(t time.Duration) string {
-	switch i := int(max(0, t) / s.slice); {
-	case slices.ContainsFunc(s.faults, func(f record.Fault) bool { return f.From <= t && t < f.To }):
-		return faults
-	case i < len(s.busy) && s.busy[i]:
-		return peak
+	name := calm
+	if i := int(max(0, t) / s.slice); i < len(s.busy) && s.busy[i] {
+		name = peak
 	}
-	return calm
+	if slices.ContainsFunc(s.faults, func(f record.Fault) bool { return f.From <= t && t < f.To }) {
+		return name + withFaults
+	}
+	return name
 }

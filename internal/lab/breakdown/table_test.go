@@ -186,8 +186,8 @@ func TestWaitsGoByStretchAndClass(t *testing.T) {
 		"11001 orders, scored or not, were due in 20.000 s of wall time. 1 were never answered, and the limit for that is 20.133 s.",
 		"| calm | held quota | 1000 | 5.00, 5.00 | 10.0 | 10.0 | 10.0 | 10.0 | 2.00, 2.00 |",
 		"| peak | borrowed | 2500 | 134, 134 | 268 | 268 | 268 | 268 | 2.00, 2.00 |",
-		"| faults | refused | 2501 | 5.00, 5.00 | 20.0 | 20.0 | 20.0 | 20.0 | 4.00, 4.00 |",
-		"| faults | unanswered | 1 | 5.00, 5.00 | never | never | never | never | never, never |")
+		"| peak with faults | refused | 2501 | 5.00, 5.00 | 20.0 | 20.0 | 20.0 | 20.0 | 4.00, 4.00 |",
+		"| peak with faults | unanswered | 1 | 5.00, 5.00 | never | never | never | never | never, never |")
 }
 
 func TestTheSlowestOrdersAndTheLastNationsNameTheirCauses(t *testing.T) {
@@ -201,7 +201,7 @@ func TestTheSlowestOrdersAndTheLastNationsNameTheirCauses(t *testing.T) {
 	}
 	s.spend(2, 51*time.Second, record.Span{Phase: "stations", Took: 500 * milli})
 	s.spend(3, time.Second, record.Span{Phase: "search", Step: "leader", Took: 300 * milli})
-	use := record.Use{To: 10 * time.Second}
+	use := record.Use{To: 10 * time.Second, Cores: &record.CoreTime{UserS: 9, IdleS: 1}}
 	for replica := range 3 {
 		use.Replicas = append(use.Replicas, record.ReplicaUse{Nation: 1, Replica: replica, UserS: 2, KernelS: 1, CoreWaitS: new(5.0)})
 	}
@@ -212,9 +212,9 @@ func TestTheSlowestOrdersAndTheLastNationsNameTheirCauses(t *testing.T) {
 		"| all | stations | 1 of 5 | 1 |",
 		"| its slowest 1%, ms | 4.00 | 900 | 900 | 1 |",
 		"| its replicas' cores: computing (4 missing) | 0.60 | 0.60 | 0.60 | 1 |",
-		"| 1 | 900 | lender (most: ask, nation 4): 1 of 1 | waiting for others, a slower machine |",
+		"| 1 | 900 | lender (most: ask, nation 4): 1 of 1 | waiting for others, a slower machine, a full machine |",
 		"| 2 | 500 | stations: 1 of 1 | a fault, waiting for others |")
-	if why := explain(Nation{Orders: 200, Computing: new(1.0), Kernel: new(0.0), CoreWait: new(3.0)}, Band{N: 1}, 100, 2).Why; !slices.Equal(why, []string{byWork}) {
+	if why := explain(Nation{Orders: 200, Computing: new(1.0), Kernel: new(0.0), CoreWait: new(3.0)}, Band{N: 1}, 100, 2, false).Why; !slices.Equal(why, []string{byWork}) {
 		t.Errorf("with twice the usual orders, on a machine that is crowded for all, the reasons are %v", why)
 	}
 }
