@@ -8,7 +8,8 @@
  *   LIFE      site 1 has empty disks or a backup, and has been voted a new life. Site 0 may run on, and hear nothing
  * Any station may be silent for any time, and any number may lose their disks.
  *
- * Not modelled: Raft, damaged pieces, and how a roster spreads. A station knows the roster under which it was last sent a piece.
+ * Not modelled: Raft, damaged pieces, pieces in flight (see stream.pml), and how a roster spreads.
+ * A station knows the roster under which it was last sent a piece.
  *
  * Each of these leaves out one rule, and must fail:
  *   NO_WAIT        the order is answered once one station has it

@@ -21,3 +21,16 @@ func TestTheStationsQuorums(t *testing.T) {
 		{defines: "THAW TRUSTS_MEMORY", violates: lost},
 	})
 }
+
+func TestTheStreamToAStation(t *testing.T) {
+	const unflushed, hole = "through<=flushed", "disk"
+	checkModel(t, "stream.pml", []check{
+		{defines: "SOUND"},
+		{defines: "ANSWER_FIRST", violates: unflushed},
+		{defines: "CHECK_STREAM", violates: unflushed},
+		{defines: "CHECK_FIRST", violates: hole},
+		{defines: "COUNT_SENT", violates: unflushed},
+		{defines: "IGNORE_HEAD", violates: unflushed},
+		{defines: "MANY_RECORDS", violates: hole},
+	})
+}
