@@ -39,6 +39,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [two-survivors-pair-up](two-survivors-pair-up.md): beside a dead replica, the rest promise to work only together, and so can answer for each other.
 - [stations-in-place-of-pairs](stations-in-place-of-pairs.md): the stations could replace pairs, but only by taking part in every election and commit.
 - [a-copy-elsewhere](a-copy-elsewhere.md): a nation's records go to its stations and two partners, whose heads also catch a rollback.
+- [streamed-rounds](streamed-rounds.md): each change goes to every station at once, with no wait for earlier answers.
 - [a-new-life](a-new-life.md): a halted nation comes back by its partners' vote, and assumes the worst of what it lost.
 - [replaced-tests-recovery](replaced-tests-recovery.md): the tests that changed with recovery, and why each is as strict.
 - [an-old-copy-keeps-quiet](an-old-copy-keeps-quiet.md): a restored nation publishes nothing that would halt its newer disks.

@@ -318,3 +318,9 @@ So did its seed for bug 421, which has `TestARulingInTheSequenceTakesRoomOnTheUp
 
 `TestABackupGoesWhereItsNameLeads` and `TestABackupWaitsForNoStation` had a stand-in replica send `{}` as its backup, which the client now refuses. It sends an empty backup with a true end, and they demand all that they did.
 So do the stand-ins of `TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNot` and `TestABackupWaitsForANationThatHasJustStarted`, which sent an event and nothing. Those of two tests of exports end their CSV with its empty line.
+
+## With [streamed rounds](streamed-rounds.md)
+`TestARoundGoesToAQuorumAndToTheOthersOnlyIfThatIsLate` demanded that a change goes to only two stations of three, which is the design that was given up.
+`TestAChangeGoesToEveryStationAtOnceAndWaitsOnlyForAMajority` demands all three, and no wait at all as one fails, where 20 ms were allowed. Its demands on a minority and on a missing majority are the same.
+
+The rig of `node/offsite` now serves the stream, so its stations' slow disks delay each flush and not each call. Its `confirm` also tells the gate that the change is stored. No other test's demands have changed.

@@ -1,9 +1,11 @@
 package station
 
 import (
+	"path/filepath"
 	"testing"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/logbook"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -23,5 +25,21 @@ func TestAStationKeepsNoBookingOfAnotherAccord(t *testing.T) {
 		expect(t, s.planner.Book(s.clock.Now(), 0, b), nil)
 		expect(t, s.disk.Commit(s.planner.Unsaved(), nil), nil)
 		expect(t, s.disk.Close(), nil)
+	}
+}
+
+func TestAStationOpensTheDiskOfFormat3AndKeepsThatReleaseOut(t *testing.T) {
+	c, keys, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 6})
+	expect(t, err, nil)
+	config := Config{Charter: c, Key: keys.Stations[0], Clock: clock.Fixed(clock.Setting{Mission: c.Start}), DataDir: t.TempDir()}
+	earlier := logbook.Config{StatePath: filepath.Join(config.DataDir, "station-0.db"), Format: "station 3", Accord: c.Fingerprint()}
+	disk, _, err := logbook.Open(earlier)
+	expect(t, err, nil)
+	expect(t, disk.Close(), nil)
+	s, err := Open(config)
+	expect(t, err, nil)
+	expect(t, s.disk.Close(), nil)
+	if _, _, err := logbook.Open(earlier); err == nil {
+		t.Error("the earlier release opens it still")
 	}
 }

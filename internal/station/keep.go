@@ -6,13 +6,25 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
+// diskMigrations has nothing to change. Format 4 only keeps out an earlier release, which would read just the last piece of each flush.
+var diskMigrations = map[string]func(map[string][]byte) error{"station 3": func(map[string][]byte) error { return nil }}
+
 // Keep adds to the copy of the station's own nation.
 func (s *Station) Keep(ctx context.Context, request *wire.KeepRequest) (*wire.Newest, error) {
-	newest, err := s.keeper.Keep(ctx, request)
+	return s.keep(ctx, request)
+}
+
+// KeepAll does so from a stream.
+func (s *Station) KeepAll(stream wire.Station_KeepAllServer) error {
+	return s.keeper.ServeStream(stream, s.keep)
+}
+
+func (s *Station) keep(ctx context.Context, requests ...*wire.KeepRequest) (*wire.Newest, error) {
+	newest, err := s.keeper.Keep(ctx, requests...)
 	if err != nil {
 		return nil, err
 	}
-	newest.ClockS = s.clock.Now()
+	newest.ClockS, newest.Streams = s.clock.Now(), true
 	return newest, nil
 }
 

@@ -112,6 +112,7 @@ func (s *Station) openDisk() (saved map[string][]byte, err error) {
 	where := logbook.Config{
 		StatePath: filepath.Join(s.config.DataDir, fmt.Sprintf("station-%d.db", s.config.Station)),
 		Format:    DiskFormat,
+		Earlier:   diskMigrations,
 		Accord:    s.config.Charter.Fingerprint(),
 	}
 	if s.config.LogDir != "" {

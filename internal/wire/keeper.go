@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,6 +73,8 @@ type Keeper struct {
 
 	mu      sync.Mutex
 	shelves map[int]*shelf // by nation
+
+	streams sync.Map // by the caller's Identity, what ends its last stream
 }
 
 type shelf struct {
@@ -124,22 +127,35 @@ func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool)
 	return nil
 }
 
-// Keep serves the method of that name. The head that it answers with is on the disk.
-func (k *Keeper) Keep(ctx context.Context, request *KeepRequest) (*Newest, error) {
-	last, beyond := new(Piece), new(Piece)
-	err := k.with(ctx, request.SizeVT(), func(s *spool.Spool) error {
-		err := errors.Join(last.UnmarshalVT(s.Last()), beyond.UnmarshalVT(s.Beyond()))
-		last.Refilling = last.Refilling || s.Torn() // it may have confirmed later pieces
-		if err != nil || !request.FollowsAny && !bytes.Equal(request.Follows, last.Head.GetSignature()) {
+// Keep serves the method of that name, for any number of requests in turn and with one flush. The head that it answers with is on the disk.
+func (k *Keeper) Keep(ctx context.Context, requests ...*KeepRequest) (*Newest, error) {
+	last, beyond, costBytes := new(Piece), new(Piece), 0
+	for _, request := range requests {
+		costBytes += request.SizeVT()
+	}
+	err := k.with(ctx, costBytes, func(s *spool.Spool) error {
+		if err := errors.Join(last.UnmarshalVT(s.Last()), beyond.UnmarshalVT(s.Beyond())); err != nil {
 			return err
 		}
-		refilling := request.Partial && (last.Head == nil || last.Refilling || beyond.Head != nil)
-		if request.Piece != nil {
-			last = request.Piece
-		} else if refilling || !last.Refilling || last.Head == nil {
+		last.Refilling = last.Refilling || s.Torn() // it may have confirmed later pieces
+		var taken []*Piece
+		for _, request := range requests {
+			if !request.FollowsAny && !bytes.Equal(request.Follows, last.Head.GetSignature()) {
+				continue
+			}
+			refilling := request.Partial && (last.Head == nil || last.Refilling || beyond.Head != nil)
+			piece := request.Piece
+			if piece == nil && (refilling || !last.Refilling || last.Head == nil) {
+				continue
+			}
+			piece = cmp.Or(piece, last) // without a piece, the last is stored again only to clear Refilling
+			last = &Piece{Head: piece.Head, Key: piece.Key, Sealed: piece.Sealed, Refilling: refilling}
+			taken = append(taken, last)
+		}
+		if len(taken) == 0 {
 			return nil
 		}
-		last.Refilling = refilling // without a piece, the last is stored again only to clear this
+		last.Earlier = taken[:len(taken)-1]
 		return s.Append(msg.Encode(last))
 	})
 	return &Newest{Head: last.Head, BeyondDamage: beyond.Head, Refilling: last.Refilling}, err
@@ -158,7 +174,8 @@ func (k *Keeper) Kept(ctx context.Context, request *KeptRequest) (*KeptPieces, e
 		kept.Cursor = cursor
 		for _, record := range records {
 			piece := new(Piece)
-			kept.Pieces, err = append(kept.Pieces, piece), errors.Join(err, piece.UnmarshalVT(record))
+			err = errors.Join(err, piece.UnmarshalVT(record))
+			kept.Pieces, piece.Earlier = append(append(kept.Pieces, piece.Earlier...), piece), nil
 		}
 		return err
 	})

@@ -26,11 +26,13 @@ const (
 
 // A Piece is a stretch of a nation's copy. Keepers store it as it is.
 type Piece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Head          *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`               // of the nation's log of changes, where the piece ends
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`                 // the public half of the nation's key that opens it
-	Sealed        []byte                 `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`           // ledger.Records, compressed and encrypted
-	Refilling     bool                   `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"` // set by the keeper, as in Newest
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Head      *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`               // of the nation's log of changes, where the piece ends
+	Key       []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`                 // the public half of the nation's key that opens it
+	Sealed    []byte                 `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`           // ledger.Records, compressed and encrypted
+	Refilling bool                   `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"` // set by the keeper, as in Newest
+	// Only on a keeper's disk: the pieces that it flushed together with this one. As one record, they are all there or none is.
+	Earlier       []*Piece `protobuf:"bytes,4,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *Piece) GetRefilling() bool {
 		return x.Refilling
 	}
 	return false
+}
+
+func (x *Piece) GetEarlier() []*Piece {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 type KeepRequest struct {
@@ -177,8 +186,10 @@ type Newest struct {
 	Deeds        []*msg.Signed          `protobuf:"bytes,700,rep,name=deeds,proto3" json:"deeds,omitempty"`                                    // from a partner: the newest that it has of the nation's, under each mandate
 	BeyondDamage *msg.Signed            `protobuf:"bytes,1160,opt,name=beyond_damage,json=beyondDamage,proto3" json:"beyond_damage,omitempty"` // the newest head after a damaged piece; head is then the one before that, so that the piece is sent again
 	// The keeper's disk was empty or damaged, and every request since was partial. So it may lack what it once confirmed.
-	Refilling     bool  `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"`
-	ClockS        int64 `protobuf:"varint,1300,opt,name=clock_s,json=clockS,proto3" json:"clock_s,omitempty"` // from a station: its mission time, as in its heartbeats
+	Refilling     bool   `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	ClockS        int64  `protobuf:"varint,1300,opt,name=clock_s,json=clockS,proto3" json:"clock_s,omitempty"` // from a station: its mission time, as in its heartbeats
+	Streams       bool   `protobuf:"varint,3,opt,name=streams,proto3" json:"streams,omitempty"`                // the keeper serves KeepAll, as stations do from wire 14 on
+	Answers       uint32 `protobuf:"varint,4,opt,name=answers,proto3" json:"answers,omitempty"`                // on such a stream: how many more requests this answers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +262,20 @@ func (x *Newest) GetRefilling() bool {
 func (x *Newest) GetClockS() int64 {
 	if x != nil {
 		return x.ClockS
+	}
+	return 0
+}
+
+func (x *Newest) GetStreams() bool {
+	if x != nil {
+		return x.Streams
+	}
+	return false
+}
+
+func (x *Newest) GetAnswers() uint32 {
+	if x != nil {
+		return x.Answers
 	}
 	return 0
 }
@@ -356,13 +381,14 @@ var File_internal_wire_keeper_proto protoreflect.FileDescriptor
 
 const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/keeper.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\"t\n" +
+	"\x1ainternal/wire/keeper.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\"\xa2\x01\n" +
 	"\x05Piece\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\fR\x06sealed\x12\x1d\n" +
 	"\trefilling\x18\xa8\n" +
-	" \x01(\bR\trefilling\"\xaa\x01\n" +
+	" \x01(\bR\trefilling\x12,\n" +
+	"\aearlier\x18\x04 \x03(\v2\x12.boreal.wire.PieceR\aearlier\"\xaa\x01\n" +
 	"\vKeepRequest\x12(\n" +
 	"\x05piece\x18\x01 \x01(\v2\x12.boreal.wire.PieceR\x05piece\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\fR\afollows\x12\x1a\n" +
@@ -371,7 +397,7 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	" \x01(\bR\apartial\x12 \n" +
 	"\vfollows_any\x18\xa9\n" +
 	" \x01(\bR\n" +
-	"followsAny\"\xf0\x01\n" +
+	"followsAny\"\xa4\x02\n" +
 	"\x06Newest\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12,\n" +
 	"\tpublished\x18\x02 \x03(\v2\x0e.boreal.SignedR\tpublished\x12%\n" +
@@ -380,7 +406,9 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\trefilling\x18\xa8\n" +
 	" \x01(\bR\trefilling\x12\x18\n" +
 	"\aclock_s\x18\x94\n" +
-	" \x01(\x03R\x06clockS\"%\n" +
+	" \x01(\x03R\x06clockS\x12\x18\n" +
+	"\astreams\x18\x03 \x01(\bR\astreams\x12\x18\n" +
+	"\aanswers\x18\x04 \x01(\rR\aanswers\"%\n" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"P\n" +
 	"\n" +
@@ -411,17 +439,18 @@ var file_internal_wire_keeper_proto_goTypes = []any{
 }
 var file_internal_wire_keeper_proto_depIdxs = []int32{
 	5, // 0: boreal.wire.Piece.head:type_name -> boreal.Signed
-	0, // 1: boreal.wire.KeepRequest.piece:type_name -> boreal.wire.Piece
-	5, // 2: boreal.wire.Newest.head:type_name -> boreal.Signed
-	5, // 3: boreal.wire.Newest.published:type_name -> boreal.Signed
-	5, // 4: boreal.wire.Newest.deeds:type_name -> boreal.Signed
-	5, // 5: boreal.wire.Newest.beyond_damage:type_name -> boreal.Signed
-	0, // 6: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0, // 1: boreal.wire.Piece.earlier:type_name -> boreal.wire.Piece
+	0, // 2: boreal.wire.KeepRequest.piece:type_name -> boreal.wire.Piece
+	5, // 3: boreal.wire.Newest.head:type_name -> boreal.Signed
+	5, // 4: boreal.wire.Newest.published:type_name -> boreal.Signed
+	5, // 5: boreal.wire.Newest.deeds:type_name -> boreal.Signed
+	5, // 6: boreal.wire.Newest.beyond_damage:type_name -> boreal.Signed
+	0, // 7: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_keeper_proto_init() }

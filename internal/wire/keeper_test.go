@@ -2,12 +2,16 @@ package wire
 
 import (
 	"bytes"
+	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"google.golang.org/grpc/peer"
 
 	"accord.example/boreal/internal/platform/knownbug"
+	"accord.example/boreal/internal/world/msg"
 )
 
 func TestAFullKeeperDropsNoPieceThatItHasJustConfirmed(t *testing.T) {
@@ -43,4 +47,63 @@ func overfill(t *testing.T, keeper Identity, roomBytes int) {
 			t.Fatalf("after %d more, the first piece is gone", more)
 		}
 	}
+}
+
+// chainOf returns requests for pieces 1, 2 and so on, each of which follows the one before.
+func chainOf(pieces byte) (requests []*KeepRequest) {
+	var follows []byte
+	for i := range pieces {
+		head := &msg.Signed{Signature: []byte{i + 1}}
+		requests, follows = append(requests, &KeepRequest{Piece: &Piece{Head: head, Sealed: make([]byte, 100)}, Follows: follows}), head.Signature
+	}
+	return requests
+}
+
+func expectKept(ctx context.Context, t *testing.T, k *Keeper, want ...byte) {
+	t.Helper()
+	kept, err := k.Kept(ctx, new(KeptRequest))
+	var got []byte
+	for _, piece := range kept.Pieces {
+		if got = append(got, piece.Head.GetSignature()...); len(piece.Earlier) > 0 || piece.Head == nil {
+			t.Error("a replica of wire 13 would miss a part of", piece)
+		}
+	}
+	if err != nil || !bytes.Equal(got, want) {
+		t.Errorf("it has pieces %v, and not %v (%v)", got, want, err)
+	}
+}
+
+func TestOfManyPiecesAKeeperTakesOnlyThoseThatFollowItsNewest(t *testing.T) {
+	k := NewKeeper(newTestAccord(t).endpoint(Identity{Role: Station}, ""), t.TempDir())
+	defer k.Close()
+	ctx := peer.NewContext(t.Context(), &peer.Peer{AuthInfo: callerInfo{caller: server}})
+	newest, err := k.Keep(ctx, slices.Delete(chainOf(5), 2, 3)...)
+	if err != nil || !bytes.Equal(newest.Head.Signature, []byte{2}) {
+		t.Errorf("with the third piece left out, it answers %v (%v)", newest, err)
+	}
+	expectKept(ctx, t, k, 1, 2)
+}
+
+// A disk may write a flush's blocks in any order. A hole among the pieces would count as damage in every later recovery.
+func TestAFlushThatLostPowerLeavesNoHole(t *testing.T) {
+	endpoint, dir, requests := newTestAccord(t).endpoint(Identity{Role: Station}, ""), t.TempDir(), chainOf(5)
+	ctx := peer.NewContext(t.Context(), &peer.Peer{AuthInfo: callerInfo{caller: server}})
+	must := func(_ any, err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	k := NewKeeper(endpoint, dir)
+	must(k.Keep(ctx, requests[0]))
+	must(k.Keep(ctx, requests[1:]...))
+	must(nil, k.Close())
+	path := filepath.Join(dir, "copies", "nation-0-at-0", "0000000001")
+	data, err := os.ReadFile(path)
+	must(nil, err)
+	data[len(data)/2]++
+	must(nil, os.WriteFile(path, data, 0o600))
+	k = NewKeeper(endpoint, dir)
+	defer k.Close()
+	must(k.Keep(ctx, requests[1:]...))
+	expectKept(ctx, t, k, 1, 2, 3, 4, 5)
 }

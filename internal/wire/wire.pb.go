@@ -2315,10 +2315,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
 	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
-	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\xf3\x01\n" +
+	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\xb1\x02\n" +
 	"\aStation\x125\n" +
 	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
-	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12>\n" +
+	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12<\n" +
+	"\aKeepAll\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest(\x010\x01\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x01\x126\n" +
 	"\x06Uptime\x12\x18.boreal.wire.TimeRequest\x1a\x12.boreal.wire.Count2C\n" +
 	"\tSatellite\x126\n" +
@@ -2439,42 +2440,44 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	31, // 36: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
 	44, // 37: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
 	45, // 38: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
-	11, // 39: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	31, // 40: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
-	18, // 41: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	31, // 42: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	26, // 43: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	24, // 44: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	22, // 45: boreal.wire.Sibling.Safe:input_type -> boreal.wire.SafeRequest
-	20, // 46: boreal.wire.Sibling.Timing:input_type -> boreal.wire.TimingRequest
-	28, // 47: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	28, // 48: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	48, // 49: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
-	49, // 50: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
-	50, // 51: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	36, // 52: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	10, // 53: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 54: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	36, // 55: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
-	2,  // 56: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
-	4,  // 57: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	6,  // 58: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	8,  // 59: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	32, // 60: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	48, // 61: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
-	49, // 62: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
-	14, // 63: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	33, // 64: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	19, // 65: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	32, // 66: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	27, // 67: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	25, // 68: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	23, // 69: boreal.wire.Sibling.Safe:output_type -> boreal.wire.Safety
-	21, // 70: boreal.wire.Sibling.Timing:output_type -> boreal.wire.KeptTiming
-	29, // 71: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	30, // 72: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	49, // [49:73] is the sub-list for method output_type
-	25, // [25:49] is the sub-list for method input_type
+	44, // 39: boreal.wire.Station.KeepAll:input_type -> boreal.wire.KeepRequest
+	11, // 40: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	31, // 41: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	18, // 42: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	31, // 43: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	26, // 44: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	24, // 45: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	22, // 46: boreal.wire.Sibling.Safe:input_type -> boreal.wire.SafeRequest
+	20, // 47: boreal.wire.Sibling.Timing:input_type -> boreal.wire.TimingRequest
+	28, // 48: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	28, // 49: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	48, // 50: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	49, // 51: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	50, // 52: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	36, // 53: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	10, // 54: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 55: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	36, // 56: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
+	2,  // 57: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
+	4,  // 58: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	6,  // 59: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	8,  // 60: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	32, // 61: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	48, // 62: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	49, // 63: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	48, // 64: boreal.wire.Station.KeepAll:output_type -> boreal.wire.Newest
+	14, // 65: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	33, // 66: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	19, // 67: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	32, // 68: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	27, // 69: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	25, // 70: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	23, // 71: boreal.wire.Sibling.Safe:output_type -> boreal.wire.Safety
+	21, // 72: boreal.wire.Sibling.Timing:output_type -> boreal.wire.KeptTiming
+	29, // 73: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	30, // 74: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	50, // [50:75] is the sub-list for method output_type
+	25, // [25:50] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name

@@ -579,10 +579,11 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Station_Keep_FullMethodName   = "/boreal.wire.Station/Keep"
-	Station_Kept_FullMethodName   = "/boreal.wire.Station/Kept"
-	Station_Attach_FullMethodName = "/boreal.wire.Station/Attach"
-	Station_Uptime_FullMethodName = "/boreal.wire.Station/Uptime"
+	Station_Keep_FullMethodName    = "/boreal.wire.Station/Keep"
+	Station_Kept_FullMethodName    = "/boreal.wire.Station/Kept"
+	Station_KeepAll_FullMethodName = "/boreal.wire.Station/KeepAll"
+	Station_Attach_FullMethodName  = "/boreal.wire.Station/Attach"
+	Station_Uptime_FullMethodName  = "/boreal.wire.Station/Uptime"
 )
 
 // StationClient is the client API for Station service.
@@ -594,6 +595,9 @@ type StationClient interface {
 	// As in Partner.
 	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Newest, error)
 	Kept(ctx context.Context, in *KeptRequest, opts ...grpc.CallOption) (*KeptPieces, error)
+	// KeepAll is Keep for a caller that doesn't wait for answers. The station takes the requests in order, flushes all that have come
+	// together, and gives one answer for them. A replica's new stream ends its old one.
+	KeepAll(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[KeepRequest, Newest], error)
 	// Attach is one owner's line to the station. A new line replaces the old,
 	// and the owner sends on it again all that is still of use.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ToStation, FromStation], error)
@@ -629,9 +633,22 @@ func (c *stationClient) Kept(ctx context.Context, in *KeptRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *stationClient) KeepAll(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[KeepRequest, Newest], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Station_ServiceDesc.Streams[0], Station_KeepAll_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[KeepRequest, Newest]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Station_KeepAllClient = grpc.BidiStreamingClient[KeepRequest, Newest]
+
 func (c *stationClient) Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ToStation, FromStation], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Station_ServiceDesc.Streams[0], Station_Attach_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Station_ServiceDesc.Streams[1], Station_Attach_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -661,6 +678,9 @@ type StationServer interface {
 	// As in Partner.
 	Keep(context.Context, *KeepRequest) (*Newest, error)
 	Kept(context.Context, *KeptRequest) (*KeptPieces, error)
+	// KeepAll is Keep for a caller that doesn't wait for answers. The station takes the requests in order, flushes all that have come
+	// together, and gives one answer for them. A replica's new stream ends its old one.
+	KeepAll(grpc.BidiStreamingServer[KeepRequest, Newest]) error
 	// Attach is one owner's line to the station. A new line replaces the old,
 	// and the owner sends on it again all that is still of use.
 	Attach(grpc.BidiStreamingServer[ToStation, FromStation]) error
@@ -681,6 +701,9 @@ func (UnimplementedStationServer) Keep(context.Context, *KeepRequest) (*Newest, 
 }
 func (UnimplementedStationServer) Kept(context.Context, *KeptRequest) (*KeptPieces, error) {
 	return nil, status.Error(codes.Unimplemented, "method Kept not implemented")
+}
+func (UnimplementedStationServer) KeepAll(grpc.BidiStreamingServer[KeepRequest, Newest]) error {
+	return status.Error(codes.Unimplemented, "method KeepAll not implemented")
 }
 func (UnimplementedStationServer) Attach(grpc.BidiStreamingServer[ToStation, FromStation]) error {
 	return status.Error(codes.Unimplemented, "method Attach not implemented")
@@ -745,6 +768,13 @@ func _Station_Kept_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Station_KeepAll_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(StationServer).KeepAll(&grpc.GenericServerStream[KeepRequest, Newest]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Station_KeepAllServer = grpc.BidiStreamingServer[KeepRequest, Newest]
+
 func _Station_Attach_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(StationServer).Attach(&grpc.GenericServerStream[ToStation, FromStation]{ServerStream: stream})
 }
@@ -791,6 +821,12 @@ var Station_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "KeepAll",
+			Handler:       _Station_KeepAll_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
 		{
 			StreamName:    "Attach",
 			Handler:       _Station_Attach_Handler,

@@ -3,7 +3,9 @@ package offsite
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
+	"time"
 )
 
 // ErrOvertaken means that what was held may never become safe.
@@ -20,14 +22,18 @@ type Mark struct {
 type Gate struct {
 	mu     sync.Mutex
 	end    Mark
-	safe   uint64 // a position
+	stored uint64 // the position up to which readers of the store see the log
+	safe   uint64
 	wanted uint64 // the furthest that anyone has waited for
 	halted bool   // such a ledger sends no copy, and confirms no order
 	unkept bool   // the nation has no station
 	epoch  uint64 // counts halts, and replacements of the ledger
 
-	moved signal // when a wait may have ended
-	urged signal // when more is wanted
+	unsafeSince time.Time // since when something has been unsafe, and safe has not moved
+
+	waits map[chan struct{}]uint64 // each is closed once its position is safe, or the ledger's state has changed
+	urged signal                   // when more is wanted
+	grown signal                   // when more is stored
 }
 
 // A signal wakes all who wait for it. Its owner's lock guards it.
@@ -55,7 +61,7 @@ func (g *Gate) Note(end Mark, halted, unkept bool) {
 		g.epoch++
 	}
 	if halted != g.halted || unkept != g.unkept {
-		g.moved.give()
+		g.wake(math.MaxUint64)
 	}
 	if g.wanted > g.end.Position {
 		g.urged.give()
@@ -63,13 +69,54 @@ func (g *Gate) Note(end Mark, halted, unkept bool) {
 	g.end, g.halted, g.unkept = end, halted, unkept
 }
 
+// Stored must be told once readers of the store can see what Note was told of. The leader then sends that.
+func (g *Gate) Stored() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.stored == g.end.Position {
+		return
+	}
+	if g.stored <= g.safe {
+		g.unsafeSince = time.Now()
+	}
+	g.stored = g.end.Position
+	g.grown.give()
+}
+
+// storedEnd returns how far the store has the log, and a channel that is closed once it has more.
+func (g *Gate) storedEnd() (position uint64, grown <-chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.stored, g.grown.next()
+}
+
+// stuckFor returns for how long nothing has become safe, though something is unsafe.
+func (g *Gate) stuckFor() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.stored <= g.safe {
+		return 0
+	}
+	return time.Since(g.unsafeSince)
+}
+
+// wake ends the waits for positions up to one. It needs mu.
+func (g *Gate) wake(through uint64) {
+	for wait, position := range g.waits {
+		if position <= through {
+			close(wait)
+			delete(g.waits, wait)
+		}
+	}
+}
+
 // Forget is for a ledger that a snapshot replaces, perhaps with another history.
 func (g *Gate) Forget() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.safe, g.wanted = 0, 0
+	g.stored, g.safe, g.wanted = 0, 0, 0
 	g.epoch++
-	g.moved.give()
+	g.wake(math.MaxUint64)
 }
 
 // Safe is the position up to which the log is known to be.
@@ -125,8 +172,8 @@ func (h Hold) Raise(safe uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if h.epoch == g.epoch && safe > g.safe {
-		g.safe = safe
-		g.moved.give()
+		g.safe, g.unsafeSince = safe, time.Now()
+		g.wake(safe)
 	}
 }
 
@@ -146,7 +193,7 @@ func (h Hold) Await(ctx context.Context) error {
 	return h.AwaitPosition(ctx, position)
 }
 
-// AwaitPosition returns nil once the holder may tell of the log up to a position. It hurries the copy meanwhile.
+// AwaitPosition returns nil once the holder may tell of the log up to a position.
 func (h Hold) AwaitPosition(ctx context.Context, position uint64) error {
 	for {
 		moved, err := h.want(position)
@@ -156,13 +203,16 @@ func (h Hold) AwaitPosition(ctx context.Context, position uint64) error {
 		select {
 		case <-moved:
 		case <-ctx.Done():
+			h.gate.mu.Lock()
+			defer h.gate.mu.Unlock()
+			delete(h.gate.waits, moved)
 			return ctx.Err()
 		}
 	}
 }
 
 // want returns no channel if the wait is over.
-func (h Hold) want(position uint64) (moved <-chan struct{}, _ error) {
+func (h Hold) want(position uint64) (moved chan struct{}, _ error) {
 	g := h.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -175,5 +225,10 @@ func (h Hold) want(position uint64) (moved <-chan struct{}, _ error) {
 		g.wanted = position
 		g.urged.give()
 	}
-	return g.moved.next(), nil
+	if g.waits == nil {
+		g.waits = map[chan struct{}]uint64{}
+	}
+	moved = make(chan struct{})
+	g.waits[moved] = position
+	return moved, nil
 }

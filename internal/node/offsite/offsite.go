@@ -1,7 +1,7 @@
 // Package offsite keeps a copy of a nation's own records at its stations and at two partners, and reads it back after a loss.
 //
-// Keepers can neither read nor forge it: they can only withhold it. send.go streams it, gate.go holds back all word of a
-// change until most stations have that, and rounds.go hurries it meanwhile. check.go
+// Keepers can neither read nor forge it: they can only withhold it. pieces.go cuts it into pieces, send.go sends those
+// over stream.go, and gate.go holds back all word of a change until most stations have that. check.go
 // compares a ledger that has just started with it, and read.go gives a halted ledger, and then its new life, what that lacks.
 package offsite
 
@@ -94,8 +94,6 @@ type keeper struct {
 	answers   atomic.Bool
 	diskFails atomic.Bool // it could not store the last piece, and so doesn't count as answering
 	position  atomic.Uint64
-	// slow says that a quorum had its last piece before it did.
-	slow atomic.Bool
 	// awaitedSince is when it was first called since it last took the copy, or nil.
 	awaitedSince atomic.Pointer[time.Time]
 

@@ -34,7 +34,9 @@ type rig struct {
 	network memnet.Network
 	dirs    [3]string
 	stops   [3]func()
-	flush   atomic.Int64 // how long each station takes over a piece, as a Duration
+	flush   atomic.Int64 // how long each station takes over a flush, as a Duration
+	sites   [3]site
+	replica int // which the next start is
 
 	mu     sync.Mutex
 	disk   *store.Memory
@@ -52,7 +54,7 @@ func withRig(t *testing.T, test func(*rig)) {
 		r.hold()
 		r.voice.Store(new([]ed25519.PublicKey))
 		var err error
-		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 3, Satellites: 1})
+		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 3, Satellites: 1})
 		r.must(err)
 		for i := range r.dirs {
 			r.charter.Stations[i].Address, r.dirs[i] = r.network.Address(), t.TempDir()
@@ -78,26 +80,8 @@ func (r *rig) pass(d time.Duration) { clock.Pause(r.Context(), d) }
 func (r *rig) endpoint(id wire.Identity, key ed25519.PrivateKey) *wire.Endpoint {
 	e, err := wire.NewEndpoint(r.charter, id, key, "")
 	r.must(err)
-	e.Use(&r.network)
+	e.Use(network{&r.network, r})
 	return e
-}
-
-type station struct {
-	wire.UnimplementedStationServer
-	keeper *wire.Keeper
-	alter  func(*wire.KeptPieces)
-	flush  *atomic.Int64
-}
-
-func (s station) Keep(ctx context.Context, request *wire.KeepRequest) (*wire.Newest, error) {
-	clock.Pause(ctx, time.Duration(s.flush.Load()))
-	return s.keeper.Keep(ctx, request)
-}
-
-func (s station) Kept(ctx context.Context, request *wire.KeptRequest) (*wire.KeptPieces, error) {
-	kept, err := s.keeper.Kept(ctx, request)
-	s.alter(kept)
-	return kept, err
 }
 
 func (r *rig) serve(i int, alter func(*wire.KeptPieces)) {
@@ -105,7 +89,7 @@ func (r *rig) serve(i int, alter func(*wire.KeptPieces)) {
 	listener, err := e.Listen("")
 	r.must(err)
 	server, keeper := e.NewServer(grpc.WaitForHandlers(true)), wire.NewKeeper(e, r.dirs[i])
-	wire.RegisterStationServer(server, station{keeper: keeper, alter: alter, flush: &r.flush})
+	wire.RegisterStationServer(server, station{keeper: keeper, alter: alter, flush: &r.flush, site: &r.sites[i]})
 	go server.Serve(listener)
 	synctest.Wait()
 	r.stops[i] = sync.OnceFunc(func() { server.Stop(); r.must(keeper.Close()) })
@@ -118,7 +102,7 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 	r.ledger, err = ledger.Load(r.charter, 0, disk)
 	r.must(err)
 	c = New(Config{
-		Charter: r.charter, Endpoint: r.endpoint(wire.Identity{Role: wire.Replica}, r.keys.Replicas[0][0]), Key: r.keys.Nations[0],
+		Charter: r.charter, Endpoint: r.endpoint(wire.Identity{Role: wire.Replica, Index: r.replica}, r.keys.Replicas[0][r.replica]), Key: r.keys.Nations[0],
 		Voices: func() []ed25519.PrivateKey { return *r.voices.Load() },
 		Voice:  func() []ed25519.PublicKey { return *r.voice.Load() },
 		Knows:  func(key ed25519.PublicKey) bool { return !key.Equal(r.unheardOf.Load()) },

@@ -1,13 +1,17 @@
 package offsite
 
+// Each station is sent every change as soon as the leader has stored it, whatever is still in flight. So the gate opens after
+// one round trip to the quickest majority and one flush, and a station that fails costs no time. Partners, for which nothing
+// waits, are sent the copy on a beat.
+
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -21,17 +25,23 @@ const (
 	sendEvery = 500 * time.Millisecond
 	// A backlog goes faster, but at no more than ten pieces a second, and takes at most a third of a link's time.
 	backlogEvery, restPerSending = 100 * time.Millisecond, 2
-	// Pieces begin small, and grow while they cross quickly. These sizes are before compression.
-	leastPieceBytes, mostPieceBytes = 8 << 10, 256 << 10
 	// An idle keeper is still called so often, since it may have lost its disk or heard from another ledger.
 	callEvery = 3 * time.Second
 	// partnersRest leaves a partner's link to its claims, in the ten seconds after a cut.
 	partnersRest = 10 * time.Second
-	// sharedPieces is how many of the last pieces are remembered, since most keepers want the same ones.
-	sharedPieces = 16
+	// missingAfter is how long a station may fail to take the copy, before it counts as missing.
+	missingAfter = 3 * time.Second
 )
 
 var errStartOver = errors.New("the keeper's newest head must be judged again")
+
+// A sending is one leader's sending to one list of keepers, until any halt.
+type sending struct {
+	*Copy
+	to     *keeperList
+	hold   Hold
+	pieces pieceCache
+}
 
 // Lead sends the copy unless the ledger is halted, and reads back what the ledger may lack, until ctx ends.
 func (c *Copy) Lead(ctx context.Context) {
@@ -74,7 +84,6 @@ func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 		return
 	}
 	s := &sending{Copy: c, to: c.keepers(), hold: hold, pieces: pieceCache{copy: c}}
-	s.round.Store(&round{over: make(chan struct{})})
 	for _, k := range s.to.all {
 		k.position.Store(0) // it may have lost its disk since this replica last led
 	}
@@ -83,10 +92,15 @@ func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 	for _, k := range s.to.all {
 		supply := func(client wire.KeeperClient) {
 			defer k.awaitedSince.Store(nil)
-			for again := true; again; again = clock.Pause(ctx, retryEvery) {
+			// A former leader's last pieces may reach a keeper after this one has asked for its head.
+			soon := rate.NewLimiter(rate.Every(retryEvery), 20)
+			for ctx.Err() == nil {
 				err := s.send(ctx, k, client)
 				if k.answers.Swap(false) && ctx.Err() == nil {
 					c.Log.Info("a keeper has stopped taking the nation's copy", "keeper", k.Identity, "error", err)
+				}
+				if !errors.Is(err, errOtherHead) || !soon.Allow() {
+					clock.Pause(ctx, retryEvery)
 				}
 			}
 		}
@@ -96,8 +110,7 @@ func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 			senders.Go(func() { c.visit(k, supply) })
 		}
 	}
-	senders.Go(func() { persist(ctx, s.open) })
-	s.hurry(ctx)
+	persist(ctx, s.open)
 }
 
 // send keeps one keeper up to date, until a call fails.
@@ -131,41 +144,74 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 	if err := s.planRefill(ctx, k, position); err != nil {
 		return err
 	}
-	pause, size := clock.UntilBeat(sendEvery, 0), pieceSize{bytes: leastPieceBytes, awaited: slices.Contains(s.to.quorum, k)}
+	s.flushed(k, position)
 	if k.Role == wire.Replica && time.Since(calledAt) > answerWithin {
-		pause = partnersRest
+		clock.Pause(ctx, partnersRest)
+	} else if k.Role == wire.Replica {
+		clock.Pause(ctx, clock.UntilBeat(sendEvery, 0))
 	}
-	for s.flushed(k, position); s.awaitTurn(ctx, k, pause) && !c.Halted(); {
-		next := s.pieces.after(position, size.bytes)
-		if pause = clock.UntilBeat(sendEvery, 0); next.Piece == nil && time.Since(calledAt) < callEvery {
-			continue
-		}
-		calledAt = time.Now()
-		k.awaitedSince.CompareAndSwap(nil, new(calledAt))
-		call, cancel := context.WithTimeout(ctx, pieceWithin)
-		newest, err := client.Keep(call, &wire.KeepRequest{Piece: next.Piece, Follows: head.GetSignature(), Partial: next.full || !c.HeardEnough()})
-		cancel()
-		if k.diskFails.Store(status.Code(err) == codes.DataLoss); err != nil {
-			return err
-		}
-		if k.answers.Store(true); next.Piece != nil {
-			head, position = next.Head, next.through
+	to := openStream(ctx, client, newest, slices.Contains(s.to.quorum, k), &k.awaitedSince, func(newest *wire.Newest, through uint64) {
+		k.diskFails.Store(false)
+		if k.answers.Store(true); through > position {
 			k.refillPlanned.Store(false)
 		}
-		if !bytes.Equal(newest.Head.GetSignature(), head.GetSignature()) {
-			return errStartOver
-		}
-		k.awaitedSince.Store(nil)
 		s.hearClock(k, newest)
-		s.flushed(k, position)
-		took := time.Since(calledAt)
-		if pause = clock.UntilBeat(sendEvery, 0); next.full {
-			pause = backlogEvery
+		s.flushed(k, through)
+	})
+	s.fill(to, position)
+	err = to.close()
+	k.diskFails.Store(status.Code(err) == codes.DataLoss)
+	return err
+}
+
+// fill sends the log from a position on, until the stream ends or the ledger halts.
+func (s *sending) fill(to *stream, sent uint64) {
+	for calledAt := time.Now(); ; {
+		roomBytes, open := to.awaitRoom()
+		stored, grown := s.Gate.storedEnd()
+		if !open {
+			return
 		}
-		pause = max(pause, restPerSending*took)
-		size.note(took, next.full)
+		next, more := s.pieces.after(sent, stored, roomBytes, to.pipelined())
+		if s.Halted() || s.Gate.Hold() != s.hold {
+			return
+		}
+		sends := next.Piece != nil || time.Since(calledAt) >= callEvery
+		behind := next.full && next.through <= s.Gate.Safe()
+		if sends {
+			calledAt, sent = time.Now(), max(sent, next.through)
+			to.send(next.Piece, sent, more || !s.HeardEnough(), next.full)
+		}
+		switch {
+		case sends && !to.awaited, behind:
+			to.drain()
+			s.rest(to, next.full, time.Since(calledAt))
+		case next.Piece == nil || !more:
+			if !to.awaited {
+				grown = nil
+			}
+			select {
+			case <-grown:
+			case <-time.After(clock.UntilBeat(sendEvery, 0)):
+			case <-to.ctx.Done():
+			}
+		}
 	}
-	return ctx.Err()
+}
+
+// rest leaves a keeper's link to its other traffic, after a piece that nothing waited for. A station with a backlog
+// doesn't rest while the others fail to open the gate.
+func (s *sending) rest(to *stream, backlog bool, took time.Duration) {
+	pause := clock.UntilBeat(sendEvery, 0)
+	if backlog {
+		pause = backlogEvery
+	}
+	for pause = max(pause, restPerSending*took); pause > 0 && to.ctx.Err() == nil; pause -= backlogEvery {
+		if to.awaited && s.Gate.stuckFor() >= backlogEvery {
+			return
+		}
+		clock.Pause(to.ctx, min(pause, backlogEvery))
+	}
 }
 
 // planRefill has the ledger copy its orders again, if a station lacks changes that the log no longer holds. One that takes no piece asks only once.
@@ -180,26 +226,6 @@ func (s *sending) planRefill(ctx context.Context, k *keeper, position uint64) er
 	return err
 }
 
-// A pieceSize suits one keeper's pieces to its link.
-type pieceSize struct {
-	bytes     int
-	awaited   bool          // answers wait for this keeper
-	smallTook time.Duration // by the last small piece, which is what the keeper's disk and distance add to any
-}
-
-// note takes in how long a piece took. One that nobody awaits grows only while twice its size would hold up no heartbeat.
-func (p *pieceSize) note(took time.Duration, full bool) {
-	if !full || p.bytes == leastPieceBytes {
-		p.smallTook = took
-	}
-	switch crossing := took - p.smallTook; {
-	case crossing > sendEvery, took > sendEvery && !p.awaited:
-		p.bytes = max(p.bytes/2, leastPieceBytes)
-	case full && (p.awaited || crossing < sendEvery/4):
-		p.bytes = min(2*p.bytes, mostPieceBytes)
-	}
-}
-
 // hearClock must come before the gate opens. A replica that has just thawed then knows so before it answers.
 func (s *sending) hearClock(k *keeper, newest *wire.Newest) {
 	if k.Role == wire.Station && newest.ClockS != 0 {
@@ -207,57 +233,42 @@ func (s *sending) hearClock(k *keeper, newest *wire.Newest) {
 	}
 }
 
-// A pieceCache makes each piece once for all the keepers that are equally far. All pieces that are made within one
-// beat or round end at the same position, or keepers that differed once would differ for ever.
-type pieceCache struct {
-	copy *Copy
-
-	mu     sync.Mutex
-	beat   time.Time
-	end    uint64 // of the log of changes, at the first call in that beat, or as the last round began
-	recent []madePiece
+// flushed notes how far a keeper has the log on its disk, and opens the gate as far as a quorum has it.
+func (s *sending) flushed(k *keeper, position uint64) {
+	k.position.Store(position)
+	s.open()
 }
 
-type madePiece struct {
-	*wire.Piece    // nil if nothing has changed
-	after, through uint64
-	roomBytes      int
-	full           bool // there is more
-}
-
-// extend lets pieces go as far as the log does now, and returns that position.
-func (p *pieceCache) extend() uint64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.readEnd()
-	return p.end
-}
-
-func (p *pieceCache) readEnd() {
-	p.beat = time.Now().Round(sendEvery)
-	p.copy.View(func(r store.Reader) { p.end, _ = p.copy.changes.End(r) })
-}
-
-func (p *pieceCache) after(position uint64, roomBytes int) madePiece {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !time.Now().Round(sendEvery).Equal(p.beat) {
-		p.readEnd()
+// open does nothing until the start has been checked. An old ledger could otherwise fill an emptied station, and count that.
+func (s *sending) open() (checked bool) {
+	if checked = s.HeardEnough(); checked {
+		s.hold.Raise(heldBy(s.to.quorum, s.to.needed))
 	}
-	for _, made := range p.recent {
-		if made.after == position && (made.full && made.roomBytes == roomBytes || made.through == p.end && made.roomBytes <= roomBytes) {
-			return made
+	return checked
+}
+
+// heldBy returns the furthest position that so many of some keepers have.
+func heldBy(keepers []*keeper, needed int) uint64 {
+	if needed == 0 || needed > len(keepers) {
+		return 0
+	}
+	positions := make([]uint64, len(keepers))
+	for i, k := range keepers {
+		positions[i] = k.position.Load()
+	}
+	slices.Sort(positions)
+	return positions[len(positions)-needed]
+}
+
+// missing lists the stations that don't take the copy, if the others make no quorum.
+func (l *keeperList) missing() (stations []int32) {
+	for _, k := range l.quorum {
+		if since := k.awaitedSince.Load(); since != nil && time.Since(*since) > missingAfter {
+			stations = append(stations, k.number())
 		}
 	}
-	made := madePiece{after: position, roomBytes: roomBytes, full: position < p.end}
-	if position >= p.end {
-		return made
+	if len(l.quorum)-len(stations) >= l.needed {
+		return nil
 	}
-	p.copy.View(func(r store.Reader) {
-		if records, head := (ledger.Archive{Reader: r}).Piece(p.copy.changes.Nation, position, p.end-position, roomBytes); head != nil {
-			made.Piece, made.through, made.full = p.copy.seal(records, head), head.Position, head.Position < p.end
-			p.recent = append(p.recent[max(len(p.recent)+1-sharedPieces, 0):], made)
-		}
-	})
-	return made
+	return stations
 }

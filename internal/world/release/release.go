@@ -31,7 +31,7 @@ const (
 	Backup = 2
 
 	SatelliteDisk = "satellite 9"
-	StationDisk   = "station 3"
+	StationDisk   = "station 4"
 	// Mirror is the layout of a replica's copy of partners' claims. One with another is fetched again.
 	Mirror = 6
 	// Charter is the version of the charter, and of its deal. The nations sign it.

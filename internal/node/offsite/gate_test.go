@@ -11,13 +11,19 @@ import (
 	"accord.example/boreal/internal/platform/store"
 )
 
+// tellGate does what a replica does as it applies a change.
+func (r *rig) tellGate(c *Copy) (end Mark) {
+	r.locked(func() { end.Position, end.Hash = c.changes.End(r.disk) })
+	c.Gate.Note(end, false, false)
+	c.Gate.Stored()
+	return end
+}
+
 // confirm saves an order and waits at the gate. It returns the stations that have the order a moment later.
 func (r *rig) confirm(c *Copy) (holders []int, took time.Duration, err error) {
 	hold, began := c.Gate.Hold(), time.Now()
 	r.save(1)
-	var end Mark
-	r.locked(func() { end.Position, end.Hash = c.changes.End(r.disk) })
-	c.Gate.Note(end, false, false)
+	end := r.tellGate(c)
 	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
 	defer cancel()
 	err = hold.Await(ctx)
@@ -31,29 +37,27 @@ func (r *rig) confirm(c *Copy) (holders []int, took time.Duration, err error) {
 	return holders, took, err
 }
 
-func TestARoundGoesToAQuorumAndToTheOthersOnlyIfThatIsLate(t *testing.T) {
+func TestAChangeGoesToEveryStationAtOnceAndWaitsOnlyForAMajority(t *testing.T) {
 	withRig(t, func(r *rig) {
 		c, stop := r.start(store.NewMemory())
 		defer stop()
 		r.save(1)
 		r.pass(clock.UntilBeat(sendEvery, 0) + time.Second + time.Millisecond)
-		expect := func(when string, most time.Duration) []int {
-			holders, took, err := r.confirm(c)
-			if err != nil || len(holders) != 2 || took > most {
+		expect := func(when string, want ...int) {
+			if holders, took, err := r.confirm(c); err != nil || !slices.Equal(holders, want) || took > 0 {
 				r.Fatalf("%s, stations %v have the order, after %v (%v)", when, holders, took, err)
 			}
-			return holders
 		}
-		first := expect("with all up", 0)[0]
-		r.stops[first]()
-		expect("as one of the quorum fails", leastPatience)
-		second := expect("after that", 0)[0]
+		expect("with all up", 0, 1, 2)
+		r.stops[0]()
+		expect("as one fails", 1, 2)
+		expect("after that", 1, 2)
 		if r.pass(time.Minute); len(c.Progress().Missing) > 0 {
 			r.Error("a minority counts as missing")
 		}
-		r.stops[second]()
+		r.stops[1]()
 		_, _, err := r.confirm(c)
-		if missing := c.Progress().Missing; err == nil || !slices.Equal(missing, []int32{int32(min(first, second)), int32(max(first, second))}) {
+		if missing := c.Progress().Missing; err == nil || !slices.Equal(missing, []int32{0, 1}) {
 			r.Errorf("with one station of three the wait ends in %v, and stations %v are missing", err, missing)
 		}
 	})
