@@ -94,7 +94,6 @@ type keeper struct {
 	answers   atomic.Bool
 	diskFails atomic.Bool // it could not store the last piece, and so doesn't count as answering
 	position  atomic.Uint64
-	slow      atomic.Bool // a quorum had its last piece before it did
 	// awaitedSince is when it was first called since it last took the copy, or nil.
 	awaitedSince atomic.Pointer[time.Time]
 

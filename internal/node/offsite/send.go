@@ -41,8 +41,6 @@ type sending struct {
 	to     *keeperList
 	hold   Hold
 	pieces pieceCache
-
-	counting sync.Mutex
 }
 
 // Lead sends the copy unless the ledger is halted, and reads back what the ledger may lack, until ctx ends.
@@ -160,14 +158,14 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 		s.hearClock(k, newest)
 		s.flushed(k, through)
 	})
-	s.fill(to, k, position)
+	s.fill(to, position)
 	err = to.close()
 	k.diskFails.Store(status.Code(err) == codes.DataLoss)
 	return err
 }
 
 // fill sends the log from a position on, until the stream ends or the ledger halts.
-func (s *sending) fill(to *stream, k *keeper, sent uint64) {
+func (s *sending) fill(to *stream, sent uint64) {
 	for calledAt := time.Now(); ; {
 		roomBytes, open := to.awaitRoom()
 		stored, grown := s.Gate.storedEnd()
@@ -191,10 +189,6 @@ func (s *sending) fill(to *stream, k *keeper, sent uint64) {
 		case next.Piece == nil || !more:
 			if !to.awaited {
 				grown = nil
-			}
-			if to.awaited && (onDemand || quickest) {
-				s.awaitTurn(to, k, sent)
-				continue
 			}
 			select {
 			case <-grown:
@@ -241,11 +235,7 @@ func (s *sending) hearClock(k *keeper, newest *wire.Newest) {
 
 // flushed notes how far a keeper has the log on its disk, and opens the gate as far as a quorum has it.
 func (s *sending) flushed(k *keeper, position uint64) {
-	s.counting.Lock()
-	defer s.counting.Unlock()
-	if k.position.Swap(position) < position {
-		k.slow.Store(position <= s.Gate.Safe())
-	}
+	k.position.Store(position)
 	s.open()
 }
 
