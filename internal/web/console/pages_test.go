@@ -10,19 +10,25 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/lab/links"
 )
 
 func signedIn(t *testing.T) tab {
+	b, _ := signedInTo(t, up)
+	return b
+}
+
+func signedInTo(t *testing.T, start func(*testing.T) *launch.Accord) (tab, *launch.Accord) {
 	if os.Getenv("BOREAL_LONG") != "1" {
 		t.Skip("it needs a browser beside an Accord; set BOREAL_LONG=1")
 	}
 	b := openTab(t)
-	accord := up(t)
+	accord := start(t)
 	b.do(t, chromedp.Navigate(accord.APIs(0)[0]+"/console/#token="+accord.Token(0)))
-	b.see(t, "h1", "Aldmark")
-	return b
+	b.see(t, "#top:has(.who) h1", "Aldmark")
+	return b, accord
 }
 
 func TestATimelineSaysWhoseOrdersItMayLack(t *testing.T) {

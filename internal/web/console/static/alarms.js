@@ -2,7 +2,7 @@
 
 import { h } from './dom.js';
 import { failures } from './api.js';
-import { isCutOff, isStale, live } from './live.js';
+import { isCutOff, isStale, keepers, live, majorityOf, stationOf } from './live.js';
 import { length, nationName, plural, satelliteName, sentence, stationName, together } from './words.js';
 
 const copyLagsAfterS = 60; // of wall time
@@ -21,6 +21,13 @@ export function alarms() {
     raised.push({
       level: 'grave', title: 'Halted', what: `${us} has stopped granting. ${sentence(status.halted)}`,
       works: 'reading, and commands that are already on board. The runbook says what to do.',
+    });
+  } else if (status.copy.missing) {
+    raised.push({
+      level: 'grave', title: 'Too few stations',
+      what: [`${us} can’t reach ${together(status.copy.missing.map(stationName))}, so it confirms no order and sends none up. Start them, or mend their links. `,
+        'Remove any that are gone for good on the ', h('a', { href: '#roster' }, 'Roster page'), '.'],
+      works: 'commands that are on board. No saved order is lost. Leave the replicas running.',
     });
   } else if (!status.ready) {
     raised.push({
@@ -54,7 +61,7 @@ export function alarms() {
     });
   }
   // If it isn't, another alarm says what little works.
-  const granting = status.ready && !status.halted && status.stations_reached > 0;
+  const granting = status.ready && !status.halted && !status.copy.missing && status.stations_reached > 0;
   const lost = status.partners.filter(p => p.link === 'none').map(p => nationName(p.nation));
   if (isCutOff()) {
     const reachable = plural(status.stations_reached, 'station');
@@ -76,7 +83,7 @@ export function alarms() {
 
 const few = names => together(names.length > 5 ? [...names.slice(0, 4), `${names.length - 4} more`] : names);
 
-function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, stations_down, silent_satellites, stale_orbits }, granting) {
+function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, stations_down = [], closed_stations = [], silent_satellites, stale_orbits }, granting) {
   const raised = [];
   if (raft.down) {
     const isLast = raft.down.length === Math.floor(raft.replicas / 2);
@@ -86,12 +93,19 @@ function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, sta
         (raft.pair ? ' The rest have paired up, so any of them can restart without it.' : ''),
     });
   }
+  // A station in an announced outage isn't listed as down, but it still counts towards the majority.
+  const down = [...stations_down, ...closed_stations.filter(station => stationOf(station)?.nation === live.status.nation && !stationOf(station).reachable)];
+  const answering = keepers().filter(({ station }) => !down.includes(station));
+  const hasNoSpare = answering.length < keepers().length && answering.length === majorityOf(keepers());
   if (ready && !stations_reached) {
     raised.push({ level: 'grave', title: 'No station', what: 'No station can be reached, so no order is granted or sent up, and no receipt comes down.', works: 'commands that are already on board.' });
-  } else if (stations_down) {
-    raised.push({ level: 'warning', title: 'Station down', what: `Our own ${few(stations_down.map(stationName))} can’t be reached.`, works: granting && `sending up through ${plural(stations_reached, 'other station')}.` });
+  } else if (!copy.missing && (stations_down.length || hasNoSpare)) {
+    raised.push({
+      level: 'warning', title: 'Station down', works: granting && `sending up through ${plural(stations_reached, 'other station')}.`,
+      what: `Our own ${few(down.map(stationName))} can’t be reached.${hasNoSpare ? ' The loss of one more stops the nation.' : ''}`,
+    });
   }
-  if (ready && copy.lag_s > copyLagsAfterS * Math.max(speed, 1)) {
+  if (ready && !copy.missing && copy.lag_s > copyLagsAfterS * Math.max(speed, 1)) {
     raised.push({
       level: 'warning', title: 'Copy lags', what: `Most of our stations lack the records of the last ${length(copy.lag_s)}, so a loss of the replicas’ disks would cost orders.`,
       works: granting && 'ordering. Every order is still saved by the replicas.',

@@ -6,7 +6,8 @@ const historyLength = 60;
 const staleAfterMs = 6000;
 
 export const live = {
-  me: null, status: null, satellites: [], stations: [], replicas: [],
+  me: null, // null until the nation has said whose the token is
+  status: null, satellites: [], stations: [], replicas: [],
   rates: [], // for each nation, its orders a wall second, at each of the last polls
   lab: null, // under `boreal up`, for administrators
 };
@@ -14,8 +15,14 @@ export const live = {
 let heardAtMs = 0, stationsAtMs = 0;
 let clock = { missionS: 0, atMs: 0, speed: 0 };
 
-export async function connect() {
-  [live.me, live.satellites] = await Promise.all([get('whoami'), list('satellites'), readStations(), readStatus()]);
+// connect reads what the pages need. A nation that can confirm nothing still gives its status, which is enough for the frame and its alarms.
+// So if only the rest fails, connect calls onStatusAlone before it throws.
+export async function connect(onStatusAlone) {
+  const reads = await Promise.allSettled([get('whoami'), list('satellites'), readStations(), readStatus()]);
+  const [me, satellites, , status] = reads, failed = reads.find(read => read.reason);
+  if (!failed) return [me.value, satellites.value];
+  if (!status.reason) onStatusAlone();
+  throw failed.reason;
 }
 
 export function follow(signal) {
@@ -68,6 +75,9 @@ export const isSilent = satellite => live.status.silent_satellites?.includes(sat
 // A pass is only a plan. A partner's station that we can't reach may still be flying it.
 export const isFlown = pass => !isSilent(pass.satellite) && !live.status.stations_down?.includes(pass.station);
 export const mayTask = () => live.me?.role === 'task' || mayAdminister();
+// Only a nation's first nine stations keep its copy, and it confirms nothing without most of those.
+export const keepers = () => live.stations.filter(({ nation }) => nation === live.status.nation).slice(0, 9);
+export const majorityOf = ({ length }) => Math.floor(length / 2) + 1;
 export const mayAdminister = () => live.me?.role === 'administer';
 
 export const address = (page, parameters = {}) => `#${page}?${query(parameters)}`.replace(/\?$/, '');

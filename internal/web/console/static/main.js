@@ -5,7 +5,7 @@ import { alarms } from './alarms.js';
 import { pause, token } from './api.js';
 import * as balance from './balance.js';
 import * as campaigns from './campaigns.js';
-import { field, form, h, show } from './dom.js';
+import { field, form, h, panel, show } from './dom.js';
 import * as flight from './flight.js';
 import { openLab } from './lab.js';
 import { connect, follow, linkTo, live, nations, now, stamp, tick } from './live.js';
@@ -19,12 +19,14 @@ import * as satellite from './satellite.js';
 import { nationName, sentence, tint } from './words.js';
 
 // Each has a title, and an open(root, parameters, signal) that lasts until signal aborts.
+// One that opensAlways needs neither the token's role nor the fleet.
 const pages = { map, satellite, orders, passes, accord, roster, flight, fleet, campaigns, balance };
 const part = id => document.getElementById(id);
 
 let session = new AbortController();
 let visit = new AbortController();
 let current = 'map';
+let isFramed = false;
 
 function end() {
   session.abort();
@@ -33,7 +35,7 @@ function end() {
   part('lab').hidden = true;
   part('page').className = 'door';
   document.body.className = '';
-  live.me = null;
+  [live.me, isFramed] = [null, false];
 }
 
 function signOut(why) {
@@ -52,19 +54,25 @@ async function signIn(secret) {
   end();
   token.set(secret);
   const { signal } = session;
-  while (!signal.aborted) {
-    try {
-      await connect();
-      break;
-    } catch (problem) {
-      if (!signal.aborted) show(part('page'), h('p', { role: 'status' }, `${sentence(problem.message)} Trying again…`));
-      await pause(1000);
-    }
+  while (!signal.aborted && !live.me) {
+    await connect(() => signal.aborted || openFrame(signal)).then(known => {
+      if (!signal.aborted) [live.me, live.satellites] = known;
+    }, problem => {
+      if (!signal.aborted && !isFramed) show(part('page'), h('p', { role: 'status' }, `${sentence(problem.message)} Trying again…`));
+      return pause(1000);
+    });
   }
   if (signal.aborted) return;
-  follow(signal);
   outbox.resume();
   openLab(part('lab'), signal);
+  if (!isFramed) openFrame(signal);
+  else if (!pages[current].opensAlways) route();
+}
+
+function openFrame(signal) {
+  if (isFramed) return;
+  isFramed = true;
+  follow(signal);
   route();
   tick(signal, 250, drawFrame);
 }
@@ -76,16 +84,18 @@ function route() {
     signIn(secret);
     return;
   }
-  if (!live.me) return;
+  if (!isFramed) return;
   const [name, parameters] = location.hash.slice(1).split('?');
   current = Object.hasOwn(pages, name) ? name : 'map';
   visit.abort();
   visit = new AbortController();
   const root = part('page');
   root.replaceChildren();
-  root.className = current;
+  const page = live.me || pages[current].opensAlways ? pages[current] : null;
+  root.className = page ? current : '';
   root.focus();
-  pages[current].open(root, Object.fromEntries(new URLSearchParams(parameters)), AbortSignal.any([session.signal, visit.signal]));
+  if (!page) root.append(panel('absent', pages[current].title, h('p.empty', 'This page opens by itself once the nation answers. The alarm above says why it doesn’t.')));
+  page?.open(root, Object.fromEntries(new URLSearchParams(parameters)), AbortSignal.any([session.signal, visit.signal]));
   drawFrame();
 }
 
@@ -100,7 +110,7 @@ function drawFrame() {
     h('a.lamps', { href: '#accord', 'aria-label': 'Who is reachable' }, nations().map(n =>
       h('span', { class: linkTo(n), style: tint(n), title: `${nationName(n)}: ${linkWords[linkTo(n)]}` }, nationName(n).slice(0, 3)))),
     h('div.clock', h('time', clock.slice(11, 19)), h('small', `${clock.slice(0, 10)} · ${speed ? `${speed}×` : 'stopped'}`)),
-    h('div.who', h('span', live.me.name), h('small', live.me.role)),
+    live.me && h('div.who', h('span', live.me.name), h('small', live.me.role)),
     h('button', { onclick: () => signOut() }, 'Sign out'));
 
   const raised = alarms();
@@ -113,7 +123,7 @@ function drawFrame() {
 
 // Digits go to pages, and the up and down arrows through a table's rows.
 function onKey(event) {
-  if (!live.me || event.ctrlKey || event.metaKey || event.altKey || event.target.matches('input, select, textarea')) return;
+  if (!isFramed || event.ctrlKey || event.metaKey || event.altKey || event.target.matches('input, select, textarea')) return;
   const page = Object.keys(pages)['1234567890'.indexOf(event.key)];
   if (page) location.hash = page;
   if (event.key === '/' && part('find')) {

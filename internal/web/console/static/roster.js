@@ -2,10 +2,14 @@
 
 import { ensure, get, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
-import { live, mayAdminister, nations } from './live.js';
-import { doubt, failure, nationName, together } from './words.js';
+import { keepers, live, majorityOf, mayAdminister, nations } from './live.js';
+import { badge, doubt, failure, nationName, together } from './words.js';
 
 export const title = 'Roster';
+export const opensAlways = true; // it has the way out when most stations are dead
+
+// While the nation confirms nothing, it doesn't say what role a token has. It still refuses a change that the token may not make.
+const mayTry = () => !live.me || mayAdminister();
 
 export function open(root, _, signal) {
   const [members, changes] = [1, 2].map(() => h('div.scroll'));
@@ -13,9 +17,10 @@ export function open(root, _, signal) {
   let nation = live.status.nation;
 
   const hurry = poll(signal, 3000, async () => {
-    const { items, incomplete } = await get('rosters'), roster = items[nation], mayChange = mayAdminister() && nation === live.status.nation;
+    const { items, incomplete } = await get('rosters'), roster = items[nation], mayChange = mayTry() && nation === live.status.nation;
     show(version, `version ${roster.version}`);
-    show(members, doubt(incomplete), memberTable(roster, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))));
+    show(members, doubt(incomplete), memberTable(roster, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))),
+      nation === live.status.nation && describeQuorum(keepers()));
     show(changes, table(['#Version', 'Change'], (roster.changes ?? []).map((what, i) => h('tr', h('td.number', i + 1), h('td.rest', { title: what }, what))).reverse(), 'All is as the charter lists it.'));
     show(tools, mayChange && forms(roster, change));
   });
@@ -36,11 +41,19 @@ export function open(root, _, signal) {
   }
   const whose = select({ onchange(event) { nation = +event.target.value; hurry(); } }, nations().map(n => [n, nationName(n)]), nation);
   root.append(panel('members', 'Replicas and stations', [members, outcome, tools], field('Of', whose), version),
-    panel('changes', 'Changes', changes, mayAdminister() && h('button', { onclick: check }, 'Who has heard?')));
+    panel('changes', 'Changes', changes, mayTry() && h('button', { onclick: check }, 'Who has heard?')));
 }
 
+function describeQuorum(stations) {
+  const needed = majorityOf(stations);
+  return stations.length > 0 && h('p.empty', needed === stations.length ? 'The loss of any one of these stations stops the nation. Three or more would be safer.'
+    : `The nation stops unless ${needed} of its ${stations.length === 9 ? 'first ' : ''}${stations.length} stations answer.`);
+}
+
+const isDown = number => [live.status.stations_down, live.status.copy.missing].some(some => some?.includes(number));
+
 function memberTable({ replicas, stations }, remove) {
-  const row = role => member => h('tr', { 'data-key': `${role} ${member.number}` }, h('td', `${role} ${member.number}`), h('td', member.name), h('td', member.address), h('td', member.api), h('td', h('code', member.key)),
+  const row = role => member => h('tr', { 'data-key': `${role} ${member.number}` }, h('td', `${role} ${member.number}`), h('td', member.name, ' ', role === 'station' && isDown(member.number) && badge('lost', 'down')), h('td', member.address), h('td', member.api), h('td', h('code', member.key)),
     h('td', role === 'station' && remove && h('button', { onclick: () => remove(member) }, 'Remove')));
   return table(['Process', 'Name', 'Address', 'API', 'Key', ''], [...replicas.map(row('replica')), ...stations.map(row('station'))], '');
 }
