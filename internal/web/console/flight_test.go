@@ -1,6 +1,46 @@
 package console_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp/kb"
+
+	"accord.example/boreal/client"
+	"accord.example/boreal/internal/lab/launch/launchtest"
+)
+
+func TestABlackoutIsAskedAboutWithItsSpanAndCostAndShowsOnItsSatellite(t *testing.T) {
+	b, accord := signedInTo(t, up)
+	from := accord.Charter.Start.Add(30 * time.Hour)
+	for id, order := range map[string]struct{ nation, afterH int }{"before": {0, -3}, "ours": {0, 0}, "theirs": {1, 0}, "theirs-too": {2, 1}, "after": {2, 3}} {
+		start := from.Add(time.Duration(order.afterH) * time.Hour)
+		_, err := launchtest.Client(t, accord, order.nation).Submit(t.Context(), client.Request{ID: id, Satellite: new(3), NotBefore: start, Acknowledge: client.InTurn})
+		check(t, err)
+	}
+	b.eval(t, `import('./api.js').then(async ({ get, pause }) => {
+		const isWhole = ({ items, unheard }) => items.length === 3 && !unheard?.length;
+		while (!await get('claims', { satellite: 3 }).then(isWhole, () => false)) await pause(100);
+	})`)
+	b.eval(t, "(window.confirm = question => !(document.body.dataset.asked = question).includes('no end'), location.hash = 'flight')")
+	b.see(t, ".closures select", "Aldmark-1")
+	b.set(t, "path", "satellites/3")
+	b.set(t, "start", from.Format("2006-01-02T15:04"))
+	b.set(t, "reason", "burn")
+	b.click(t, ".closures form button")
+	b.see(t, "body[data-asked*='with no end? That costs 1 order of ours and 3 of']", "")
+	b.set(t, "hours", "2")
+	b.press(t, ".closures form button", kb.Enter)
+	b.see(t, ".closures .outcome", "Announced")
+	span := from.Format("from 01-02 15:04:05") + from.Add(2*time.Hour).Format(" until 01-02 15:04:05")
+	b.see(t, "body[data-asked^='Close imager-3 "+span+"? That costs 1 order of ours and 2 of our partners’']", "")
+
+	b.eval(t, "location.hash = 'satellite?satellite=3&from=' + Date.parse('"+from.Format(time.RFC3339)+"') / 1000")
+	b.see(t, ".timeline:has(rect.blackout)", "Aldmark has closed it "+span+": burn.")
+	b.set(t, "satellite", "2")
+	b.see(t, ".timeline:not(:has(rect.blackout, .blackouts p)) .holder", "Corvany")
+	b.expect(t, "trouble", "")
+}
 
 func TestTheFlightPageClosesOpensAndLoads(t *testing.T) {
 	b := signedIn(t)
@@ -26,7 +66,14 @@ func TestASecondPressOfAnnounceIsTheSameWrite(t *testing.T) {
 	b.see(t, ".closures select", "Aldmark-1")
 	b.eval(t, `(real => window.fetch = (path, options) => options.method !== 'POST' ? real(path, options) :
 		(sent.push(options.headers['Boreal-Write-Id'] + options.body), Promise.reject(new Error('the answer is lost'))))(fetch)`)
-	const press = "(f => { f.path.value = 'satellites/3'; f.requestSubmit(); })(document.querySelector('.closures form'))"
+	// A press is over once it has been sent, which follows a count of the orders at stake.
+	b.eval(t, `window.pressWith = reason => new Promise(over => {
+		const f = document.querySelector('.closures form'), before = sent.length;
+		[f.path.value, f.reason.value] = ['satellites/3', reason];
+		f.requestSubmit();
+		setInterval(() => sent.length > before && over(), 20);
+	})`)
+	const press = "pressWith('')"
 	b.eval(t, press)
 	b.see(t, ".closures .wrong", "does not answer")
 	// The trial's clock stands still, so the page is told of a later time.
@@ -38,7 +85,7 @@ func TestASecondPressOfAnnounceIsTheSameWrite(t *testing.T) {
 	b.eval(t, press)
 	b.expect(t, "sent.length + ' presses, ' + new Set(sent).size + ' write'", "2 presses, 1 write")
 
-	b.eval(t, "(f => { f.reason.value = 'other'; f.requestSubmit(); f.reason.value = ''; })(document.querySelector('.closures form'))")
+	b.eval(t, "pressWith('other')")
 	b.eval(t, press)
 	b.expect(t, "sent.length + ' presses, ' + new Set(sent).size + ' writes'", "4 presses, 2 writes")
 

@@ -1,13 +1,15 @@
 // Blackouts, station outages and the age of each orbit, and how the nation announces its own.
 
-import { ensure, list, newWriteId, poll, post } from './api.js';
+import { ensure, list, newWriteId, pause, poll, post } from './api.js';
 import { field, form, h, panel, show, table } from './dom.js';
 import { live, mayAdminister, now, seconds, stamp } from './live.js';
-import { badge, count, failure, length, nationTag, plural, satelliteLink, satelliteName, sentence, stationName, time, together } from './words.js';
+import { waiting } from './satellite.js';
+import { badge, count, failure, length, nationTag, plural, satelliteLink, satelliteName, sentence, spanOf, stationName, time, together } from './words.js';
 
 export const title = 'Flight';
 
 const mostRows = 300;
+const countWithinMs = 5000;
 const sources = { charter: 'the charter', pilot: 'its pilot', own: 'loaded here' };
 
 export function open(root, _, signal) {
@@ -41,13 +43,21 @@ export function open(root, _, signal) {
   }
   // Announcements that have no final answer yet. A second press repeats the same write, unless its "now" is two minutes old.
   const unanswered = new Map();
-  function close({ path, start, hours, reason }) {
+  let isCounting = false;
+  async function close({ path, start, hours, reason }) {
+    if (isCounting) return;
     const name = subjects.selectedOptions[0].text, asked = JSON.stringify([path, start, hours, reason]);
-    if (!confirm(`Close ${name}? Every nation loses the orders that need it in that time.`)) return;
-    const repeated = unanswered.has(asked) && (start || now() - unanswered.get(asked).fromS < 120);
+    const isRepeat = () => unanswered.has(asked) && (start || now() - unanswered.get(asked).fromS < 120);
+    const spanFrom = fromS => ({ start: stamp(fromS), end: hours ? stamp(fromS + 3600 * hours) : undefined });
+    const planned = spanFrom(start ? seconds(`${start}Z`) : isRepeat() ? unanswered.get(asked).fromS : now());
+    isCounting = true;
+    const cost = await costOf(path, planned);
+    isCounting = false;
+    if (signal.aborted || !confirm(`Close ${name} ${spanOf(planned.start, planned.end)}? ${cost}`)) return;
+    const repeated = isRepeat();
     if (!repeated) unanswered.set(asked, { id: newWriteId(), fromS: start ? seconds(`${start}Z`) : now() });
     const { id, fromS } = unanswered.get(asked);
-    const announce = id => post(`${path}/close`, { start: stamp(fromS), end: hours ? stamp(fromS + 3600 * hours) : undefined, reason }, id);
+    const announce = id => post(`${path}/close`, { ...spanFrom(fromS), reason }, id);
     // Another desk may have lifted the first press's closure. If it stands, announcing it anew changes nothing.
     const anew = () => announce(unanswered.set(asked, { id: newWriteId(), fromS }).get(asked).id);
     attempt(closed, () => announce(id).then(() => repeated && anew()).then(() => {
@@ -75,6 +85,18 @@ export function open(root, _, signal) {
     panel('orbits', 'Orbits', [orbits, loaded, mayAdminister() && form('tools', load,
       field('TLEs or OMMs', h('input', { name: 'file', type: 'file', required: true })),
       field('Even if older or far off', h('input', { name: 'force', type: 'checkbox' })), h('button', 'Load'))], shown));
+}
+
+// costOf says which granted orders a closure would spoil. It gives up soon, since a blackout may be pressing.
+async function costOf(path, { start, end }) {
+  const [kind, satellite] = path.split('/'), general = 'Every nation loses the orders that need it in that time.';
+  if (kind !== 'satellites') return general;
+  let mayLack;
+  const onPage = ({ incomplete, unheard, partial }) => mayLack ||= incomplete || unheard?.length || partial?.length;
+  const read = what => list(what, { satellite, from: start, to: end, state: waiting, limit: 10000 }, { onPage });
+  const [ours, theirs] = await Promise.race([Promise.all([read('orders'), read('claims')]).catch(() => []), pause(countWithinMs)]) ?? [];
+  if (!ours) return `${general} How many can’t be told just now.`;
+  return `That costs ${plural(ours.length, 'order')} of ours and ${count(theirs.length)} of our partners’${mayLack ? ', and any that we have not heard of' : ''}.`;
 }
 
 // A FileReader goes by a byte order mark, which file.text() doesn't.

@@ -5,12 +5,12 @@ import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { address, live, nations, now, remember, seconds, stamp, tick } from './live.js';
 import { mayHaveRun } from './order.js';
 import { satelliteChoice } from './orders.js';
-import { badge, count, doubt, energy, length, meter, nationName, nationTag, noAnswer, spaced, stationName, storage, time, tint } from './words.js';
+import { badge, count, doubt, energy, length, meter, nationName, nationTag, noAnswer, spaced, spanOf, stationName, storage, time, tint } from './words.js';
 
 export const title = 'Satellite';
 
 const spans = [[600, '10 minutes'], [1800, '30 minutes'], [3600, '1 hour'], [7200, '2 hours'], [14400, '4 hours']];
-const waiting = 'held,accepted,sealed,on_board';
+export const waiting = 'held,accepted,sealed,on_board';
 const budgetHours = 4;
 const endedFreshMs = 10_000;
 const labelsPx = 104, axisPx = 26, passPx = 17, rowPx = 36;
@@ -24,8 +24,8 @@ export function open(root, parameters, signal) {
   const tools = form('tools', () => {}, field('Satellite', choice(parameters.satellite ?? live.lab?.crisis?.satellites[0])),
     field('Span', select({ name: 'span' }, spans, parameters.span ?? 14400)),
     [['Earlier', -0.5], ['Now', 0], ['Later', 0.5]].map(([label, part]) => h('button', { type: 'button', 'data-repeats': true, onclick: move(part) }, label)));
-  const chart = h('div.scroll'), budgets = h('div.scroll'), about = h('span.readout');
-  root.append(panel('timeline', 'Timeline', chart, tools, legend()), panel('budgets', 'Energy and storage, claimed of held', budgets, about));
+  const chart = h('div.scroll'), budgets = h('div.scroll'), about = h('span.readout'), closed = h('div.blackouts', { role: 'status' });
+  root.append(panel('timeline', 'Timeline', [closed, chart], tools, legend()), panel('budgets', 'Energy and storage, claimed of held', budgets, about));
 
   const { satellite, span } = tools.elements;
   let fixedS = +parameters.from || null, view, changes = 0, listed = live.satellites.length;
@@ -56,12 +56,14 @@ export function open(root, parameters, signal) {
       for (const nation of unheard) lacking.set(nation, 'unheard');
     };
     const theirs = state => list('claims', { ...within, state }, { onPage }).catch(meanwhile([]));
-    const [quota, passes, orders, claims, expired] = await Promise.all([
+    const [quota, passes, orders, claims, expired, allBlackouts] = await Promise.all([
       get(`satellites/${number}/quota`, { from: stamp(fromS), hours }).catch(meanwhile({ hours: [] })), list('passes', within, { onPage }),
-      ownOrders(within, onPage).catch(meanwhile([])), theirs(`${waiting},executed`), theirs('expired'),
+      ownOrders(within, onPage).catch(meanwhile([])), theirs(`${waiting},executed`), theirs('expired'), list('blackouts', {}, { onPage }).catch(meanwhile([])),
     ]);
     if (asked !== changes) return;
-    view = { fromS, toS, hours: quota.hours, passes, lacking, claims: [...claims, ...expired.filter(mayHaveRun), ...orders.map(order => ({ ...order, start: order.window.start }))] };
+    const blackouts = allBlackouts.filter(blackout => blackout.satellite === number);
+    show(closed, blackouts.map(describeBlackout));
+    view = { fromS, toS, hours: quota.hours, passes, blackouts, lacking, claims: [...claims, ...expired.filter(mayHaveRun), ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, sensor, slew_s, energy_j, storage_mb, altitude_km, last_heard, missed_passes, silent } = live.satellites[number];
     show(about, silent && [badge('lost', `silent for ${missed_passes} passes`), ' '], last_heard ? `Last heard ${time(last_heard)}; ` : 'Not heard yet; ',
       `${sensor ?? kind}, ${slew_s ? `${slew_s} s to slew, ` : ''}${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations.`, [...doubts].sort().map(doubt));
@@ -79,7 +81,7 @@ export function open(root, parameters, signal) {
   function clear() {
     [view, changes] = [null, changes + 1];
     for (const part of [chart, budgets]) show(part, h('p.empty', noAnswer));
-    show(about);
+    for (const part of [about, closed]) show(part);
   }
   clear();
   function draw() {
@@ -107,6 +109,9 @@ function orderReader() {
   };
 }
 
+const describeBlackout = ({ nation, start, end, reason }) =>
+  h('p', badge('lost', 'blackout'), `${nationName(nation)} has closed it ${spanOf(start, end)}`, reason && [': ', h('bdi', reason)], '. No order runs in that time.');
+
 function legend() {
   const key = (kind, text) => h('span', h('i', { class: kind }), text);
   return h('div.legend.end', { style: tint(live.status.nation) }, key('dealt', 'held by charter'), key('moved', 'came by deed'), key('claim', 'order'), key('ran', 'executed'), key('doubt', 'may have run'), key('cutoff', 'cutoff'));
@@ -129,6 +134,10 @@ function timeline(view, widthPx) {
     svg('text.axis', { x: 12, y: axisPx + 13 }, 'Passes'),
     svg('g', tiers.map((tier, i) => tier.map(pass => passBar(pass, x, axisPx + i * passPx)))),
     nations().map(nation => nationRow(nation, view, x, rowsTop + nation * rowPx)),
+    svg('g', view.blackouts.map(({ start, end }) => {
+      const [left, right] = [x(seconds(start)), x(end ? seconds(end) : view.toS)];
+      return right > left && svg('rect.blackout', { x: left, y: rowsTop, width: right - left, height: heightPx - rowsTop - 6 });
+    })),
     svg('path.now', { d: `M0 ${axisPx - 4}V${heightPx}`, transform: `translate(${x(now())})` }));
 }
 

@@ -42,6 +42,7 @@ export function length(spanS) {
   return s < 3600 ? `${Math.floor(s / 60)} m ${two(s % 60)} s` : `${Math.floor(s / 3600)} h ${two(s / 60 % 60)} m`;
 }
 
+export const spanOf = (start, end) => `from ${time(start)} ${end ? `until ${time(end)}` : 'with no end'}`;
 export const until = text => seconds(text) >= now() ? `in ${length(seconds(text) - now())}` : `${length(seconds(text) - now())} ago`;
 export const place = ([lon, lat]) => `${Math.abs(lat).toFixed(2)}° ${lat < 0 ? 'S' : 'N'}, ${Math.abs(lon).toFixed(2)}° ${lon < 0 ? 'W' : 'E'}`;
 
