@@ -21,7 +21,7 @@ export function open(root, _, signal) {
   poll(signal, 3000, async () => {
     const { loans, partial, incomplete } = await get('loans');
     const sum = name => count(loans.reduce((total, loan) => total + loan[name], 0));
-    show(lending, doubt(incomplete), loanTable(loans));
+    show(lending, doubt(incomplete), loanTable(netOf(loans)));
     show(lent, `${partial ? 'the first ' : ''}${sum('deeds')} deeds for this hour and later, ${sum('in_transit')} in transit`);
   });
 
@@ -40,7 +40,7 @@ export function open(root, _, signal) {
   h('input', { name: 'reason', placeholder: 'Reason', 'aria-label': 'Reason', maxlength: 128, autocomplete: 'off' }), h('button', 'Propose'));
 
   root.append(panel('partners', 'Nations', partners, group), panel('votes', 'Motions', [votes, complaint, proposal]),
-    panel('lending', 'Who has lent what', lending, lent), panel('trail', 'Audit trail', trail));
+    panel('lending', 'Who has lent what, less what came back', lending, lent), panel('trail', 'Audit trail', trail));
   tick(signal, 500, () => {
     const { replica, replicas, leader, term } = live.status.raft;
     show(group, `seen from replica ${replica} of ${replicas}; ${leader < 0 ? 'no leader' : `replica ${leader} leads`} in term ${term}; ${plural(live.status.asks_sent, 'ask')} sent by this replica`);
@@ -77,6 +77,15 @@ function spark(nation, peak) {
   const line = rates.map((rate, i) => `L${left + 3 * i} ${(23 - 22 * rate / peak).toFixed(1)}`).join('');
   return h('span.spark', svg('svg', { width: 180, height: 24, style: tint(nation), 'aria-hidden': 'true' }, svg('path', { d: `M0 23H${Math.min(left, 180)}${line}V23z` })),
     `${Math.round(rates.at(-1) ?? 0)} / s`);
+}
+
+// A loan comes back by a deed the other way, which must not pass for a second loan.
+function netOf(loans) {
+  return loans.map(loan => {
+    const back = loans.find(({ giver, receiver }) => giver === loan.receiver && receiver === loan.giver);
+    const left = name => Math.max(0, loan[name] - (back?.[name] ?? 0));
+    return { ...loan, seconds: left('seconds'), energy_j: left('energy_j'), storage_mb: left('storage_mb') };
+  }).filter(({ seconds, energy_j, storage_mb }) => seconds + energy_j + storage_mb > 0);
 }
 
 function loanTable(loans) {
