@@ -3,6 +3,8 @@ package console_test
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp/kb"
+
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 )
@@ -17,5 +19,16 @@ func TestALoanThatCameBackIsNoSecondLoan(t *testing.T) {
 	b.eval(t, "location.hash = 'accord'")
 	b.see(t, ".lending .readout", "2 deeds")
 	b.expect(t, "[...document.querySelectorAll('.loan')].map(cell => cell.textContent)", "6 s")
+	b.expect(t, "trouble", "")
+}
+
+func TestAnOpenMotionRaisesAnAlarmUntilItHasCarried(t *testing.T) {
+	b, accord := signedInTo(t, up)
+	_, err := launchtest.Client(t, accord, 1).Propose(t.Context(), client.Proposal{Kind: client.Revoke, Nation: 2, Reason: "stolen"})
+	check(t, err)
+	b.see(t, ".alarm", "A motion to revoke Corvany’s mandate 1 on every satellite has 1 of the 2 votes that it needs, without ours.")
+	b.press(t, ".alarm a[href='#accord']", kb.Enter)
+	b.press(t, ".votes article button", kb.Enter)
+	b.see(t, "body:not(:has([data-key='Open motion'])) .votes article", "carried")
 	b.expect(t, "trouble", "")
 }

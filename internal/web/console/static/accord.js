@@ -3,7 +3,7 @@
 import { castVote, first, get, list, poll } from './api.js';
 import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { countReachable, isStale, linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
-import { badge, count, doubt, energy, failure, length, nationName, nationTag, plural, satelliteName, sentence, storage, time, tint, together } from './words.js';
+import { badge, count, doubt, energy, failure, length, nationName, nationTag, plural, purpose, satelliteName, sentence, storage, time, tint, together } from './words.js';
 
 export const title = 'Accord';
 
@@ -97,12 +97,6 @@ function loanTable(loans) {
       h('b', length(loan.seconds)), loan.energy_j + loan.storage_mb > 0 && h('small', `${energy(loan.energy_j)} · ${storage(loan.storage_mb)}`));
   }))), '');
 }
-
-const purpose = ({ kind, nation, mandate, satellites, lifts, lifts_on_added, revokes_on_added }) =>
-  `${kind} ${nationName(nation)}’s mandate ${mandate} on ${satellites ? plural(satellites.length, 'satellite') : 'every satellite'}` +
-  (satellites && revokes_on_added ? ', and on any added satellite' : '') +
-  (lifts ? `, and lift its revocation on ${plural(lifts.length, 'satellite')}` : '') +
-  (lifts_on_added ? ', and lift its revocation on any added satellite' : '');
 
 function motionList(motions, vote) {
   if (!motions.length) return h('p.empty', 'There is no motion. It takes a majority of nations to revoke a mandate, or to grant the next.');

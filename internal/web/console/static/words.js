@@ -69,3 +69,10 @@ export const limits = asked => [
   asked.sensor, 'min_sun_deg' in asked && `sun at least ${asked.min_sun_deg}°`, asked.max_off_nadir_deg && `at most ${asked.max_off_nadir_deg}° off nadir`,
   asked.prefer && spaced(asked.prefer),
 ].filter(Boolean).join(', ');
+
+// purpose says what a motion would do.
+export const purpose = ({ kind, nation, mandate, satellites, lifts, lifts_on_added, revokes_on_added }) =>
+  `${kind} ${nationName(nation)}’s mandate ${mandate} on ${satellites ? plural(satellites.length, 'satellite') : 'every satellite'}` +
+  (satellites && revokes_on_added ? ', and on any added satellite' : '') +
+  (lifts ? `, and lift its revocation on ${plural(lifts.length, 'satellite')}` : '') +
+  (lifts_on_added ? ', and lift its revocation on any added satellite' : '');
