@@ -87,3 +87,24 @@ func TestTheBalanceAndCampaignsStateOnlyWhatTheReplicaHasSaid(t *testing.T) {
 	b.see(t, ".all", "may be incomplete: a keeper is unread")
 	b.expect(t, "trouble", "")
 }
+
+func TestAFailedCancellationSaysHowItStandsOnceTheNationAnswers(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, `import('./api.js').then(async ({ post }) => {
+		await post('orders', { id: 'a', satellite: 1, acknowledge: 'in_turn' });
+		await post('campaigns', { id: 'b', geometry: { type: 'Point', coordinates: [15, 80] } });
+	})`)
+	b.eval(t, losing)
+	for _, page := range []string{"orders?order=a", "campaigns?campaign=b"} {
+		b.eval(t, "new Promise(opened => { onhashchange = opened; location.hash = '"+page+"'; })")
+		b.see(t, ".order header", "Cancel")
+		b.eval(t, "window.lose = /(orders.a|campaigns.b)\\b/")
+		b.press(t, ".order header button", kb.Enter)
+		b.see(t, ".order .wrong", "does not answer")
+		b.eval(t, "window.lose = null")
+		b.see(t, ".order .wrong", "the cancellation has not taken effect so far")
+		b.press(t, ".order header button", kb.Enter)
+		b.see(t, ".order:not(:has(.wrong)) .verdict", "cancel")
+	}
+	b.expect(t, "trouble", "")
+}

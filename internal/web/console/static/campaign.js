@@ -6,7 +6,7 @@ import { getDistance } from './generated/ol.js';
 import { address, mayTask, seconds, stamp } from './live.js';
 import { range } from './map/sphere.js';
 import { orderLink } from './order.js';
-import { badge, cost, count, failure, length, limits, noAnswer, place, plural, satelliteLink, sentence, spaced, time } from './words.js';
+import { badge, cost, count, failure, length, limits, noAnswer, place, plural, satelliteLink, sentence, spaced, stillFailing, time } from './words.js';
 
 const statuses = { covered: 'Covered', planned: 'Planned', pending: 'Not ordered', missing: 'Missing' };
 const meanings = {
@@ -29,7 +29,7 @@ export function followCampaign(root, signal, { showScenes, onFirstSight, onClose
   const scene = () => scenes.find(({ properties }) => properties.scene === sceneNumber);
 
   const hurry = poll(signal, 1000, async () => {
-    const wanted = id;
+    const wanted = id, failedBefore = failed;
     if (!wanted) return;
     const fresh = await get(path()).catch(refusal);
     if (wanted !== id || signal.aborted) return;
@@ -37,6 +37,7 @@ export function followCampaign(root, signal, { showScenes, onFirstSight, onClose
     [campaign, complaint] = fresh instanceof Error ? [null, sentence(fresh.message)] : [fresh, null];
     if (campaign && isFirst) onFirstSight(campaign);
     if (campaign && failed?.id === id && campaign.state !== 'active') failed = null;
+    if (campaign && failed?.id === id && failed === failedBefore) failed.why = stillFailing(failed.problem, 'the cancellation');
     draw();
     if (!campaign) return;
 
@@ -54,7 +55,7 @@ export function followCampaign(root, signal, { showScenes, onFirstSight, onClose
   async function cancel() {
     if (!confirm(`Cancel campaign ${id}, and its orders that have not run?`)) return;
     const about = id;
-    failed = await post(`${path()}/cancel`).then(() => null, problem => ({ id: about, why: `Campaign ${about}: ${failure(problem)}` }));
+    failed = await post(`${path()}/cancel`).then(() => null, problem => ({ id: about, problem, why: `Campaign ${about}: ${failure(problem)}` }));
     draw();
     hurry();
   }

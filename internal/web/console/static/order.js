@@ -4,7 +4,7 @@ import { get, poll, post } from './api.js';
 import { fact, h, show } from './dom.js';
 import { address, mayTask, now, seconds } from './live.js';
 import { describeTiming } from './order_timing.js';
-import { badge, degrees, energy, failure, limits, place, plural, satelliteLink, sentence, spaced, stationName, storage, time, until } from './words.js';
+import { badge, degrees, energy, failure, limits, place, plural, satelliteLink, sentence, spaced, stationName, stillFailing, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -38,15 +38,16 @@ export const stateOf = order => [
 // followOrder keeps root showing an order. It returns the function that says
 // which, or none, with a complaint to show above it if there is one.
 export function followOrder(root, signal, onChange) {
-  let id, order, complaint, hasTakenEffect, timed;
+  let id, order, complaint, failed, timed;
 
   const hurry = poll(signal, 1000, async () => {
-    const wanted = id;
+    const wanted = id, failedBefore = failed;
     if (!wanted) return;
     try {
       const fresh = await get(`orders/${encodeURIComponent(wanted)}`);
       if (wanted !== id || signal.aborted) return;
-      if (!order || hasTakenEffect?.(fresh)) complaint = null;
+      if (!order || failed?.isDone(fresh)) [complaint, failed] = [null, null];
+      else if (failed && failed === failedBefore) complaint = stillFailing(failed.problem, failed.what);
       onChange(order = fresh);
     } catch (problem) {
       if (!problem.final) throw problem;
@@ -68,15 +69,16 @@ export function followOrder(root, signal, onChange) {
   }
 
   // A write's failure is shown until the order passes isDone.
-  async function write(path, body, isDone) {
-    const about = id, trouble = await post(path, body).then(() => null, failure);
-    [complaint, hasTakenEffect] = about === id ? [trouble, isDone] : [trouble && `Order ${about}: ${trouble}`, null];
+  async function write(what, path, body, isDone) {
+    const about = id, problem = await post(path, body).then(() => null, problem => problem);
+    complaint = problem && `${about === id ? '' : `Order ${about}: `}${failure(problem)}`;
+    failed = problem && about === id ? { what, problem, isDone } : null;
     draw();
     hurry();
   }
 
   function cancel() {
-    if (confirm(`Cancel order ${id}?`)) write(`orders/${encodeURIComponent(id)}/cancel`, {}, now => now.cancelling || now.state === 'cancelled');
+    if (confirm(`Cancel order ${id}?`)) write('the cancellation', `orders/${encodeURIComponent(id)}/cancel`, {}, now => now.cancelling || endings.includes(now.state));
   }
 
   function tryAgain() {
@@ -84,7 +86,7 @@ export function followOrder(root, signal, onChange) {
     const { sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    write('orders', { ...request, label: order.label, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces }, now => now.attempt > attempt);
+    write('the new try', 'orders', { ...request, label: order.label, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces }, now => now.attempt > attempt);
   }
 
   function draw() {
@@ -99,7 +101,7 @@ export function followOrder(root, signal, onChange) {
   }
 
   function watch(next, why) {
-    [id, order, complaint] = [next, null, why];
+    [id, order, complaint, failed] = [next, null, why, null];
     if (!next) onChange(null);
     draw();
     hurry();

@@ -54,6 +54,10 @@ export function meter(part, whole, attributes = {}) {
 export const failure = ({ message, status }) =>
   sentence(message) + (status >= 400 && status < 500 ? '' : ' It may have taken effect all the same, so look before trying again.');
 
+// stillFailing says how a failed write stands now, given that a later read doesn't show it. An outage that is over is no longer the reason.
+export const stillFailing = (problem, what) => problem.final || live.status.halted || !live.status.ready || live.status.copy.missing ? failure(problem)
+  : `The nation answers, but ${what} has not taken effect so far. Press again if it is still wanted.`;
+
 export const degrees = angle => `${angle.toFixed(1)}°`;
 
 // doubt is for an answer's mark "incomplete".
