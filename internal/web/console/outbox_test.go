@@ -108,3 +108,21 @@ func TestAFailedCancellationSaysHowItStandsOnceTheNationAnswers(t *testing.T) {
 	}
 	b.expect(t, "trouble", "")
 }
+
+func TestAnOrderThatWaitedTellsItsOutcomeOnAnyPage(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'map?lon=15&lat=82'")
+	b.eval(t, losing)
+	b.eval(t, "window.lose = /^POST/")
+	b.press(t, "tr.own button", kb.Enter)
+	b.see(t, ".outbox", "Trying again")
+	b.press(t, "main", "4")
+	b.see(t, ".coming", "")
+	b.eval(t, "window.lose = null")
+	b.see(t, "#outcomes", "has its answer: accepted")
+	b.press(t, "#outcomes a", kb.Enter)
+	b.see(t, ".order .facts", "Window")
+	b.press(t, "#outcomes button", kb.Enter)
+	b.see(t, "body:not(:has(#outcomes p))", "")
+	b.expect(t, "trouble", "")
+}

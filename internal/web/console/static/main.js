@@ -31,7 +31,7 @@ let isFramed = false;
 function end() {
   session.abort();
   session = new AbortController();
-  for (const id of ['top', 'alarms', 'page']) part(id).replaceChildren();
+  for (const id of ['top', 'alarms', 'outcomes', 'page']) part(id).replaceChildren();
   part('lab').hidden = true;
   part('page').className = 'door';
   document.body.className = '';
@@ -117,6 +117,7 @@ function drawFrame() {
   const grave = raised.find(alarm => alarm.level === 'grave');
   show(part('alarms'), raised.map(({ level, title, what, works }) =>
     h('div.alarm', { class: level, 'data-key': title }, h('strong', title), h('p', what, works && h('span', h('b', 'Still works: '), works)))));
+  show(part('outcomes'), outbox.describeOutcomes());
   document.body.className = grave ? 'alarmed' : '';
   document.title = `${grave ? `${grave.title} · ` : ''}${pages[current].title} · ${nationName(nation)} · Boreal`;
 }

@@ -2,10 +2,12 @@
 
 import { freshID, get, pause, submit, token } from './api.js';
 import { h } from './dom.js';
-import { live, now, seconds } from './live.js';
-import { satelliteName, sentence, time, together } from './words.js';
+import { address, live, now, seconds } from './live.js';
+import { badge, satelliteName, sentence, spaced, time, together } from './words.js';
 
 const entries = new Set();
+const outcomes = []; // of those that had to wait, until each is dismissed
+const waitedAfterMs = 2000;
 const recalled = 200; // answered ones
 
 // For each path: what it saves, and how to read that back as its answer.
@@ -60,11 +62,13 @@ export function resume() {
 
 function start(path, body, inDoubt) {
   const entry = { path, body, inDoubt, secret: token.get(), trouble: null, over: false };
+  const beganMs = performance.now();
   entries.add(entry);
   note(entry, false);
   return entry.answer = deliver(entry).then(answer => {
-    entry.over = true;
+    Object.assign(entry, { over: true, outcome: answer });
     if (answer) entries.delete(entry);
+    if (answer && (inDoubt || entry.trouble || performance.now() - beganMs > waitedAfterMs)) outcomes.push(entry);
     if (answer && !isRefusal(answer)) note(entry, true);
     else if (answer || token.get() === entry.secret) forget(entry);
     return answer;
@@ -106,3 +110,12 @@ const nameOf = body => body.geometry ? `Campaign ${body.id}`
 
 export const describe = () => [...entries].filter(entry => entry.secret === token.get()).map(({ body, trouble }) =>
   h('p', { 'data-key': idOf(body), class: trouble && 'wrong', title: idOf(body) }, h('b', `${nameOf(body)}: `), trouble ?? 'Sending…'));
+
+// describeOutcomes is for every page, since whoever sent an order that had to wait may have turned to another.
+export const describeOutcomes = () => outcomes.filter(entry => entry.secret === token.get()).map(entry => {
+  const { path, body, outcome } = entry;
+  const link = id => h('a', { href: path === 'campaigns' ? address('campaigns', { campaign: id }) : address('orders', { order: id }) }, id);
+  const words = ({ id, state, reason, window }) => [' ', badge(state), link(id), window ? `, for ${time(window.start)}` : reason && `: ${spaced(reason)}`];
+  return h('p', { 'data-key': idOf(body) }, h('span', h('b', `${nameOf(body)} has its answer:`), (outcome.results?.flatMap(({ order }) => order ?? []) ?? [outcome]).map(words)),
+    h('button', { 'aria-label': 'Dismiss', onclick: () => outcomes.includes(entry) && outcomes.splice(outcomes.indexOf(entry), 1) }, '×'));
+});
