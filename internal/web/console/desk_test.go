@@ -109,3 +109,16 @@ func TestTheDeskSaysOnlyWhatIsTrue(t *testing.T) {
 	})
 	b.expect(t, "trouble", "")
 }
+
+func TestBackFindsASetAsItWasLeft(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'map?lon=15&lat=82'")
+	b.press(t, "tr.own .add button", kb.Enter)
+	b.see(t, ".set", "Order all or none")
+	gathered := b.eval(t, "document.querySelector('.set b').textContent")
+	b.press(t, "tr.own a", kb.Enter)
+	b.see(t, ".timeline", "")
+	b.eval(t, "history.back()")
+	b.see(t, ".set b", gathered)
+	b.expect(t, "trouble", "")
+}

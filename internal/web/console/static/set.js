@@ -1,14 +1,14 @@
 // A set of opportunities that are ordered all or not at all, such as a stereo pair. A dry run shows what they would get.
 
 import { submit } from './api.js';
-import { h, show } from './dom.js';
+import { h, keep, show } from './dom.js';
 import { orderLink } from './order.js';
 import * as outbox from './outbox.js';
 import { badge, satelliteName, sentence, time } from './words.js';
 
 // openSet returns the function that adds a request to the set.
 export function openSet(root, onOrdered) {
-  let orders = [], results = [], complaint, decided, busy;
+  let orders = history.state?.set ?? [], results = [], complaint, decided, busy;
 
   // work returns the answer, if there is one. The outbox says why there is none.
   async function act(work) {
@@ -37,6 +37,7 @@ export function openSet(root, onOrdered) {
   }
 
   function draw() {
+    if (root.isConnected) keep({ set: decided || busy ? [] : orders }); // for Back. Once it is sent, the outbox has it
     const button = (name, onclick) => h('button', { 'data-key': name, disabled: busy, onclick }, name);
     show(root, orders.map(line), complaint && h('p.wrong', complaint), orders.length > 0 && h('p.actions',
       !decided && button('Dry run', () => act(batch => submit('dry-runs', batch))),
@@ -44,6 +45,7 @@ export function openSet(root, onOrdered) {
       button('Clear', clear)));
   }
 
+  draw();
   return request => {
     if (busy) return;
     if (decided) clear();
