@@ -75,7 +75,7 @@ function nationTable(mandates) {
 function spark(nation, peak) {
   const rates = live.rates[nation] ?? [], left = 180 - 3 * (rates.length - 1);
   const line = rates.map((rate, i) => `L${left + 3 * i} ${(23 - 22 * rate / peak).toFixed(1)}`).join('');
-  return h('span.spark', svg('svg', { width: 180, height: 24, style: tint(nation), 'aria-hidden': 'true' }, svg('path', { d: `M0 23H${Math.min(left, 180)}${line}V23z` })),
+  return h('span.spark', svg('svg', { viewBox: '0 0 180 24', preserveAspectRatio: 'none', height: 24, style: tint(nation), 'aria-hidden': 'true' }, svg('path', { d: `M0 23H${Math.min(left, 180)}${line}V23z` })),
     `${Math.round(rates.at(-1) ?? 0)} / s`);
 }
 
