@@ -122,3 +122,20 @@ func TestBackFindsASetAsItWasLeft(t *testing.T) {
 	b.see(t, ".set b", gathered)
 	b.expect(t, "trouble", "")
 }
+
+func TestTheDeskHearsTheFormsWordsAndNotTheAPIs(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, `Promise.all([import('./api.js'), import('./live.js')]).then(async ([{ post }, { now, stamp }]) => {
+		await post('orders', { id: 'far', satellite: 1, not_before: stamp(now() + 50 * 3600) });
+		await post('orders', { id: 'near', satellite: 1, not_after: stamp(now() + 24 * 3600) });
+	})`)
+	b.eval(t, "location.hash = 'map?order=near'")
+	b.see(t, "[data-state=refused]", "“Until”")
+	b.expect(t, `document.querySelector('.verdict').textContent.match(/\w_\w|new id|\dT\d/)`, "null")
+
+	b.eval(t, `(real => window.fetch = async (path, options) => path.startsWith('/v1/opportunities')
+		? real(path.replace(/duration_s=\d+/, 'duration_s=1&min_sun_deg=95'), options) : real(path, options))(fetch)`)
+	b.press(t, "#find", "82 N 15 E"+kb.Enter)
+	b.see(t, "#opportunities .wrong", "“Least sun”")
+	b.expect(t, "trouble", "")
+}

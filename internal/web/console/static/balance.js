@@ -4,7 +4,7 @@ import { get, getSlowly, poll, refusal } from './api.js';
 import { field, form, h, panel, show, table, timeField, timeOf } from './dom.js';
 import { remember } from './live.js';
 import { satelliteChoice } from './orders.js';
-import { badge, count, doubt, energy, length, meter, nationName, nationTag, noAnswer, plural, satelliteLink, sentence, storage, tint, together } from './words.js';
+import { badge, count, doubt, energy, explain, length, meter, nationName, nationTag, noAnswer, plural, satelliteLink, storage, tint, together } from './words.js';
 
 export const title = 'Balance';
 
@@ -31,7 +31,7 @@ export function open(root, parameters, signal) {
     const fresh = await getSlowly('balance', asked).catch(refusal);
     if (JSON.stringify(asked) !== JSON.stringify(wanted())) return;
     balance = fresh instanceof Error ? null : fresh;
-    draw(!balance && h('p.empty.wrong', sentence(fresh.message)));
+    draw(!balance && h('p.empty.wrong', explain(fresh)));
     listAgain();
   });
   const listAgain = poll(signal, 30000, async () => {

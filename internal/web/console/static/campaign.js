@@ -6,7 +6,7 @@ import { getDistance } from './generated/ol.js';
 import { address, mayTask, seconds, stamp } from './live.js';
 import { range } from './map/sphere.js';
 import { orderLink } from './order.js';
-import { badge, cost, count, failure, length, limits, noAnswer, place, plural, satelliteLink, sentence, spaced, stillFailing, time } from './words.js';
+import { badge, cost, count, explain, failure, length, limits, noAnswer, place, plural, satelliteLink, spaced, stillFailing, time } from './words.js';
 
 const statuses = { covered: 'Covered', planned: 'Planned', pending: 'Not ordered', missing: 'Missing' };
 const meanings = {
@@ -34,7 +34,7 @@ export function followCampaign(root, signal, { showScenes, onFirstSight, onClose
     const fresh = await get(path()).catch(refusal);
     if (wanted !== id || signal.aborted) return;
     const isFirst = !campaign;
-    [campaign, complaint] = fresh instanceof Error ? [null, sentence(fresh.message)] : [fresh, null];
+    [campaign, complaint] = fresh instanceof Error ? [null, explain(fresh)] : [fresh, null];
     if (campaign && isFirst) onFirstSight(campaign);
     if (campaign && failed?.id === id && campaign.state !== 'active') failed = null;
     if (campaign && failed?.id === id && failed === failedBefore) failed.why = stillFailing(failed.problem, 'the cancellation');

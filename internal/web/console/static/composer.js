@@ -7,7 +7,7 @@ import { now, seconds, stamp, tick } from './live.js';
 import { AreaEditor, pointsOf, polygonsOf } from './map/area.js';
 import { finder } from './map/finder.js';
 import * as outbox from './outbox.js';
-import { cost, count, place, plural, sentence } from './words.js';
+import { cost, count, explain, place, plain, plural } from './words.js';
 
 const hourS = 3600, dayS = 86400;
 const rhythms = [['', 'once'], ...[3, 6, 12].map(hours => [hours * hourS, `every ${hours} hours`]), [dayS, 'every day'], [3 * dayS, 'every 3 days'], [7 * dayS, 'every week']];
@@ -51,7 +51,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
     if (!asked) return;
     const answer = await submit('campaigns/preview', asked).catch(problem => problem);
     if (asked !== wanted) return;
-    if (answer instanceof Error) show(verdict, h('p.wrong', sentence(answer.message)));
+    if (answer instanceof Error) show(verdict, h('p.wrong', explain(answer)));
     if (answer instanceof Error && !answer.final) throw answer;
     wanted = null;
     if (answer instanceof Error) return;
@@ -95,7 +95,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
       editor.set(geometry);
       atlas.goTo(pointsOf(geometry));
     } catch (problem) {
-      show(verdict, h('p.wrong', problem instanceof SyntaxError && 'That file is not GeoJSON. ', sentence(problem.message)));
+      show(verdict, h('p.wrong', problem instanceof SyntaxError && 'That file is not GeoJSON. ', explain(problem)));
     }
   }
 
@@ -141,5 +141,5 @@ const describe = ({ area_km2, scene_km, scenes, rounds, cost: amounts, share_per
   h('dl.facts', area_km2 > 0 && fact('Area', `${count(Math.round(area_km2))} km²`),
     fact('Scenes', `${count(scenes)} of ${scene_km} km`, rounds > 1 && `, in each of ${count(rounds)} rounds`), fact('Cost', cost(amounts)),
     fact('Share', `${share_percent < 0.1 ? 'under 0.1' : +share_percent.toFixed(1)}% of what our quota can image there`, rounds > 1 && ', in a round')),
-  warnings.map(warning => h('p.hot', warning)),
+  warnings.map(warning => h('p.hot', plain(warning))),
 ];

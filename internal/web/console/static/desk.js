@@ -8,7 +8,7 @@ import { finder } from './map/finder.js';
 import { followOrder } from './order.js';
 import * as outbox from './outbox.js';
 import { openSet } from './set.js';
-import { badge, degrees, place, satelliteLink, sentence, spaced, time } from './words.js';
+import { badge, degrees, explain, place, satelliteLink, spaced, time } from './words.js';
 
 const pageRows = 40;
 const yearS = 366 * 86400; // the node stops at its horizon
@@ -62,7 +62,7 @@ export function openDesk(root, parameters, signal, map) {
     try {
       await find(() => before === question());
     } catch (problem) {
-      if (before === question()) show(found, h('p.wrong', { role: 'alert' }, sentence(problem.message)));
+      if (before === question()) show(found, h('p.wrong', { role: 'alert' }, explain(problem)));
       if (!problem.final) throw problem;
     }
   });

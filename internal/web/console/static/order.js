@@ -4,7 +4,7 @@ import { get, poll, post } from './api.js';
 import { fact, h, show } from './dom.js';
 import { address, mayTask, now, seconds } from './live.js';
 import { describeTiming } from './order_timing.js';
-import { badge, degrees, energy, failure, limits, place, plural, satelliteLink, sentence, spaced, stationName, stillFailing, storage, time, until } from './words.js';
+import { badge, degrees, energy, explain, failure, limits, place, plain, plural, satelliteLink, spaced, stationName, stillFailing, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -51,7 +51,7 @@ export function followOrder(root, signal, onChange) {
       onChange(order = fresh);
     } catch (problem) {
       if (!problem.final) throw problem;
-      if (wanted === id) complaint ??= sentence(problem.message);
+      if (wanted === id) complaint ??= explain(problem);
     }
     draw();
     if (order) fetchTiming(order);
@@ -120,7 +120,7 @@ function describe(order) {
   const history = order.history ?? [];
   const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
   return [
-    h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), order.advice ?? meanings[order.state],
+    h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), plain(order.advice) ?? meanings[order.state],
       order.satellite_silent && ' Its satellite has stopped answering, so it runs only if that comes back in time.'),
     order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name)),
       order.storage_mb > 0 && h('li', { class: order.data?.state === 'down' && 'reached' }, 'Data down')),
@@ -147,6 +147,6 @@ function describe(order) {
       order.label && fact('Label', h('bdi', order.label)),
       order.note && fact('Note', h('bdi.note', order.note))),
     h('ol.history', history.map(event => h('li', h('time', time(event.at)), h('b', spaced(event.state)),
-      h('span', `by ${event.by}`, event.pass && `, pass over ${stationName(event.pass.station)}`, event.why !== order.advice && event.why && `. ${event.why}`)))),
+      h('span', `by ${event.by}`, event.pass && `, pass over ${stationName(event.pass.station)}`, event.why !== order.advice && event.why && `. ${plain(event.why)}`)))),
   ];
 }

@@ -5,7 +5,7 @@ import { openBulk } from './bulk.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { isStale, live, remember, tick } from './live.js';
 import { endings, followOrder, stateOf } from './order.js';
-import { badge, count, doubt, energy, noAnswer, place, satelliteLink, satelliteName, sentence, spaced, storage, time } from './words.js';
+import { badge, count, doubt, energy, explain, noAnswer, place, satelliteLink, satelliteName, spaced, storage, time } from './words.js';
 
 export const title = 'Orders';
 
@@ -39,7 +39,7 @@ export function open(root, parameters, signal) {
   const hurry = poll(signal, 2000, async () => {
     const wanted = () => ({ ...filter(), newest: true, limit: pageSize, cursor }), asked = wanted();
     const fresh = await get('orders', asked).catch(refusal);
-    if (JSON.stringify(asked) === JSON.stringify(wanted())) [page, complaint] = fresh instanceof Error ? [null, sentence(fresh.message)] : [fresh, null];
+    if (JSON.stringify(asked) === JSON.stringify(wanted())) [page, complaint] = fresh instanceof Error ? [null, explain(fresh)] : [fresh, null];
     draw();
   });
   const watch = followOrder(detail, signal, order => {

@@ -3,7 +3,7 @@
 import { freshID, get, pause, submit, token } from './api.js';
 import { h } from './dom.js';
 import { address, live, now, seconds } from './live.js';
-import { badge, satelliteName, sentence, spaced, time, together } from './words.js';
+import { badge, explain, satelliteName, spaced, time, together } from './words.js';
 
 const entries = new Set();
 const outcomes = []; // of those that had to wait, until each is dismissed
@@ -83,7 +83,7 @@ async function deliver(entry) {
       const isNo = problem.final || problem.code === 'halted';
       // If something else has its id, no attempt can have been saved.
       inDoubt = problem.code !== 'id_reused' && (inDoubt || !isNo && problem.status !== 429);
-      entry.trouble = `${sentence(problem.message)} ${inDoubt ? `The ${kinds[entry.path].noun} may have been saved all the same.` : 'It was not saved.'}`;
+      entry.trouble = `${explain(problem)} ${inDoubt ? `The ${kinds[entry.path].noun} may have been saved all the same.` : 'It was not saved.'}`;
       if (isNo && !inDoubt) return;
       if (problem.final) return lookFor(entry);
       entry.trouble += ' Trying again…';

@@ -4,7 +4,7 @@ import { submit } from './api.js';
 import { h, keep, show } from './dom.js';
 import { orderLink } from './order.js';
 import * as outbox from './outbox.js';
-import { badge, satelliteName, sentence, time } from './words.js';
+import { badge, explain, plain, satelliteName, time } from './words.js';
 
 // openSet returns the function that adds a request to the set.
 export function openSet(root, onOrdered) {
@@ -17,7 +17,7 @@ export function openSet(root, onOrdered) {
     try {
       results = (await work({ orders, all_or_nothing: true }))?.results ?? [];
     } catch (problem) {
-      complaint = sentence(problem.message);
+      complaint = explain(problem);
     }
     [decided, busy] = [results.length > 0 && !results[0].order?.dry_run, false];
     draw();
@@ -32,8 +32,8 @@ export function openSet(root, onOrdered) {
   function line(request, i) {
     const { order, problem } = results[i] ?? {};
     return h('p', { 'data-key': request.id }, h('b', `${satelliteName(request.satellite)} at ${time(order?.window?.start ?? request.not_before)} `),
-      order && [order.dry_run && 'would be ', badge(order.state), order.borrowed && badge('borrow', 'borrowed'), ' ', !order.dry_run && orderLink(order), ' ', order.advice],
-      problem && h('span.wrong', sentence(problem.detail)));
+      order && [order.dry_run && 'would be ', badge(order.state), order.borrowed && badge('borrow', 'borrowed'), ' ', !order.dry_run && orderLink(order), ' ', plain(order.advice)],
+      problem && h('span.wrong', explain({ message: problem.detail })));
   }
 
   function draw() {

@@ -50,9 +50,21 @@ export function meter(part, whole, attributes = {}) {
   return h('span.meter', attributes, h('span', { style: { width: `${Math.max(0, Math.min(100, 100 * part / whole || 0)).toFixed(1)}%` } }));
 }
 
+const labels = {
+  not_before: '“From”', not_after: '“Until”', duration_s: '“Seconds”', energy_j: '“Energy”', storage_mb: '“Storage”', min_sun_deg: '“Least sun”',
+  max_off_nadir_deg: '“Widest angle”', if_short: '“If short”', every_s: '“Repeat”', scene_km: '“Scene”', seal_key: '“Seal key”', in_turn: '“in turn”', best_angle: '“best angle”',
+};
+
+// plain puts what the node says to programs into the words of the forms. The console draws each order's id itself.
+export const plain = text => text
+  ?.replace(/send the same order again with attempt set to \d+(, in its whole batch)?/, (_, isInSet) => isInSet ? 'order the whole set again' : 'press “Try again”')
+  .replace(/, under (a new id|new ids)(,|(?=\.))/g, '$2').replace(/under (a new id|new ids)/g, 'anew')
+  .replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ/g, time).replace(/\b[a-z]+(_[a-z]+)+\b/g, name => labels[name] ?? name);
+export const explain = ({ message }) => sentence(plain(message));
+
 // failure is for a write that failed. Only a 4xx shows that it changed nothing.
 export const failure = ({ message, status }) =>
-  sentence(message) + (status >= 400 && status < 500 ? '' : ' It may have taken effect all the same, so look before trying again.');
+  explain({ message }) + (status >= 400 && status < 500 ? '' : ' It may have taken effect all the same, so look before trying again.');
 
 // stillFailing says how a failed write stands now, given that a later read doesn't show it. An outage that is over is no longer the reason.
 export const stillFailing = (problem, what) => problem.final || live.status.halted || !live.status.ready || live.status.copy.missing ? failure(problem)
