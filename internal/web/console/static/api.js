@@ -54,9 +54,9 @@ export const getSlowly = (path, parameters, read) => call(`${path}?${query(param
 
 // getExport fails unless what came ends as a whole export does, since a proxy can hide a break. A cell in quotes may hold an empty line too.
 export async function getExport(parameters) {
-  const blob = await getSlowly('export', parameters, response => response.blob());
+  const { blob, incomplete } = await getSlowly('export', parameters, async response => ({ blob: await response.blob(), incomplete: response.headers.get('Boreal-Incomplete') }));
   const end = await blob.slice(-4).text(), unquoted = async () => !new Uint8Array(await blob.arrayBuffer()).reduce((open, byte) => open !== (byte === 0x22), false);
-  if (parameters.format === 'geojson' ? end === '\n]}\n' : end.endsWith('\n\n') && await unquoted()) return blob;
+  if (parameters.format === 'geojson' ? end === '\n]}\n' : end.endsWith('\n\n') && await unquoted()) return { blob, incomplete };
   throw new Problem(0, 'the export was cut short, so nothing was saved');
 }
 

@@ -75,9 +75,10 @@ export function openBulk(root, filter, openStates) {
   }
 
   async function save(format) {
-    const href = URL.createObjectURL(await getExport({ ...filter(), format }));
+    const { blob, incomplete } = await getExport({ ...filter(), format }), href = URL.createObjectURL(blob);
     h('a', { href, download: `orders.${format}` }).click();
     URL.revokeObjectURL(href);
+    return doubt(incomplete);
   }
 }
 
