@@ -94,6 +94,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [waiting-on-partners](waiting-on-partners.md): what a split, the start of a cut and a far partner cost.
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
+- [the-console-in-an-outage](the-console-in-an-outage.md): the frame needs only the status, and sets and campaigns go through the outbox.
 
 ## Speed and size
 - [Remembering good signatures](remembering-signatures.md): a third of the simulator's time, by checking each once.

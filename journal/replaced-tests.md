@@ -281,7 +281,7 @@ A second model, which wrote neither, read both changes and ran their seeds with 
 | test | change | what shows the same now |
 |---|---|---|
 | `TestTheDeskSaysOnlyWhatIsTrue` | A search no longer stops at 12 hours, so it wants "These are the first 40" and "as far as orders reach". | Its step for tomorrow wants "There are no more in those times". |
-| `TestShift` | It aims its click for the new map, and waits for the place to be picked. Its order by keyboard names the place, and then pans. | The same steps want the same answers. |
+| `TestShift` | It aims its click for the new map, and waits for the place to be picked. Its order by keyboard names the place, and then pans. Before its vote it awaits the new alarm for an open motion. | The same steps want the same answers. |
 | `TestASecondPressOfAnnounceIsTheSameWrite` | Each press is awaited until it has been sent, since the console now counts the orders at stake first. | It wants the same presses and writes. |
 | `TestFilesComeWithThePolicy` | It fetches `generated/coarse.json`, since `land.json` is gone. | The same. |
 
