@@ -157,9 +157,6 @@ func (f *drillFlags) play(cmd *cobra.Command, name string) error {
 
 func (f *drillFlags) run(cmd *cobra.Command, w *workload.Workload) (*drill.Result, error) {
 	if f.spread.Hosts != nil {
-		if f.inService {
-			return nil, errors.New(`the machines take their distances from their own file: write it with "boreal workload --in-service"`)
-		}
 		spread, err := f.spread.read()
 		if err != nil {
 			return nil, err

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"net/http"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -30,6 +28,9 @@ func Afar(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 	}
 	config, err := spreadConfig(w, spread, "", "")
 	if err != nil {
+		return nil, err
+	}
+	if err := checkOutlines(ctx, w, spread); err != nil {
 		return nil, err
 	}
 	c, profile, err := launch.Preview(config)
@@ -79,9 +80,6 @@ func Afar(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 
 // awaitReady fails if some replica is still not ready when the clock starts.
 func (d *drill) awaitReady(ctx context.Context) error {
-	if d.now() >= 0 {
-		return errors.New("the time to start has passed; choose a later --start")
-	}
 	ctx, cancel := context.WithDeadline(ctx, d.began)
 	defer cancel()
 	var asking errgroup.Group
@@ -122,7 +120,7 @@ func (d *drill) gather(ctx context.Context, spread launch.Spread, trips []*time.
 	var asking sync.WaitGroup
 	for i, host := range spread.Hosts {
 		asking.Go(func() {
-			base, token := "http://"+net.JoinHostPort(host, strconv.Itoa(spread.Port)), spread.Token("hosts")
+			base, token := hostURL(spread, host), spread.Token("hosts")
 			errs[i] = errors.Join(
 				get(ctx, base+"/account", token, func(body io.Reader) error { return json.NewDecoder(io.LimitReader(body, 16<<20)).Decode(&accounts[i]) }),
 				get(ctx, base+"/logs", token, func(body io.Reader) error { return unpack(body, logDir) }),

@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -54,7 +55,14 @@ func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
+	routes, ended := http.NewServeMux(), make(chan struct{})
+	defer serveHost(listener, w, spread, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-ended:
+			routes.ServeHTTP(w, r)
+		case <-r.Context().Done():
+		}
+	}))()
 	flush := probeDisk(options.DataDir)
 	accord, err := launch.Start(ctx, config)
 	if err != nil {
@@ -76,7 +84,6 @@ func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 		return err
 	}
 
-	routes := http.NewServeMux()
 	routes.HandleFunc("GET /account", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(account{cost, accord.PeakReplicaMiB(), accord.Crashes(), struck, d.machine})
 	})
@@ -86,19 +93,26 @@ func Host(ctx context.Context, w *workload.Workload, spread launch.Spread, optio
 			panic(http.ErrAbortHandler)
 		}
 	})
+	close(ended)
+	<-ctx.Done()
+	return nil
+}
+
+// serveHost answers the drill until stop is called. Only the outline's digest is known from the start.
+func serveHost(listener net.Listener, w *workload.Workload, spread launch.Spread, afterwards http.Handler) (stop func()) {
+	routes, digest := http.NewServeMux(), outlineDigest(w, spread)
+	routes.HandleFunc("GET /outline", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, digest) })
+	routes.Handle("/", afterwards)
 	password := []byte("Bearer " + spread.Token("hosts"))
-	server := &http.Server{ReadTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), password) != 1 {
 			http.Error(w, "this machine was started with another secret", http.StatusUnauthorized)
 			return
 		}
 		routes.ServeHTTP(w, r)
 	})}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	go func() { _ = server.Serve(listener) }() // it ends with stop
+	return func() { server.Close() }
 }
 
 // keepSchedule starts the clock, injects and undoes this machine's part of each fault, and returns when the workload ends.
