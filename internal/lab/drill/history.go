@@ -29,8 +29,9 @@ const (
 	batchesAtOnce = 8 // to one nation
 )
 
-// historyWall is when machines that share only a clock begin a cut of the history. An hour takes ten seconds.
-func historyWall(at float64) time.Duration { return time.Duration(at / 3600 * float64(10*time.Second)) }
+// historyWall is when machines that share only a clock begin a cut of the history. An hour takes 20 seconds,
+// in which the largest nation of `world` can book that hour's orders four times over, with its stations at the distances of service.
+func historyWall(at float64) time.Duration { return time.Duration(at / 3600 * float64(20*time.Second)) }
 
 // load books the history's orders. It calls cut when one is to begin, with those nations that are away already.
 func (d *drill) load(ctx context.Context, cut func(workload.Event, []int) error) (away []int, _ error) {
