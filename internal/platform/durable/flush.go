@@ -5,17 +5,22 @@ import (
 	"time"
 )
 
-// flushDelay is zero except in a trial. It is set before anything is opened, and never again.
+// flushDelay is zero except in a trial.
 var flushDelay time.Duration
 
-// DelayFlushes makes every later Flush of this process take longer, as on a slower disk. It must come before any.
+// DelayFlushes makes every later Flush of this process take longer, as on a slower disk. None may be under way.
 func DelayFlushes(by time.Duration) { flushDelay = by }
 
-// Flush runs one fsync. All of a replica's and a station's go through here.
-func Flush(sync func() error) error {
+// Delay takes the time that a trial adds to so many fsyncs. It is for those that a library makes out of Flush's reach.
+func Delay(fsyncs int) {
 	if flushDelay > 0 {
-		sleepExactly(flushDelay)
+		sleepExactly(time.Duration(fsyncs) * flushDelay)
 	}
+}
+
+// Flush runs one fsync of a replica or a station.
+func Flush(sync func() error) error {
+	Delay(1)
 	return sync()
 }
 

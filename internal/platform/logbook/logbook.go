@@ -115,7 +115,7 @@ func (l *Logbook) Commit(changes map[string][]byte, lines []byte) error {
 		l.loose = false
 	}
 	if len(changes) > 0 {
-		if err := l.db.Update(func(tx *bbolt.Tx) error { return l.write(tx, changes, lines) }); err != nil {
+		if err := update(l.db, func(tx *bbolt.Tx) error { return l.write(tx, changes, lines) }); err != nil {
 			return err
 		}
 	}
@@ -136,7 +136,7 @@ func (l *Logbook) rotate() error {
 		return err
 	}
 	if l.tail > 0 {
-		if err := l.db.Update(emptyTail); err != nil {
+		if err := update(l.db, emptyTail); err != nil {
 			return err
 		}
 	}
@@ -168,6 +168,12 @@ func (l *Logbook) write(tx *bbolt.Tx, changes map[string][]byte, lines []byte) e
 	}
 	l.tail++
 	return put(tx, tailBucket, map[string][]byte{string(binary.BigEndian.AppendUint64(nil, uint64(l.log.size))): lines})
+}
+
+// update is db.Update, whose two fsyncs, of the pages and then of the root, are bbolt's own. A trial must slow those too.
+func update(db *bbolt.DB, change func(*bbolt.Tx) error) error {
+	durable.Delay(2)
+	return db.Update(change)
 }
 
 // emptyTail leaves the bucket there, since a state without it is taken for corrupt.

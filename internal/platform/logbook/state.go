@@ -97,7 +97,7 @@ func rewrite(config Config, state map[string][]byte) (*bbolt.DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = db.Update(func(tx *bbolt.Tx) error {
+	err = update(db, func(tx *bbolt.Tx) error {
 		label := map[string][]byte{formatKey: []byte(config.Format), accordKey: config.Accord[:]}
 		return errors.Join(put(tx, labelBucket, label), put(tx, stateBucket, state), put(tx, tailBucket, nil))
 	})
