@@ -9,8 +9,6 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +28,6 @@ const (
 	// A connection carries one order a round trip, and a hungry desk has about
 	// a hundred in flight at its busiest.
 	connectionsInAll = 1120
-	chancesATarget   = 64
 	// lastAnswers is how long after the end the orders in flight are waited for.
 	lastAnswers = 2 * time.Second
 )
@@ -56,9 +53,6 @@ func crisisCommand() *cobra.Command {
 			}
 			if ends > 0 {
 				w.Header.Ends = ends
-			}
-			if w.Header.Ends == 0 {
-				return errors.New("the workload doesn't say when it ends: give --ends")
 			}
 			return playCentrally(cmd.Context(), w, cmd.OutOrStdout())
 		},
@@ -90,17 +84,22 @@ type answer struct {
 	at        float64
 	wait      time.Duration // from its first sending to its first answer
 	grant     *grant
-	cancelled bool // or may have been, since a cancellation is unanswered
+	queued    bool
+	answered  chan struct{} // closed at the first answer
+	cancelled bool          // or may have been, since a cancellation is unanswered
 }
 
 func playCentrally(ctx context.Context, w *workload.Workload, out io.Writer) error {
+	if w.Header.Ends == 0 {
+		w.Header.Ends = lastChange(w)
+	}
 	h := w.Header
 	fleet, err := charter.Draft(h.Size())
 	if err != nil {
 		return err
 	}
 	c := &centre{workload: w, charter: fleet, sky: fleet.NewSky(), answers: map[workload.Key]*answer{}}
-	if c.server, err = postgres.Start(ctx, cores(0, runtime.NumCPU()), fleet, int64(math.Ceil(h.Ends/3600))); err != nil {
+	if c.server, err = postgres.Start(ctx, "", fleet, int64(math.Ceil(h.Ends/3600))); err != nil {
 		return err
 	}
 	defer c.server.Stop()
@@ -108,19 +107,31 @@ func playCentrally(ctx context.Context, w *workload.Workload, out io.Writer) err
 	// To the links, the centre is one more nation, whose only replica is the server.
 	places := &charter.Charter{Nations: make([]charter.Nation, h.Nations+1)}
 	places.Nations[h.Nations].Replicas = []charter.Replica{{Address: c.server.Address}}
-	conditions := links.Conditions{RTT: time.Duration(h.RTTMs * float64(time.Millisecond)), MbitS: h.MbitS}
-	if c.network, err = links.Start(places, conditions); err != nil {
+	if c.network, err = links.Start(places, links.Conditions{}); err != nil {
 		return err
 	}
 	defer c.network.Close()
-	if err := c.connect(ctx); err != nil {
-		return err
+	for _, prepare := range []func(context.Context) error{c.loadHistory, c.connect, c.setDistances} {
+		if err := prepare(ctx); err != nil {
+			return err
+		}
 	}
-	fmt.Fprintf(out, "playing for %.0f s, with %v to the server\n", h.Ends/h.Speed, conditions.RTT)
+	fmt.Fprintf(out, "playing for %.0f s\n", h.Ends/h.Speed)
 	if err := c.play(ctx); err != nil {
 		return err
 	}
 	return c.report(ctx, out)
+}
+
+// lastChange is when the last event is sent and the last fault undone. After that nothing changes at the server.
+func lastChange(w *workload.Workload) float64 {
+	last := 1.0
+	for _, event := range w.Events {
+		if last = max(last, event.At); event.Fault != nil {
+			last = max(last, event.At+event.Fault.For)
+		}
+	}
+	return last
 }
 
 // connect opens every connection beforehand, so that no order pays for one.
@@ -168,7 +179,6 @@ func (c *centre) wall(at float64) time.Time {
 }
 
 // play sends each event when it is due, whether or not earlier ones are answered.
-// Of the faults only cuts apply: the server has no replicas, stations or mandates.
 func (c *centre) play(outer context.Context) error {
 	c.began = time.Now().Add(time.Second)
 	if err := c.server.SetClock(outer, c.charter.Start, c.began, c.workload.Header.Speed); err != nil {
@@ -182,94 +192,17 @@ func (c *centre) play(outer context.Context) error {
 			break
 		}
 		switch {
-		case event.Order != nil:
+		case event.Order != nil && event.At >= 0:
 			a := c.expect(event)
-			sending.Go(func() error { return c.book(ctx, event.Order, a) })
+			sending.Go(func() error { return c.book(ctx, c.idle[event.Order.Nation], event, a) })
 		case event.Cancel != nil:
 			sending.Go(func() error { return c.cancel(ctx, event.Cancel.Key()) })
-		case event.Fault.Do == workload.Cut:
-			sending.Go(func() error { return c.cut(ctx, event) })
+		case event.Fault != nil && faults[event.Fault.Do] != nil:
+			sending.Go(func() error { return faults[event.Fault.Do](c, ctx, event) })
 		}
 	}
 	if err := sending.Wait(); err != nil && running.Err() == nil {
 		return err
 	}
 	return outer.Err()
-}
-
-func (c *centre) expect(event workload.Event) *answer {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	key := event.Order.Key()
-	if c.answers[key] == nil {
-		c.answers[key] = &answer{at: event.At, wait: forever}
-	}
-	return c.answers[key]
-}
-
-func (c *centre) withSession(ctx context.Context, nation int, call func(*postgres.Session) error) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case session := <-c.idle[nation]:
-		defer func() { c.idle[nation] <- session }()
-		return call(session)
-	}
-}
-
-func (c *centre) book(ctx context.Context, order *workload.Order, a *answer) error {
-	origin := c.charter.Start.Unix()
-	from, to := origin+order.NotBefore, origin+order.NotAfter
-	var chances []orbit.Opportunity
-	if order.Target != nil {
-		chances = c.sky.Opportunities(order.Target[0], order.Target[1], from, to, chancesATarget)
-	} else {
-		chances = []orbit.Opportunity{{Satellite: *order.Satellite, Start: from, End: to}}
-	}
-	return c.withSession(ctx, order.Nation, func(session *postgres.Session) error {
-		granted, err := session.Book(ctx, order, chances)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if err == nil && a.wait == forever {
-			a.wait, a.grant = time.Since(c.wall(a.at)), granted
-		}
-		return err
-	})
-}
-
-func (c *centre) cancel(ctx context.Context, key workload.Key) error {
-	return c.withSession(ctx, key.Nation, func(session *postgres.Session) error {
-		cancelled, err := session.Cancel(ctx, key)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if a := c.answers[key]; a != nil && (cancelled || err != nil) {
-			a.cancelled = true
-		}
-		return err
-	})
-}
-
-func (c *centre) cut(ctx context.Context, event workload.Event) error {
-	nations := event.Fault.Nations
-	undo, err := c.network.Cut(links.Around(nations, c.workload.Header.Nations+1), links.Silent)
-	if err != nil {
-		return err
-	}
-	if err := c.changeCutOff(ctx, nations, nil); err != nil || !clock.Pause(ctx, time.Until(c.wall(event.At+event.Fault.For))) {
-		return err
-	}
-	defer undo()
-	return c.changeCutOff(ctx, nil, nations)
-}
-
-// changeCutOff tells the server at once whose stations it has lost or regained.
-func (c *centre) changeCutOff(ctx context.Context, lost, regained []int) error {
-	c.cutMu.Lock()
-	defer c.cutMu.Unlock()
-	c.cutOff = append(c.cutOff, lost...)
-	for _, nation := range regained {
-		i := slices.Index(c.cutOff, nation)
-		c.cutOff = slices.Delete(c.cutOff, i, i+1)
-	}
-	return c.server.SetCutOff(context.WithoutCancel(ctx), c.cutOff)
 }

@@ -19,13 +19,18 @@ const patience = 10 * time.Second
 // apart, since their waits hide everything else.
 func (c *centre) report(ctx context.Context, out io.Writer) error {
 	var everCut []int
+	var unplayed int
 	for _, event := range c.workload.Events {
-		if f := event.Fault; f != nil && f.Do == workload.Cut && event.At < c.workload.Header.Ends {
+		switch f := event.Fault; {
+		case f == nil || event.At >= c.workload.Header.Ends:
+		case f.Do == workload.Cut:
 			everCut = append(everCut, f.Nations...)
+		case faults[f.Do] == nil:
+			unplayed++
 		}
 	}
 	var told []grant
-	var all, granted, refused, connected, cutOff waits
+	var all, granted, refused, queued, connected, cutOff waits
 	var unanswered, late int
 	outcomes := map[workload.Key]reference.Outcome{}
 	for key, a := range c.answers {
@@ -43,6 +48,8 @@ func (c *centre) report(ctx context.Context, out io.Writer) error {
 			unanswered++
 		case a.grant != nil:
 			granted = append(granted, a.wait)
+		case a.queued:
+			queued = append(queued, a.wait)
 		default:
 			refused = append(refused, a.wait)
 		}
@@ -63,15 +70,23 @@ func (c *centre) report(ctx context.Context, out io.Writer) error {
 	if err := verify(told, saved); err != nil {
 		return err
 	}
+	for _, g := range saved {
+		if key := (workload.Key{Nation: g.Nation, ID: g.ID}); c.answers[key].queued && !c.answers[key].cancelled {
+			outcomes[key] = reference.Outcome{Served: true, Satellite: g.Satellite, Start: g.Start}
+		}
+	}
 	plan, err := reference.Schedule(c.charter, c.workload, reference.Pooled)
 	if err != nil {
 		return err
 	}
 	fill := plan.Score(outcomes).Fill
-	fmt.Fprintf(out, "orders %d, granted %d, refused %d, unanswered at the end %d, not answered within %v %d\n",
-		len(all), len(granted), len(refused), unanswered, patience, late)
+	fmt.Fprintf(out, "orders %d, granted %d, refused %d, queued %d, unanswered at the end %d, not answered within %v %d\n",
+		len(all), len(granted), len(refused), len(queued), unanswered, patience, late)
 	fmt.Fprintf(out, "waits\n  all                %v\n  grants             %v\n  refusals           %v\n", all, granted, refused)
 	fmt.Fprintf(out, "  nations never cut  %v\n  nations cut off    %v\n", connected, cutOff)
 	fmt.Fprintf(out, "fill, if every grant ran: overall %.3f, hot %.3f, worst nation %.3f\n", fill.Overall, fill.Hot, fill.WorstNation)
+	if unplayed > 0 {
+		fmt.Fprintf(out, "%d faults mean nothing to one server, and were not played\n", unplayed)
+	}
 	return nil
 }

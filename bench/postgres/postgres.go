@@ -11,6 +11,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -42,7 +43,7 @@ type Server struct {
 	admin   *pgx.Conn
 }
 
-// Start runs a server on the given cores, in taskset's notation, and loads a
+// Start runs a server on the given cores, in taskset's notation (empty for the caller's own), and loads a
 // charter's fleet for a run of some mission hours. The caller must call Stop.
 func Start(ctx context.Context, cores string, c *charter.Charter, hours int64) (*Server, error) {
 	port, err := freePort()
@@ -53,7 +54,11 @@ func Start(ctx context.Context, cores string, c *charter.Charter, hours int64) (
 	if s.folder, err = os.MkdirTemp("", "bench-postgres-"); err != nil {
 		return nil, err
 	}
-	s.process = exec.Command("taskset", "-c", cores, "sh", "-c", serveScript, "serve.sh", s.folder, port)
+	command := []string{"sh", "-c", serveScript, "serve.sh", s.folder, port}
+	if cores != "" {
+		command = append([]string{"taskset", "-c", cores}, command...)
+	}
+	s.process = exec.Command(command[0], command[1:]...)
 	s.process.Stdout, s.process.Stderr = &s.output, &s.output
 	if err := s.process.Start(); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(s.folder))
@@ -102,7 +107,7 @@ func (s *Server) load(ctx context.Context, c *charter.Charter, hours int64) erro
 	first := c.Start.Unix() / 3600
 	var satellites, budgets, contacts [][]any
 	for i, satellite := range c.Satellites {
-		satellites = append(satellites, []any{i})
+		satellites = append(satellites, []any{i, satellite.SlewS})
 		for hour := range hours + c.HorizonS/3600 + 1 {
 			budgets = append(budgets, []any{i, first + hour, satellite.Budget.EnergyJ, satellite.Budget.StorageMB})
 		}
@@ -124,7 +129,7 @@ func (s *Server) load(ctx context.Context, c *charter.Charter, hours int64) erro
 			_, err = s.admin.CopyFrom(ctx, pgx.Identifier{table}, columns, pgx.CopyFromRows(rows))
 		}
 	}
-	fill("satellites", satellites, "satellite")
+	fill("satellites", satellites, "satellite", "slew_s")
 	fill("budgets", budgets, "satellite", "hour", "energy_j", "storage_mb")
 	fill("contacts", contacts, "satellite", "nation", "cutoff", "ends")
 	if err == nil {
@@ -146,6 +151,15 @@ func (s *Server) SetCutOff(ctx context.Context, nations []int) error {
 	return err
 }
 
+// ServeQueue gives every queued order another try, as is due when stations are regained.
+func (s *Server) ServeQueue(ctx context.Context) error {
+	_, err := s.admin.Exec(ctx, "CALL serve_queue(0, $1)", math.MaxInt32)
+	if err == nil {
+		_, err = s.admin.Exec(ctx, "SELECT pg_logical_emit_message(true, '', '')")
+	}
+	return err
+}
+
 // A Grant is a saved order that has a window.
 type Grant struct {
 	Nation     int
@@ -156,7 +170,7 @@ type Grant struct {
 
 // Grants reads back every order that has a window.
 func (s *Server) Grants(ctx context.Context) ([]Grant, error) {
-	rows, _ := s.admin.Query(ctx, "SELECT nation, id, satellite, lower(during), upper(during) FROM orders WHERE during IS NOT NULL")
+	rows, _ := s.admin.Query(ctx, "SELECT nation, id, satellite, lower(during) + slew_s, upper(during) FROM orders JOIN satellites USING (satellite) WHERE during IS NOT NULL")
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Grant])
 }
 

@@ -40,6 +40,5 @@ enable_seqscan = off
 enable_bitmapscan = off
 plan_cache_mode = force_generic_plan
 jit = off
-deadlock_timeout = 20ms
 CONF
 exec $launch "$bin/postgres" -D data

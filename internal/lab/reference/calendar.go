@@ -41,7 +41,7 @@ func (c *calendar) after(t int64) int {
 // earliest finds the first start in [from, to) that is free, within a side's quota and, unless
 // the order is urgent, behind the owner's lane. Each obstacle says how far to skip.
 func (c *calendar) earliest(order *workload.Order, quota side, from, to int64) int64 {
-	if !c.suits(order) {
+	if !Suits(&c.charter.Satellites[c.satellite], order) {
 		return never
 	}
 	start := from

@@ -6,21 +6,20 @@ import (
 	"accord.example/boreal/internal/world/orbit"
 )
 
-// useful cuts a sighting down to an order's angle and light. Unlike the Accord, it keeps no margin.
-func (s *scheduler) useful(order *workload.Order, sighting orbit.Opportunity) orbit.Opportunity {
+// Useful cuts a sighting down to an order's angle and light. Unlike the Accord, it keeps no margin.
+func Useful(c *charter.Charter, sky *orbit.Sky, order *workload.Order, sighting orbit.Opportunity) orbit.Opportunity {
 	minSunDeg, maxOffNadirDeg := order.Limits()
 	if maxOffNadirDeg < orbit.OffNadirDeg {
-		sighting = s.sky.Narrow(sighting, order.Target[0], order.Target[1], maxOffNadirDeg)
+		sighting = sky.Narrow(sighting, order.Target[0], order.Target[1], maxOffNadirDeg)
 	}
-	if s.charter.Satellites[sighting.Satellite].Sensor == charter.Optical && sighting.Start < sighting.End {
+	if c.Satellites[sighting.Satellite].Sensor == charter.Optical && sighting.Start < sighting.End {
 		sighting = orbit.Sunlit(sighting, order.Target[0], order.Target[1], minSunDeg)
 	}
 	return sighting
 }
 
-// suits reports whether the satellite has an order's sensor, and can do its work for what it names.
-func (c *calendar) suits(order *workload.Order) bool {
-	model := &c.charter.Satellites[c.satellite]
+// Suits reports whether a satellite has an order's sensor, and can do its work for what it names.
+func Suits(model *charter.Satellite, order *workload.Order) bool {
 	least := model.LeastCost(order.DurationS)
 	return order.EnergyJ >= least.EnergyJ && order.StorageMB >= least.StorageMB && (order.Sensor == "" || order.Sensor == model.Sensor.Word())
 }

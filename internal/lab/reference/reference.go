@@ -172,7 +172,7 @@ func (s *scheduler) earliestOverTarget(order *workload.Order, from, to int64) (s
 			if chance.Start >= start {
 				return satellite, start
 			}
-			chance = s.useful(order, chance)
+			chance = Useful(s.charter, s.sky, order, chance)
 			if at := s.earliest(order, chance.Satellite, chance.Start, chance.End); at < start {
 				satellite, start = chance.Satellite, at
 			}
