@@ -21,15 +21,20 @@ var timingParameters = []*huma.Param{
 
 // startTiming gives a request its stopwatch.
 func startTiming(r *http.Request) context.Context {
-	return timing.Start(r.Context(), time.Now(), r.Header.Get("Traceparent"))
+	var parent string
+	if sent := r.Header["Traceparent"]; sent != nil { // Get would first put the name in canonical form
+		parent = sent[0]
+	}
+	return timing.Start(r.Context(), time.Now(), parent)
 }
 
-// askedTiming returns the timing of a request whose orders have their answers, or nil unless it was asked for.
-func (s *server) askedTiming(r *http.Request) *client.Timing {
-	if r.Header.Get(client.TimingHeader) != "1" {
+// askedTiming returns a request's timing, which is complete once its orders have their answers, or nil unless it was asked for.
+// It is cheaper before the wait than after it, when the headers have left the processor's cache.
+func askedTiming(r *http.Request) *timing.Timing {
+	if asked := r.Header[client.TimingHeader]; asked == nil || asked[0] != "1" {
 		return nil
 	}
-	return s.viewTiming(&timing.Of(r.Context()).Timing)
+	return &timing.Of(r.Context()).Timing
 }
 
 func (s *server) getTiming(ctx context.Context, in *orderPath) (kept client.KeptTiming, err error) {
