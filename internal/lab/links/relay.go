@@ -20,6 +20,9 @@ import (
 // passes the socket to the relay of that pair of nations, whichever of the two called. So all that shares a link's cap
 // is in one process, and no byte takes an extra hop. A cut or a slowdown returns once every relay has put it in force.
 
+// mostAwaitingRelay bounds the connections of one nation that have been accepted and not yet handed over. The rest wait in the kernel, where they take no file.
+const mostAwaitingRelay = 32
+
 // A relay is the Network's end of one such process.
 type relay struct {
 	cmd     *exec.Cmd
@@ -51,6 +54,14 @@ type carried struct{ PartnerBytes, StationBytes int64 }
 func (n *Network) StartRelays(cmds []*exec.Cmd) error {
 	var relays []*relay
 	defer func() { n.relays.Store(&relays) }()
+	if len(cmds) == 0 {
+		return nil
+	}
+	for _, listener := range n.listeners {
+		if err := deferAccepts(listener); err != nil {
+			return err
+		}
+	}
 	for _, cmd := range cmds {
 		r, err := startRelay(cmd)
 		if err == nil {

@@ -23,6 +23,7 @@ type route struct {
 }
 
 func (n *Network) accept(ctx context.Context, nation int, listener net.Listener) {
+	awaitingRelay := make(chan struct{}, mostAwaitingRelay)
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -30,7 +31,12 @@ func (n *Network) accept(ctx context.Context, nation int, listener net.Listener)
 			clock.Pause(ctx, 50*time.Millisecond)
 			continue
 		}
-		n.running.Go(func() { n.serve(ctx, nation, conn) })
+		if len(n.allRelays()) == 0 {
+			n.running.Go(func() { n.serve(ctx, nation, conn) })
+			continue
+		}
+		awaitingRelay <- struct{}{}
+		n.running.Go(func() { n.serve(ctx, nation, conn); conn.Close(); <-awaitingRelay })
 	}
 }
 

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package links
+
+import "net"
+
+func deferAccepts(net.Listener) error { return nil }
