@@ -63,7 +63,7 @@ func TestANationSpendsNoCommitOnHearingOfOthersDeeds(t *testing.T) {
 			m.timed = func(batch *ledger.Batch, _ time.Duration) {
 				for _, c := range batch.Commands {
 					if hear := c.GetHear(); hear != nil && int(hear.Nation) == 2-nation { // the other lender
-						if heard.Add(1); batch.Commands[len(batch.Commands)-1].GetHear() != nil {
+						if heard.Add(1); batch.Commands[len(batch.Commands)-1].GetTick() == nil {
 							alone.Add(1)
 						}
 					}
