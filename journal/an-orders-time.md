@@ -53,7 +53,7 @@ The machine was shared, with a load of about 130 on 32 cores. `go -C bench run .
 
 That is noise, and can't show 2%. So the figure is from the processor's profile of the last run: 0.29 s of the leader's 17.2 s (1.7%), and nothing at the followers, which makes 1.2% of the three.
 That is 29 samples, so give or take a fifth. It leaves out collecting 280 bytes an order. The two look-ups were 0.13 s of it, and have since been moved or dropped.
-The profile was not taken again.
+In a run of 20 s after that, timing took **0.25 s of the leader's 36.8 s (0.7%)**, and 0.01 s of the followers' 9.6 s. That is 25 samples.
 
 Flat out needs no loans. What `Stages` costs while thousands of orders wait was not measured.
 
