@@ -34,3 +34,15 @@ func TestTheStreamToAStation(t *testing.T) {
 		{defines: "MANY_RECORDS", violates: hole},
 	})
 }
+
+func TestRemovalsAndTheEndOfAFolder(t *testing.T) {
+	checkModel(t, "removals.pml", []check{
+		{},
+		{defines: "PRESENT_ONLY", violates: "kept"},
+		{defines: "ONLY_REFUSES", violates: "kept"},
+		{defines: "SPARES_UNCHECKED", violates: "kept"},
+		{defines: "IN_ROSTER", violates: "kept"},
+		{defines: "ANY_REMOVAL", violates: "dropped"},
+		{defines: "REMOVES_IN_HALT", violates: "dropped"},
+	})
+}

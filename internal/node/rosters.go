@@ -157,7 +157,11 @@ func (k rosterKeeper) change(ctx context.Context, change *msg.RosterChange, by s
 	} else if err != nil {
 		return err
 	}
-	return n.duties.do(ctx, &ledger.Command{By: by, Does: &ledger.Command_OwnRosterChange{OwnRosterChange: signed}}).Err
+	command := &ledger.Command{By: by, Does: &ledger.Command_OwnRosterChange{OwnRosterChange: signed}}
+	if n.CheckCorroborated() != nil {
+		command.Does = &ledger.Command_UncheckedRosterChange{UncheckedRosterChange: signed}
+	}
+	return n.duties.do(ctx, command).Err
 }
 
 // gatherSignatures needs a majority without the replica that the change is about, which is shut out until it is started anew.

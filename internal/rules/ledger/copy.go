@@ -161,6 +161,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		piece.Fleet, piece.Revision = append(piece.Fleet, changes.Fleet...), changes.Revision
 		piece.Policy, piece.Bootstraps = cmp.Or(changes.Policy, piece.Policy), cmp.Or(changes.Bootstraps, piece.Bootstraps)
 		piece.Writes, piece.LossBefore = append(piece.Writes, changes.Writes...), max(piece.LossBefore, changes.LossBefore)
+		piece.Spared = append(piece.Spared, changes.Spared...)
 		enoughBytes -= len(entry)
 		for _, serial := range changes.Orders {
 			if has[serial] {
@@ -244,6 +245,7 @@ func (l *Ledger) takeRecords(piece *Records) {
 	}
 	l.totals.countLostEras(piece.Revision)
 	l.life.LossBefore = max(l.life.LossBefore, piece.LossBefore)
+	l.noteSpared(piece.Spared...)
 	l.restoreFlight(piece)
 	l.restoreCampaigns(piece)
 	for _, vote := range piece.Votes {

@@ -205,6 +205,7 @@ type Command struct {
 	//	*Command_Assent
 	//	*Command_Roster
 	//	*Command_OwnRosterChange
+	//	*Command_UncheckedRosterChange
 	//	*Command_FleetVote
 	//	*Command_SetTime
 	//	*Command_Say
@@ -468,6 +469,15 @@ func (x *Command) GetOwnRosterChange() *msg.SignedRosterChange {
 	if x != nil {
 		if x, ok := x.Does.(*Command_OwnRosterChange); ok {
 			return x.OwnRosterChange
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUncheckedRosterChange() *msg.SignedRosterChange {
+	if x != nil {
+		if x, ok := x.Does.(*Command_UncheckedRosterChange); ok {
+			return x.UncheckedRosterChange
 		}
 	}
 	return nil
@@ -770,6 +780,10 @@ type Command_OwnRosterChange struct {
 	OwnRosterChange *msg.SignedRosterChange `protobuf:"bytes,411,opt,name=own_roster_change,json=ownRosterChange,proto3,oneof"` // which the replicas have just signed
 }
 
+type Command_UncheckedRosterChange struct {
+	UncheckedRosterChange *msg.SignedRosterChange `protobuf:"bytes,1760,opt,name=unchecked_roster_change,json=uncheckedRosterChange,proto3,oneof"` // likewise, before they have heard a quorum of the stations
+}
+
 type Command_FleetVote struct {
 	FleetVote *msg.FleetChange `protobuf:"bytes,640,opt,name=fleet_vote,json=fleetVote,proto3,oneof"` // the nation's own
 }
@@ -903,6 +917,8 @@ func (*Command_Assent) isCommand_Does() {}
 func (*Command_Roster) isCommand_Does() {}
 
 func (*Command_OwnRosterChange) isCommand_Does() {}
+
+func (*Command_UncheckedRosterChange) isCommand_Does() {}
 
 func (*Command_FleetVote) isCommand_Does() {}
 
@@ -1465,7 +1481,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
 	" \x01(\x06R\x05nonce\x12\x13\n" +
-	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\xb8\x11\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\x8f\x12\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12+\n" +
 	"\x05write\x18\xe0\b \x01(\v2\x14.boreal.ledger.WriteR\x05write\x12/\n" +
@@ -1490,7 +1506,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\x0fpartner_assents\x18\xe9\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x0epartnerAssents\x12*\n" +
 	"\x06assent\x18\xe8\x02 \x01(\v2\x0f.boreal.AssentsH\x00R\x06assent\x12.\n" +
 	"\x06roster\x18\x9a\x03 \x01(\v2\x13.boreal.RosterChainH\x00R\x06roster\x12I\n" +
-	"\x11own_roster_change\x18\x9b\x03 \x01(\v2\x1a.boreal.SignedRosterChangeH\x00R\x0fownRosterChange\x125\n" +
+	"\x11own_roster_change\x18\x9b\x03 \x01(\v2\x1a.boreal.SignedRosterChangeH\x00R\x0fownRosterChange\x12U\n" +
+	"\x17unchecked_roster_change\x18\xe0\r \x01(\v2\x1a.boreal.SignedRosterChangeH\x00R\x15uncheckedRosterChange\x125\n" +
 	"\n" +
 	"fleet_vote\x18\x80\x05 \x01(\v2\x13.boreal.FleetChangeH\x00R\tfleetVote\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
@@ -1649,37 +1666,38 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	20, // 20: boreal.ledger.Command.assent:type_name -> boreal.Assents
 	21, // 21: boreal.ledger.Command.roster:type_name -> boreal.RosterChain
 	22, // 22: boreal.ledger.Command.own_roster_change:type_name -> boreal.SignedRosterChange
-	23, // 23: boreal.ledger.Command.fleet_vote:type_name -> boreal.FleetChange
-	3,  // 24: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
-	2,  // 25: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
-	24, // 26: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
-	25, // 27: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	26, // 28: boreal.ledger.Command.start_campaign:type_name -> boreal.campaign.Start
-	27, // 29: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
-	28, // 30: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
-	29, // 31: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
-	30, // 32: boreal.ledger.Command.replans:type_name -> boreal.Replans
-	31, // 33: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
-	32, // 34: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	33, // 35: boreal.ledger.Command.word:type_name -> boreal.Word
-	34, // 36: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	35, // 37: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	36, // 38: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	37, // 39: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	38, // 40: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	39, // 41: boreal.ledger.Command.together:type_name -> boreal.ledger.Together
-	16, // 42: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 43: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	40, // 44: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	41, // 45: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	42, // 46: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	43, // 47: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	44, // 48: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	22, // 23: boreal.ledger.Command.unchecked_roster_change:type_name -> boreal.SignedRosterChange
+	23, // 24: boreal.ledger.Command.fleet_vote:type_name -> boreal.FleetChange
+	3,  // 25: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
+	2,  // 26: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
+	24, // 27: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
+	25, // 28: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	26, // 29: boreal.ledger.Command.start_campaign:type_name -> boreal.campaign.Start
+	27, // 30: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
+	28, // 31: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
+	29, // 32: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
+	30, // 33: boreal.ledger.Command.replans:type_name -> boreal.Replans
+	31, // 34: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
+	32, // 35: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	33, // 36: boreal.ledger.Command.word:type_name -> boreal.Word
+	34, // 37: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	35, // 38: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	36, // 39: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	37, // 40: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	38, // 41: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	39, // 42: boreal.ledger.Command.together:type_name -> boreal.ledger.Together
+	16, // 43: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 44: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	40, // 45: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	41, // 46: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	42, // 47: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	43, // 48: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	44, // 49: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1717,6 +1735,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Assent)(nil),
 		(*Command_Roster)(nil),
 		(*Command_OwnRosterChange)(nil),
+		(*Command_UncheckedRosterChange)(nil),
 		(*Command_FleetVote)(nil),
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),

@@ -308,7 +308,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	if !life.ReadWhole {
 		life.LossBefore = mandate
 	}
-	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended, Writes: life.Writes, LossBefore: life.LossBefore}
+	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended, Writes: life.Writes, LossBefore: life.LossBefore, Spared: life.Spared}
 	life.Campaigns = new(Recopy) // a backup may have brought some that the keepers lack
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)

@@ -43,6 +43,7 @@ type Changes struct {
 	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
 	LossBefore    uint32                 `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"` // as in LifeState
+	Spared        []int32                `protobuf:"varint,1760,rep,packed,name=spared,proto3" json:"spared,omitempty"`                    // likewise
 	Nonce         uint64                 `protobuf:"fixed64,1300,opt,name=nonce,proto3" json:"nonce,omitempty"`                            // the batch's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,6 +184,13 @@ func (x *Changes) GetLossBefore() uint32 {
 	return 0
 }
 
+func (x *Changes) GetSpared() []int32 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
 func (x *Changes) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
@@ -206,6 +214,7 @@ type Records struct {
 	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
 	LossBefore    uint32                 `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"` // as in LifeState
+	Spared        []int32                `protobuf:"varint,1760,rep,packed,name=spared,proto3" json:"spared,omitempty"`                    // likewise
 	Revision      uint64                 `protobuf:"fixed64,1162,opt,name=revision,proto3" json:"revision,omitempty"`                      // of the last of those Changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -330,6 +339,13 @@ func (x *Records) GetLossBefore() uint32 {
 		return x.LossBefore
 	}
 	return 0
+}
+
+func (x *Records) GetSpared() []int32 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 func (x *Records) GetRevision() uint64 {
@@ -655,6 +671,8 @@ type LifeState struct {
 	Campaigns       *Recopy      `protobuf:"bytes,800,opt,name=campaigns,proto3" json:"campaigns,omitempty"`                                     // all that are kept; it has no through
 	ActiveCampaigns *Recopy      `protobuf:"bytes,801,opt,name=active_campaigns,json=activeCampaigns,proto3" json:"active_campaigns,omitempty"`  // likewise
 	LossBefore      uint32       `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"`               // the mandate of the latest life that is known to have begun without the whole copy
+	Removed         []int32      `protobuf:"varint,1761,rep,packed,name=removed,proto3" json:"removed,omitempty"`                                // the nation's stations of whose removal the ledger has heard since it halted
+	Spared          []int32      `protobuf:"varint,1760,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                  // those that are known to have been removed by a ledger which had all that was confirmed
 	Displaced       uint64       `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`                                    // how many spare numbers all its lives have given to orders whose serials were taken
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -814,6 +832,20 @@ func (x *LifeState) GetLossBefore() uint32 {
 		return x.LossBefore
 	}
 	return 0
+}
+
+func (x *LifeState) GetRemoved() []int32 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *LifeState) GetSpared() []int32 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 func (x *LifeState) GetDisplaced() uint64 {
@@ -985,7 +1017,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xe2\x04\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xfb\x04\n" +
 	"\aChanges\x12\x17\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\bR\x06roster\x122\n" +
@@ -1007,9 +1039,10 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
 	"bootstraps\x12 \n" +
 	"\vloss_before\x18\xfc\f \x01(\rR\n" +
-	"lossBefore\x12\x15\n" +
+	"lossBefore\x12\x17\n" +
+	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
-	" \x01(\x06R\x05nonce\"\x91\x05\n" +
+	" \x01(\x06R\x05nonce\"\xaa\x05\n" +
 	"\aRecords\x12,\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\v2\x13.boreal.RosterChainR\x06roster\x122\n" +
@@ -1029,7 +1062,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"bootstraps\x18\x89\t \x01(\v2\x1c.boreal.ledger.BootstrapRuleR\n" +
 	"bootstraps\x12 \n" +
 	"\vloss_before\x18\xfc\f \x01(\rR\n" +
-	"lossBefore\x12\x1b\n" +
+	"lossBefore\x12\x17\n" +
+	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x12\x1b\n" +
 	"\brevision\x18\x8a\t \x01(\x06R\brevision\"K\n" +
 	"\rBootstrapRule\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\tR\x04mark\x12\x12\n" +
@@ -1057,7 +1091,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\xdb\x05\n" +
+	"\x04step\"\x8f\x06\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -1084,7 +1118,9 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\tcampaigns\x18\xa0\x06 \x01(\v2\x15.boreal.ledger.RecopyR\tcampaigns\x12A\n" +
 	"\x10active_campaigns\x18\xa1\x06 \x01(\v2\x15.boreal.ledger.RecopyR\x0factiveCampaigns\x12 \n" +
 	"\vloss_before\x18\xfc\f \x01(\rR\n" +
-	"lossBefore\x12\x1d\n" +
+	"lossBefore\x12\x19\n" +
+	"\aremoved\x18\xe1\r \x03(\x05R\aremoved\x12\x17\n" +
+	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x12\x1d\n" +
 	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"!\n" +
 	"\vFormerVoice\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"6\n" +

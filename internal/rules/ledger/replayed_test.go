@@ -51,9 +51,6 @@ func TestALifeThatCannotReadTheWholeCopyTakesTheLastOrdersOfItsFolder(t *testing
 
 // The station that confirmed the order is dead, and the one that is left is read whole.
 func TestARemovalOfStationsInAHaltDropsNoOrderOfTheFolder(t *testing.T) {
-	if knownbug.Open(t, 1160, `the order is gone`) {
-		return
-	}
 	w := acquainted(t)
 	roster := rostertest.New(t, w.charter, w.keys, 0)
 	w.must(w.takeRoster(0, roster.Make(roster.NewStation("Vardo"))))

@@ -26,11 +26,22 @@ func (l *Ledger) loadRosters(r store.Reader) {
 }
 
 // changeOwnRoster lets only the first through of two changes that follow the same version. The second would undo it, if it brought a new charter key.
-func (l *Ledger) changeOwnRoster(signed *msg.SignedRosterChange, by string) error {
-	if _, err := l.rosters.OpenProposal(l.self, signed.GetChange()); err != nil {
+// checked says that a quorum of the stations has shown the ledger to be current.
+func (l *Ledger) changeOwnRoster(signed *msg.SignedRosterChange, by string, checked bool) error {
+	change, err := l.rosters.OpenProposal(l.self, signed.GetChange())
+	if err != nil {
 		return err
 	}
-	return l.takeRoster(&msg.RosterChain{Nation: int32(l.self), Changes: []*msg.SignedRosterChange{signed}}, by)
+	removal, removes := change.Does.(*msg.RosterChange_RemoveStation)
+	if removes && l.halted() {
+		return errRemovalInHalt
+	}
+	err = l.takeRoster(&msg.RosterChain{Nation: int32(l.self), Changes: []*msg.SignedRosterChange{signed}}, by)
+	if err == nil && removes && checked {
+		l.noteSpared(removal.RemoveStation)
+		l.copier.changes().Spared = l.life.Spared
+	}
+	return err
 }
 
 // takeRoster takes in changes of any nation's roster, or of the fleet.
@@ -47,6 +58,7 @@ func (l *Ledger) takeRoster(offered *msg.RosterChain, by string) error {
 	l.store.Set(key(rosterPrefix, uint64(nation)), msg.Encode(after.News(nil, nation, 0)[0]))
 	if nation == l.self {
 		l.copier.changes().Roster = true
+		l.noteRemovals(before.Charter())
 	}
 	had := before.Changes(nation)
 	for i, change := range after.Changes(nation) {

@@ -89,8 +89,8 @@ func (l *Ledger) recopySettings() {
 			l.copyOrbit(o)
 		}
 	}
-	if l.life.LossBefore != 0 {
-		l.copier.changes().LossBefore = l.life.LossBefore
+	if l.life.LossBefore != 0 || len(l.life.Spared) > 0 {
+		l.copier.changes().LossBefore, l.copier.changes().Spared = l.life.LossBefore, l.life.Spared
 	}
 	l.recopyAccess()
 }
