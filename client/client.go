@@ -40,6 +40,9 @@ type Config struct {
 	// Keys are the replicas' keys from the charter. An HTTPS endpoint must prove
 	// one of them. With none, it needs a certificate that the system trusts.
 	Keys []ed25519.PublicKey
+	// NationKey, if set, returns a private key of the nation's, or nil if it has none such. A nation that can't read most of its
+	// stations can't tell whether the token is revoked, and is administered only with proof of its keys (KeyChallengeHeader).
+	NationKey func(ed25519.PublicKey) ed25519.PrivateKey
 
 	// HedgeAfter is how long a replica may be silent before a request also goes
 	// to the next one. The default is 150 ms.

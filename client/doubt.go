@@ -73,7 +73,7 @@ var lastingCodes = []string{CodeMalformed, CodeTooLarge, CodeForbidden, CodeIDRe
 // leavesDoubt reports whether an attempt failed in a way that doesn't show that it changed nothing.
 func (o outcome) leavesDoubt() bool {
 	if problem, ok := errors.AsType[*Problem](o.err); ok {
-		return problem.Status >= 500 && !o.final
+		return problem.Status >= 500 && !o.final && problem.Field != KeyProofHeader
 	}
 	if failure, ok := errors.AsType[*net.OpError](o.err); ok && failure.Op == "dial" {
 		return false

@@ -16,7 +16,19 @@ import (
 
 var jsonContent = []string{"application/json"}
 
+// roundTrip sends a request, and once more if the replica asks for proof of keys.
 func (c *Client) roundTrip(ctx context.Context, to *replica, call call, payload []byte) (*http.Response, error) {
+	response, err := c.send(ctx, to, call, payload, "")
+	if err != nil || c.config.NationKey == nil || response.Header[KeyChallengeHeader] == nil {
+		return response, err
+	}
+	if _, err := readAnswer(response); err != nil {
+		return nil, err
+	}
+	return c.send(ctx, to, call, payload, ProveKeys(response.Header.Get(KeyChallengeHeader), c.config.NationKey))
+}
+
+func (c *Client) send(ctx context.Context, to *replica, call call, payload []byte, keyProof string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, call.method, to.base+call.path, bytes.NewReader(payload))
 	if err != nil {
 		return nil, err
@@ -38,6 +50,9 @@ func (c *Client) roundTrip(ctx context.Context, to *replica, call call, payload 
 	}
 	if parent, traced := ctx.Value(traceParent{}).(string); traced {
 		request.Header.Set("Traceparent", parent)
+	}
+	if keyProof != "" {
+		request.Header.Set(KeyProofHeader, keyProof)
 	}
 	if payload != nil {
 		request.Header["Content-Type"] = jsonContent

@@ -42,6 +42,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-copy-elsewhere](a-copy-elsewhere.md): a nation's records go to its stations and two partners, whose heads also catch a rollback.
 - [streamed-rounds](streamed-rounds.md): each change goes to every station at once, with no wait for earlier answers.
 - [a-new-life](a-new-life.md): a halted nation comes back by its partners' vote, and assumes the worst of what it lost.
+- [dead-stations](dead-stations.md): a nation that can't read its stations is mended only with proof of its keys, and the copy says which removals lost nothing.
 - [replaced-tests-recovery](replaced-tests-recovery.md): the tests that changed with recovery, and why each is as strict.
 - [an-old-copy-keeps-quiet](an-old-copy-keeps-quiet.md): a restored nation publishes nothing that would halt its newer disks.
 - [a-stalled-replica](a-stalled-replica.md): its own pause is no sign that it is cut off; starvation still is.

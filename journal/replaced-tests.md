@@ -325,3 +325,8 @@ So do the stand-ins of `TestAStreamOpensAtAnyReplicaThatHasRoomOrSaysThatItDidNo
 `TestAChangeGoesToEveryStationAtOnceAndWaitsOnlyForAMajority` demands all three, and no wait at all as one fails, where 20 ms were allowed. Its demands on a minority and on a missing majority are the same.
 
 The rig of `node/offsite` now serves the stream, so its stations' slow disks delay each flush and not each call. Its `confirm` also tells the gate that the change is stored. No other test's demands have changed.
+
+## With the fixes of bugs 505 and 1160
+- `TestARevokedSecretRemovesNoStationWhileNoneIsHeard` and `TestARemovalOfStationsInAHaltDropsNoOrderOfTheFolder` are as they were, and must now pass.
+- `TestTheListsOfAHaltedNationSayThatTheyMayBeIncomplete` accepts its loss with proof of the key. It had done so with a token alone, which was bug 505. It demands the same of the lists.
+- The script of bug 1160 follows the refusal's advice if a removal in a halt is refused, and has a third form. Its verdict is the same, and the build before still fails each form.

@@ -44,6 +44,7 @@ type deskFlags struct {
 	timeout                         time.Duration
 	asJSON                          bool
 	writeID                         string
+	keyFolders                      []string
 }
 
 // atDesk makes cmd a client command. Give cmd its own flags first.
@@ -57,6 +58,8 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 	flags.StringVar(&f.token, "token", "", "the token; $BOREAL_TOKEN keeps it out of the process list")
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "how long to keep trying the replicas")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON, one value a line")
+	flags.StringArrayVar(&f.keyFolders, "keys", nil, "prove the nation's keys from the *.key files under this `folder`, if a replica asks ($BOREAL_KEYS); may be repeated")
+	cobra.CheckErr(flags.MarkHidden("keys")) // the error that calls for it says so
 	flags.StringVar(&f.writeID, "write-id", "", "repeat the write that has this `id`")
 	cobra.CheckErr(flags.MarkHidden("write-id")) // the error that calls for it says so
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("nation", f.offerNations))
@@ -71,6 +74,9 @@ func atDesk(cmd *cobra.Command, run func(ctx context.Context, d *desk, args []st
 		}
 		config := access.Config()
 		config.StopAtHalt = true
+		if config.NationKey, err = keyFinder(f.keyFolders); err != nil {
+			return err
+		}
 		c, err := client.New(config)
 		if err != nil {
 			return err

@@ -56,7 +56,7 @@ See "A new life" in docs/runbook.md.`,
 			args[0], status.Nation, base64.StdEncoding.EncodeToString(proposal.Key), proposal.NewLife)
 		return err
 	})
-	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "begin the life though most stations can't be read, without the orders that only they have")
+	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "begin the life though most stations can't be read, without the orders that only they have; needs --keys FOLDER, with the nation's keys")
 	root.AddCommand(command)
 }
 
@@ -87,7 +87,7 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 	}
 	switch {
 	case life.ReadingCopy:
-		add("copy", `is being read back, which takes a majority of the stations and every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss"`)
+		add("copy", `is being read back, which takes a majority of the stations and every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss --keys FOLDER"`)
 	case status.Halted != "":
 		add("copy", "read back from %d of %d keepers", life.ReadFrom, kept.Keepers)
 	case kept.Unsent > 0:
@@ -100,7 +100,7 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 	}
 	switch {
 	case life.AwaitsStations:
-		add("new life", `%s is voted, and waits to read a majority of the stations: start them, and give the replicas every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss"`, life.Asked)
+		add("new life", `%s is voted, and waits to read a majority of the stations: start them, and give the replicas every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss --keys FOLDER"`, life.Asked)
 	case life.Asked != "":
 		add("new life", "%s waits for the partners' vote", life.Asked)
 	case status.Halted != "":

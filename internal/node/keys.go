@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,6 +86,20 @@ func (k *keyring) findAfresh(public ed25519.PublicKey) ed25519.PrivateKey {
 	defer k.mu.Unlock()
 	k.read()
 	return k.keys[string(public)]
+}
+
+// PublicKeys lists the nation's charter key, and every key that the replica has found in its folder, in a fixed order.
+func (n *Node) PublicKeys() (all []ed25519.PublicKey) {
+	k := n.keys
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if time.Since(k.lastRead) > time.Second {
+		k.read()
+	}
+	for _, public := range slices.Sorted(maps.Keys(k.keys)) {
+		all = append(all, ed25519.PublicKey(public))
+	}
+	return all
 }
 
 // findAny returns the first that it has of some keys. If there are none, it needs none.

@@ -28,7 +28,8 @@ var errUnchecked = fmt.Errorf("%w: it has just started, and is asking its statio
 
 var errFewStations = errors.New("it has heard too few of its stations since it started, and so can't tell whether its ledger is current")
 
-var errUncorroborated = fmt.Errorf("%w, or has heard too few of its stations since it started, and so can't tell whether its ledger is current", ErrUnavailable)
+// ErrUncorroborated is the error of CheckCorroborated.
+var ErrUncorroborated = fmt.Errorf("%w, or has heard too few of its stations since it started, and so can't tell whether its ledger is current", ErrUnavailable)
 
 func (n *Node) newCopy() *offsite.Copy {
 	return offsite.New(offsite.Config{
@@ -37,6 +38,11 @@ func (n *Node) newCopy() *offsite.Copy {
 		Voice: func() []ed25519.PublicKey { return n.machine.voices.Load().Of(n.Nation()) },
 		Knows: func(key ed25519.PublicKey) bool {
 			return slices.ContainsFunc(n.machine.voices.Load().Ever(n.Nation()), func(had ed25519.PublicKey) bool { return had.Equal(key) })
+		},
+		HasReadBack: func() bool {
+			has := true // until there is a ledger to say
+			n.look(func(l *ledger.Ledger) { has = l.Halted() != "" && !l.AwaitsCopy() })
+			return has
 		},
 		Halted: n.halted, ShowDeeds: n.showDeeds,
 		Gate: &n.machine.gate, HearClock: func(station int, clockS int64) { n.time.hearStationClock(station, clockS) },
@@ -120,7 +126,7 @@ func (n *Node) CheckCorroborated() error {
 	if n.copy.HeardEnough() {
 		return nil
 	}
-	return errUncorroborated
+	return ErrUncorroborated
 }
 
 // Reread compares the ledger with a majority of the stations afresh, and reports whether those answered. The ledger has then halted if it is old.
@@ -131,6 +137,9 @@ func (n *Node) HeardEveryStation() bool { return n.copy.HeardEvery() }
 
 // AwaitsCopy is the ledger's. It takes no lock.
 func (n *Node) AwaitsCopy() bool { return n.machine.awaitsCopy.Load() }
+
+// ReadSinceStart is false while the ledger is halted, and has only its disks' word that it has read its copy. It takes no lock.
+func (n *Node) ReadSinceStart() bool { return !n.halted() || n.copy.ReadSinceStart() }
 
 // A CopyStatus says how the nation's copy stands, by its leader's last word.
 type CopyStatus struct {

@@ -42,7 +42,10 @@ func (n *Node) watchSibling(ctx context.Context, member int) error {
 		n.siblings.failingSince.LoadOrStore(member, time.Now())
 		if health, _ := wire.NewSiblingClient(conn).Serving(ctx, new(wire.ServingRequest)); health.GetCurrent() {
 			n.siblings.failingSince.Delete(member)
-			if health.Corroborated {
+			if health.ReadSinceStart {
+				n.copy.NoteReading()
+			}
+			if health.Corroborated && (n.copy.HeardEnough() || n.raftBarrier(ctx) == nil) { // what the sibling heard may have halted the ledger
 				n.copy.TakeWord(health.HeardEveryStation)
 			}
 		}

@@ -25,7 +25,10 @@ func (s siblingService) Serving(ctx context.Context, _ *wire.ServingRequest) (*w
 	if _, err := s.node.sibling(ctx); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	return &wire.Health{Current: s.node.current(), Corroborated: s.node.CheckCorroborated() == nil, HeardEveryStation: s.node.HeardEveryStation()}, nil
+	return &wire.Health{
+		Current: s.node.current(), Corroborated: s.node.CheckCorroborated() == nil, HeardEveryStation: s.node.HeardEveryStation(),
+		ReadSinceStart: s.node.copy.ReadSinceStart(),
+	}, nil
 }
 
 func (s siblingService) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.Reading, error) {

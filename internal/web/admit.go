@@ -139,7 +139,7 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 			}
 		}
 		if to.role == client.Administer && !to.diagnoses {
-			if err := s.vouchForAdministrator(ctx, to); err != nil {
+			if err := s.vouchForAdministrator(ctx, to, r.Header, w.Header()); err != nil {
 				writeProblem(w, explain(err))
 				return
 			}

@@ -25,6 +25,8 @@ func (s *server) confirmed(ctx context.Context, to route, handle func() error) e
 	switch {
 	case slices.Contains(unheldRoutes, to.id):
 		return handle()
+	case to.id == "whoami":
+		return s.namingTheKeys(s.confirmRead(ctx, handle))
 	case !to.writes():
 		return s.confirmRead(ctx, handle)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -23,7 +22,7 @@ func (s *server) mountRecovery(r *router) {
 		summary: "Ask for a new life for a halted or revoked nation",
 		details: "The answer's life.asked is the number that a partner then proposes as new_life, with a new key. Asking again gives the same number. A nation that is revoked on every satellite halts as it asks."},
 		func(ctx context.Context, in *recoverQuery) (client.Status, error) {
-			if err := s.doubtStart(ctx); err != nil { // a revoked secret must not halt the nation
+			if err := s.doubtStart(ctx); err != nil { // an old ledger that has yet to halt would say that it needs no new life
 				return client.Status{}, err
 			}
 			if err := s.node.AskForLife(ctx, callerOf(ctx).Name, in.AcceptLoss); err != nil {
@@ -91,20 +90,6 @@ func (s *server) awaitCopy(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// mendingRoutes are those that a nation may need before it can hear its stations or read its copy.
-var mendingRoutes = []string{"set-time", "upgrade", "revoke-token", "roster-heard", "add-station", "change-station", "remove-station", "recover"}
-
-// vouchForAdministrator fails while the ledger may be an old one, which lacks the revocation of the caller's token.
-func (s *server) vouchForAdministrator(ctx context.Context, to route) error {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
-	doubt := cmp.Or(s.doubtStart(ctx), s.awaitCopy(ctx))
-	if slices.Contains(mendingRoutes, to.id) {
-		doubt = nil
-	}
-	return cmp.Or(s.stillLive(ctx), doubt)
 }
 
 // whyIncomplete says why the ledger may lack some of the nation's orders and deeds, or is empty.

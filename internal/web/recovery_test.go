@@ -12,7 +12,6 @@ import (
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/station"
@@ -116,9 +115,6 @@ func (k *keptNation) revokeAndStop() {
 }
 
 func TestARevokedSecretRemovesNoStationWhileNoneIsHeard(t *testing.T) {
-	if knownbug.Open(t, 505, `the station is removed`) {
-		return
-	}
 	withKeptNation(t, func(k *keptNation) {
 		k.revokeAndStop()
 		k.found()
@@ -162,7 +158,7 @@ func TestTheListsOfAHaltedNationSayThatTheyMayBeIncomplete(t *testing.T) {
 		k.found()
 		k.expect(http.StatusServiceUnavailable, "GET", "/v1/orders", "") // one station of two is no quorum
 		k.expect(http.StatusServiceUnavailable, "GET", "/v1/policy", "")
-		k.expect(http.StatusOK, "POST", "/v1/recover?accept_loss=true", "")
+		k.expectWithKeys(http.StatusOK, "POST", "/v1/recover?accept_loss=true", "", k.keys.Nations[0])
 		expectMarks(true)
 	})
 }

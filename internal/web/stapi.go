@@ -59,6 +59,7 @@ func (s *server) mountSTAPI(r *router) {
 			err = s.node.Confirm(c.Context(), func() error { document, err = handle(c); return err })
 			return document, err
 		}
+		r.routes[method+" "+path] = to
 		r.mux.HandleFunc(method+" "+path, s.admit(to, answerSTAPI(cmp.Or(to.status, http.StatusOK), mediaType, checked)))
 	}
 	read, list := route{role: client.Read}, route{role: client.Read, gate: s.listGate}

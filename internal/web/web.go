@@ -17,6 +17,7 @@ package web
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -56,6 +57,7 @@ type server struct {
 	labURL  string
 
 	bootstrap *ledger.Token // nil if there is none
+	keyNonce  string        // see keyChallenge
 	loopback  bool
 	gates
 	kept *keptConnections
@@ -103,7 +105,7 @@ func Serve(ctx context.Context, n *node.Node, config Config) error {
 func newServer(n *node.Node, config Config, loopback bool) *server {
 	return &server{
 		node: n, charter: n.Charter(), nation: n.Nation(), log: config.Log, labURL: config.LabURL,
-		bootstrap: bootstrapToken(config.AdminToken), loopback: loopback, gates: newGates(), kept: newKeptConnections(),
+		bootstrap: bootstrapToken(config.AdminToken), keyNonce: rand.Text(), loopback: loopback, gates: newGates(), kept: newKeptConnections(),
 	}
 }
 

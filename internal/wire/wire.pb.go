@@ -1753,6 +1753,7 @@ type Health struct {
 	Current           bool                   `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`                                                  // it has all that its group had committed a moment ago
 	Corroborated      bool                   `protobuf:"varint,3,opt,name=corroborated,proto3" json:"corroborated,omitempty"`                                        // since it started, the nation's ledger has been compared with its copy
 	HeardEveryStation bool                   `protobuf:"varint,580,opt,name=heard_every_station,json=heardEveryStation,proto3" json:"heard_every_station,omitempty"` // and with that at each station
+	ReadSinceStart    bool                   `protobuf:"varint,1760,opt,name=read_since_start,json=readSinceStart,proto3" json:"read_since_start,omitempty"`         // if the ledger has halted, its reading of the copy is not from before the replicas started
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1804,6 +1805,13 @@ func (x *Health) GetCorroborated() bool {
 func (x *Health) GetHeardEveryStation() bool {
 	if x != nil {
 		return x.HeardEveryStation
+	}
+	return false
+}
+
+func (x *Health) GetReadSinceStart() bool {
+	if x != nil {
+		return x.ReadSinceStart
 	}
 	return false
 }
@@ -2276,11 +2284,12 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"mirrorless\x18\x02 \x01(\bR\n" +
 	"mirrorless\"\x10\n" +
-	"\x0eServingRequest\"}\n" +
+	"\x0eServingRequest\"\xa8\x01\n" +
 	"\x06Health\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\"\n" +
 	"\fcorroborated\x18\x03 \x01(\bR\fcorroborated\x12/\n" +
-	"\x13heard_every_station\x18\xc4\x04 \x01(\bR\x11heardEveryStationJ\x04\b\x02\x10\x03\"7\n" +
+	"\x13heard_every_station\x18\xc4\x04 \x01(\bR\x11heardEveryStation\x12)\n" +
+	"\x10read_since_start\x18\xe0\r \x01(\bR\x0ereadSinceStartJ\x04\b\x02\x10\x03\"7\n" +
 	"\x05Shelf\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\rR\x06layout\";\n" +

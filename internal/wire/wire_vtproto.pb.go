@@ -1725,6 +1725,18 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadSinceStart {
+		i--
+		if m.ReadSinceStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6e
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HeardEveryStation {
 		i--
 		if m.HeardEveryStation {
@@ -2725,6 +2737,9 @@ func (m *Health) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HeardEveryStation {
+		n += 3
+	}
+	if m.ReadSinceStart {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6540,6 +6555,26 @@ func (m *Health) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeardEveryStation = bool(v != 0)
+		case 1760:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadSinceStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadSinceStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,7 +18,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [201](bug-201-a-change-of-key-undoes-a-reinstatement.md) | A change of key undid a reinstatement that was open beside it |
 | [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
-| [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
 | [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
@@ -45,7 +44,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
 | [1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) | A satellite that was once frozen runs orders late when its clock is set back by as much |
-| [1160](bug-1160-what-counts-as-a-loss.md#bug-1160) | A restore from a folder drops its last confirmed writes, if the dead stations that had them are removed during a halt |
 | [1161](bug-1160-what-counts-as-a-loss.md#bug-1161) | Since the second fix of bug 1132, a restore from a folder can apply a write that was never committed, if a life between accepted a loss and lost nothing |
 
 ## Open, with no test
@@ -86,6 +84,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [502](bug-502-the-last-second.md) | A nation answers before its stations have the answer |
 | [503](bug-503-a-restore-skips-the-log.md) | A restore from a folder dropped writes that were in its log |
 | [504](bug-504-a-new-life-lost-the-policy.md) | A new life lost the policy, and then deleted orders |
+| [505](bug-505-a-revoked-secret-came-back.md) | A revoked secret worked again after `node found` |
 | [506](bug-506-a-keeper-confirmed-what-it-lacked.md) | A keeper confirmed what it had not flushed, and took a read error for the end |
 | [507](bug-507-closures-that-were-read-late.md) | A new life dropped the closures and orbits that it read late |
 | [508](bug-508-the-mark-of-a-crash-is-erased-too-soon.md) | The mark of a store's crash was erased before the scrub |
@@ -310,6 +309,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1132](bug-1132-a-folder-loses-its-last-confirmed-writes.md) | A restore from a folder drops its last confirmed writes, if a life between had lost them |
 | [1150](bug-1150-whose-word-drops-a-folders-end.md#bug-1150) | Since the fix of bug 1132, a restore from a folder can apply a write that was never committed, if a station got a new disk in a life between |
 | [1151](bug-1150-whose-word-drops-a-folders-end.md#bug-1151) | A restore from a folder drops its last confirmed writes, if a life between has removed the stations that had them |
+| [1160](bug-1160-what-counts-as-a-loss.md#bug-1160) | A restore from a folder drops its last confirmed writes, if the dead stations that had them are removed during a halt |
 
 ## Not a bug
 

@@ -12,7 +12,9 @@ So they are if that life began on empty disks, and the next is restored from the
 
 **Cause,** from reading. `readBack` (`offsite/read.go`) calls the copy whole on a majority of the present stations, here one of one. So `settleUnproven` drops the folder's end, and `beginLife` sets no `LossBefore`.
 
-**Script.** `bench/bugs/1160-a-removal-in-a-halt-drops-a-folders-writes/run`, with `LIFE_BETWEEN=1` for the second form.
+**Script.** `bench/bugs/1160-a-removal-in-a-halt-drops-a-folders-writes/run`, with `LIFE_BETWEEN=1` for the second form, and `BEFORE_HALT=1` for a third.
+
+**Fixed** in ledger 45. [Dead stations](../dead-stations.md#bug-1160) has the rule, its cases and the designs that lost.
 
 ## Bug 1161
 
@@ -27,7 +29,7 @@ Life 3 is restored from that leader's folder with all stations up, and lists no 
 
 ## Open
 
-No fix was tried for either, since two fixes in this place had just brought new bugs. The fix of 1132 stays: 1161 needs a loss to be accepted needlessly, and 1132 lost confirmed writes when the runbook was followed.
-A removal during a halt could count as a loss, and a life that goes on to read the stations whole could take its word of a loss back.
+Bug 1161 is open. No fix was tried, since two fixes in this place had just brought new bugs. The fix of 1132 stays: 1161 needs a loss to be accepted needlessly, and 1132 lost confirmed writes when the runbook was followed.
+A life that goes on to read the stations whole could take its word of a loss back.
 
-**Expected to fail.** `TestARemovalOfStationsInAHaltDropsNoOrderOfTheFolder` and `TestALossThatLostNothingRevivesNoLiftOfAFolder`.
+**Expected to fail.** `TestALossThatLostNothingRevivesNoLiftOfAFolder`.

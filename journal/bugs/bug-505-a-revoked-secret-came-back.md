@@ -15,9 +15,11 @@ A model that tested recovery found two ways.
 ## Cost
 After all its replicas have restarted, a nation that hears under half of its stations makes no token, backup or vote. So a new nation starts its stations before it makes its first token.
 
-## Left
-A nation that can't hear its stations must be able to mend that. So `mendingRoutes` in `web/recovery.go` then still take a secret whose revocation only those stations have. `TestARevokedSecretRemovesNoStationWhileNoneIsHeard` is expected to fail. Those routes could ask for proof of the nation's key meanwhile; that has not been tried.
-`recover` is now among those routes, since a halted nation that has lost most of its stations must be able to accept that. No rule inside the ledger can close this: a founded disk with no station to ask is the same whether or not its secret was revoked.
+## What that left
+A nation that can't hear its stations must be able to mend that. So the `mendingRoutes` still took a secret whose revocation only those stations had.
+No rule inside the ledger can close this: a founded disk with no station to ask is the same whether or not its secret was revoked. Those routes now ask for [proof of the nation's keys](../dead-stations.md#bug-505).
 
 ## Tests
 `TestARevokedSecretDoesNothingAtANationThatIsFoundedAgain`, `TestTheTokensThatARevokedSecretMadeGoWhenItsRevocationIsRead`, `TestTheSecretsThatARestoreEndedStayEndedAfterAFounding`, `TestAnUpgradeGivesTheCopyThePolicyAndTheRevocations` and `TestANewLifeHasEverySetting`.
+
+**Script.** `bench/bugs/505-a-revoked-secret-removes-a-station/run`, with `NEW_DISKS=1` for the second form.

@@ -64,7 +64,7 @@ class Keepers(Faulty):
 
     def remove(self, name: str) -> Any:
         """Asks to remove a station, and returns the finished command."""
-        return self.cli(0, "roster", "remove-station", name.split("-")[1], check=False)
+        return self.cli(0, "roster", "remove-station", name.split("-")[1], check=False, keys=True)
 
     def order(self, id: str, **more: Any) -> dict[str, Any]:
         """Returns the order if nation 0 has saved it, and otherwise nothing."""

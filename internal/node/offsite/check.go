@@ -28,6 +28,13 @@ func (c *Copy) HeardEnough() bool { return c.heardEnough.Load() || c.Keepers() =
 // HeardEvery reports whether it has been compared with every counted keeper. Until then one of them may hold an order that the ledger lacks.
 func (c *Copy) HeardEvery() bool { return c.heardEvery.Load() || c.Keepers() == 0 }
 
+// ReadSinceStart reports whether a halted ledger's word that it has read its copy can be believed. Disks from the middle of a halt
+// give that word too, and lack all that was confirmed afterwards. So it counts only if this replica has seen the reading, or a sibling has.
+func (c *Copy) ReadSinceStart() bool { return c.readSinceStart.Load() }
+
+// NoteReading is for such a sibling's word.
+func (c *Copy) NoteReading() { c.readSinceStart.Store(true) }
+
 // TakeWord is for the word of a sibling that is current, and has heard enough. It shares the ledger.
 func (c *Copy) TakeWord(heardEvery bool) {
 	c.heardEvery.CompareAndSwap(false, heardEvery)
@@ -117,6 +124,9 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 	}
 	running, patience, quorum := runningTime(ctx, &asking), answerWithin, false
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
+	if ctx.Err() == nil && !c.HasReadBack() {
+		c.NoteReading() // any reading is still to come
+	}
 	var unjudged []answer
 	for ctx.Err() == nil && c.keepers() == keepers {
 		if !quorum && p.hasQuorum() {

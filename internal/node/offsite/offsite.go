@@ -47,6 +47,8 @@ type Config struct {
 	// View lends the ledger's store, if there is one just now.
 	View   func(func(store.Reader))
 	Halted func() bool
+	// HasReadBack reports whether the ledger has halted, and says that it has read its copy.
+	HasReadBack func() bool
 	// Wants reports whether a keeper, by the ledger's number for it, may hold orders that the ledger lacks.
 	Wants func(keeper int32) bool
 	// Life returns the mandate of the ledger's life. If it is halted, that is of the life that it has been voted, if any, with the number that it asked for.
@@ -72,6 +74,7 @@ type Copy struct {
 	checked                 chan struct{}
 	endWait                 func() // closes checked
 	heardEnough, heardEvery atomic.Bool
+	readSinceStart          atomic.Bool
 	rereads                 rereads
 
 	mu      sync.Mutex // guards the rest

@@ -114,7 +114,11 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 			}
 			return nil, errors.New("no such key")
 		},
-		View:   func(read func(store.Reader)) { r.locked(func() { read(r.disk) }) },
+		View: func(read func(store.Reader)) { r.locked(func() { read(r.disk) }) },
+		HasReadBack: func() (has bool) {
+			r.locked(func() { has = r.ledger.Halted() != "" && !r.ledger.AwaitsCopy() })
+			return has
+		},
 		Halted: func() (halted bool) { r.locked(func() { halted = r.ledger.Halted() != "" }); return halted },
 		Wants: func(keeper int32) (wants bool) {
 			r.locked(func() { wants = r.ledger.WantsCopyAt(keeper) })

@@ -77,7 +77,9 @@ func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
 		over := int(done) == len(keepers) || waited > answerWithin && r.busy.Load() == 0 || waited > readWithin
 		if over && (done != said || lacks != saidLacks) &&
 			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_ReadFrom{ReadFrom: done}, LacksQuorum: lacks}) == nil {
-			said, saidLacks = done, lacks
+			if said, saidLacks = done, lacks; !lacks {
+				c.NoteReading()
+			}
 		}
 		mandate, asked := c.Life()
 		if sealed := r.endedUnder(mandate); mandate != 0 && asked != saidSealed && sealed.hasQuorum() &&
