@@ -2,11 +2,12 @@ package sim
 
 // A seed's remainders say what its run has besides the usual orders and faults. The divisors share no factor, so the kinds meet in every mix.
 
-// firstMixedSeed is the first that may have any of these. The seeds before it, which tests name, keep their runs.
+// firstMixedSeed is the first that may have any of these. The seeds before it, which tests name, keep their runs,
+// and so do as many from firstTreacherousSeed on.
 const firstMixedSeed = 10_000_000
 
 func (w *world) oneIn(seeds, remainder uint64) bool {
-	return w.Seed >= firstMixedSeed && w.Seed%seeds == remainder
+	return w.Seed%firstTreacherousSeed >= firstMixedSeed && w.Seed%seeds == remainder
 }
 
 // hurried runs have urgent orders, replacements and all-or-nothing batches.
