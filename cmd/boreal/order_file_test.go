@@ -2,8 +2,11 @@ package main
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -43,5 +46,24 @@ func TestAFileOfOrdersIsReadAsSavedOrSaysWhyNot(t *testing.T) {
 		if want == "" && (err != nil || len(rows) != 1 || rows[0].Order.ID != "a" || *rows[0].Order.Satellite != 5) || !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q gave %+v and %v, want %q", text, rows, err, want)
 		}
+	}
+}
+
+// A row may pass its file's check, and still be turned away in the batch.
+func TestAnOrderThatIsTurnedAwayIsShownBesideTheRestOfItsFile(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"results":[{"status":201,"order":{"state":"accepted"}},{"status":422,"problem":{"status":422,"code":"id_reused","detail":"choose a new id"}}]}`)
+	}))
+	defer node.Close()
+	var out strings.Builder
+	d := &desk{out: &out, timeout: time.Hour, patience: time.NewTimer(time.Hour)}
+	var err error
+	if d.Client, err = client.New(client.Config{Endpoints: []string{node.URL}}); err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	err = d.submitAll(t.Context(), []client.Request{{ID: "polar"}, {ID: "lost"}}, sending{})
+	if !strings.Contains(fmt.Sprint(err), "1 of 2 orders") || !regexp.MustCompile(`polar +accepted.*\nlost +id_reused .*choose a new id`).MatchString(out.String()) {
+		t.Errorf("it ended with %v, and printed:\n%s", err, &out)
 	}
 }
