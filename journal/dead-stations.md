@@ -73,9 +73,22 @@ Reading also showed that a replica took a sibling's word that the stations had b
 
 To ask for the keys whenever stations are missing would also cover a snapshot of running machines. But every nation whose stations die would then need its keys at hand, though its ledger is current.
 
-A trial in a browser showed that the console can't sign in without the stations, and so never reached the error. `whoami`, which it asks first, now names the keys too.
+A trial in a browser showed that the console could not sign in without the stations, and so never reached the error. `whoami`, which it asks first, now names the keys too.
 
 ## Tests
 
 Each fails with its rule taken out. `TestNoRouteLetsASecretActWhoseRevocationIsOnlyAtTheStations` walks the router, so a new write fails it until it has a body there.
 The others are in `ledger/removals_test.go` and `web/vouch_test.go`.
+
+On real processes, the build before shows bug 505 in both forms and 1160 in all three. This build never did, but some runs reached no verdict:
+
+| runs | script | held | could not tell |
+|---|---|---|---|
+| five at once on three cores, on ports that other tests claim too | 505 | 19 | 1, waiting for a removal |
+| the same | 1160, `BEFORE_HALT=1` | 18 | 2, waiting for restarted partners, and for the reading |
+| seven at once, on ports of their own; stopped | the same | 4 | 1: a partner lost its majority |
+| three at once, on ports of their own | 505 | 20 | 0 |
+| the same | 1160, `BEFORE_HALT=1` | 22 | 0 |
+
+The first three failures each came after a restart, so the probable cause is a port that was taken meanwhile, or starvation. Their logs were not kept, so that is not proven. The harness now names any process that has exited.
+Fourteen more runs are left out, since a rebase had put the old script in place: it has no keys, and waits in vain for its removal.
