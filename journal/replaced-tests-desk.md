@@ -2,6 +2,8 @@
 
 These changed with commit `567762f6`, and came back with it. That commit's own `journal/replaced-tests.md` also has changes that did not, such as less load beside the trials.
 
+[A later review](replaced-tests-45.md) checked this page against the merged code. Two things differ there: the new kinds of run begin at seed 10,000,000, where `TestNewSeeds` meets them all, and the deleted test is back.
+
 ## Urgent and changed orders
 No fault test was replaced. These checks changed.
 

@@ -1,5 +1,8 @@
 # Tests that were replaced
 
+## Since `39a8fefa`
+The authors' lists are [at the end](#with-the-desks-return). A second model, which wrote none of these, [checked each](replaced-tests-45.md), and made four strict again.
+
 ## Since `5803657b`
 [Those changes have their own file](replaced-tests-quorum.md), with a second model's verdict on each. Several are weaker.
 A busy host changed [the drills](replaced-tests-busy-host.md) and [the trials](replaced-tests-busy-host-trials.md). A second model found several of those changes less strict. Both pages say what was mended, and what another model found when it checked the mends.
