@@ -11,6 +11,7 @@ Each passes as restored, so none hid a bug.
 | `TestANationSpendsNoCommitOnHearingOfOthersDeeds` | **No list named it.** The news could share a batch with any command, and not only a tick. That was for a change to earmarks which did not come back | As it was. 20 runs pass |
 | `TestAFileOfOrdersIsReadAsSavedOrSaysWhyNot` | It was deleted. Its stand-ins read no JSON with a byte order mark or in UTF-16, and would pass if `"satellite": 5.0` were refused | It is back, with all eight cases. Errors name a line, where they named an order |
 | the tour's `orders.txtar` | Its second order is refused and no longer invalid, so nothing showed a row that has a problem in place of an order | `TestAnOrderThatIsTurnedAwayIsShownBesideTheRestOfItsFile`, which fails if such a row is not counted |
+| `TestOrdersAreAcknowledgedNowUnlessTheySayOtherwise` | Its successor wants the field left out, so nothing in CI showed that STAPI's default is `now` | `TestASTAPIOrderIsAcknowledgedNowUnlessThePolicySaysOtherwise`, which fails if `in_turn` is planted |
 | `TestPromisedLoansAreSafeFromLiarsAndNewLives`, and the hunt for its planted bug | **No list named them.** Seed 1000000000000 had gained urgent orders, and so played another run | The first ten million treacherous seeds gain nothing. That seed finds the planted bug |
 
 ## Weaker, and left so
@@ -38,7 +39,6 @@ Each passes as restored, so none hid a bug.
 | the built-in workloads | Both programs write the same bytes for 30 of the 32 at seed 1, and for five more seeds of `random`. `large` and `crisis-10x` were not compared at full size |
 | the pinned seeds 730051605 and 2313295029 | Their remainders give them none of the new kinds. A new divisor in `kinds.go` could |
 | the console's tests | Their window is smaller, and their new waits are for what the page now does first. `set` unfolds a control by script, so it wouldn't notice one that a user can't unfold |
-| `TestOrdersAreAcknowledgedByTheNationsDefaultUnlessTheySayOtherwise` | It no longer shows that the default is `now`. The scenario `left-out` does, at both doors |
 | the stand-ins for backups and streams | They send what a replica does, and the tests demand the same |
 | `TestACallerThatIsPushedOutLeavesTheLine`, `TestALobbyFullOfMembersWaitsForOneToLeave` | They are only renamed, to `TestACallerThatIsPushedOutLeavesTheQueue` and `TestAListenerFullOfMembersWaitsForOneToLeave` |
 

@@ -1,7 +1,7 @@
 # Tests that were replaced
 
 ## Since `39a8fefa`
-The authors' lists are [at the end](#with-the-desks-return). A second model, which wrote none of these, [checked each](replaced-tests-45.md), and made four strict again.
+The authors' lists are [at the end](#with-the-desks-return). A second model, which wrote none of these, [checked each](replaced-tests-45.md), and made five strict again.
 
 ## Since `5803657b`
 [Those changes have their own file](replaced-tests-quorum.md), with a second model's verdict on each. Several are weaker.

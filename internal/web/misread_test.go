@@ -114,3 +114,15 @@ func TestTheClientDoesNotTakeAnEmptyListForEverySatellite(t *testing.T) {
 		}
 	}
 }
+
+func TestASTAPIOrderIsAcknowledgedNowUnlessThePolicySaysOtherwise(t *testing.T) {
+	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 3, Satellites: 6}, 0)
+	const order = `{"datetime":"2027-01-01T12:00:00Z/..","geometry":{"type":"Point","coordinates":[18.9,69.6]}}`
+	answerTo[any](t, d, "POST", stapiOrders, order)
+	answerTo[any](t, d, "PUT", "/v1/policy", `{"reserve_percent":0,"acknowledge":"in_turn"}`)
+	answerTo[any](t, d, "POST", stapiOrders, order)
+	page, _, text := answerTo[client.Page[client.Order]](t, d, "GET", "/v1/orders", "")
+	if len(page.Items) != 2 || page.Items[0].LaneNumber == 0 || page.Items[1].State != client.Held {
+		t.Errorf("the orders are %s", text)
+	}
+}
