@@ -14,7 +14,7 @@ The least that the gate can take is one round trip to the quickest majority, and
 | on demand | a stream, when something waits | all |
 | **all**, which was kept | a stream, as each change is applied | all |
 
-"Quickest" and "on demand" are in the commit "Try sending on demand, and only to the quickest majority", as `BOREAL_STREAM=demand-quickest` and `demand`.
+"Quickest" and "on demand" are in commit `51e9b464`, as `BOREAL_STREAM=demand-quickest` and `demand`.
 
 ## With the distances of service
 
@@ -34,7 +34,7 @@ The 2 ms that are left are the flush that is under way when a piece arrives.
 
 ## On real processes
 
-Stations are on loopback, and all processes share one real disk and eleven cores. **The machine was busy with other work,** at a load of 70 to 130, which changed from run to run. Trust the counts, and only large differences in time.
+Stations are on loopback, and all processes share one real disk and eleven cores. **The machine was busy with other work,** at a load of 70 to 220, which changed from run to run. Trust the counts, and only large differences in time.
 No audit found a violation. Waits are p50/p99 in ms. Flushes are those of all keepers, counted by a patch to the spool.
 
 | `boreal drill crisis --ends 2400`, in the order run | own grant | refusal | borrowed | cores | flushes |
@@ -44,6 +44,21 @@ No audit found a violation. Waits are p50/p99 in ms. Flushes are those of all ke
 | all | 6.1/30 | 5.7/21 | 6.3/142 | 5.7 | 158,000 |
 | on demand | 5.0/25 | 5.0/17 | 5.4/141 | 5.6 | 165,000 |
 | quickest | 4.3/20 | 4.3/19 | 4.5/138 | 4.9 | 106,000 |
+| quickest | 5.0/21 | 5.7/21 | 5.4/140 | 5.3 | 101,000 |
+| on demand | 5.4/31 | 4.9/25 | 6.8/142 | 5.5 | 159,000 |
+| all | 5.3/29 | 4.9/20 | 6.3/140 | 5.7 | 163,000 |
+| no limit | 7.0/33 | 7.1/28 | 9.9/148 | 5.9 | 87,000 |
+| rounds | 7.0/37 | 16.6/35 | 18.0/143 | 5.4 | 58,000 |
+
+| `boreal drill exact --ends 1800` | own grant | borrowed | cores | flushes |
+|---|---|---|---|---|
+| rounds | 8.9/37 | 158/214 | 5.5 | 59,000 |
+| no limit | 8.6/36 | 158/214 | 5.1 | 60,000 |
+| all | 6.7/30 | 150/185 | 5.2 | 100,000 |
+| on demand | 5.5/20 | 143/175 | 5.5 | 103,000 |
+| quickest | 6.4/20 | 146/176 | 5.1 | 62,000 |
+
+Another drill shared three of the cores during the first three runs of `exact`.
 
 `go -C bench run . flat-out boreal` needs 16 cores, so it ran with two for each replica, and five for the rest. The machine's speed tripled after the second run. All grants were read back.
 
@@ -55,7 +70,7 @@ No audit found a violation. Waits are p50/p99 in ms. Flushes are those of all ke
 ## The choice
 
 **All.** It has the shortest tail wherever a flush takes time, a station that fails costs it nothing, and it needs no overdue rounds and no quickest set.
-It pays with half as many flushes again as "quickest", and nearly three times those of rounds. Where a whole Accord shares one machine and a flush takes 0.3 ms, "quickest" waits no longer and uses less processor time. In service each station has its own disk and processor, and the wait ranks above the cost.
+It pays with half as many flushes again as "quickest", and nearly three times those of rounds. Where a whole Accord shares one machine and a flush takes 0.3 ms, "quickest" did better in `crisis`: about 0.6 cores fewer, and a p99 of 21 ms for own grants, against 29. In service each station has its own disk and processor, and the wait ranks above the cost.
 
 "On demand" saves no flush, since a desk, a feed or a booking waits for nearly every change. Sending at once also spares a wake-up, and helps an order that was sent to a follower: its question to the leader now crosses while the piece does.
 So followers still ask. To have the leader push the safe position would gain only where siblings are further apart than the stations are.
@@ -83,7 +98,7 @@ The gate now wakes only those whose position has become safe, and a backlog's pi
 ## What is left
 
 - A window begins at 8 KiB and doubles with each round trip, so a stream's first large burst takes up to five more, as it did before. At 256 KiB it stops growing.
-- A busy nation's stations store more pieces, each with its own head and signature.
+- A busy nation's stations store more pieces, each with its own head and signature. What that adds to their disks at real speed was not measured.
 - No test had noticed a plea that left before its debit was safe. `TestNoPleaLeavesBeforeItsDebitIsSafe` does.
 
 `boreal drill smoke` held every promise with nations and stations of `39a8fefa` and of this change, mixed in all four ways.
