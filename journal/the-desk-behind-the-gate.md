@@ -28,7 +28,7 @@ It must get 503, and something better once the station is back, so that a 503 fo
 An id was a revision of the ledger. A new life starts from other disks and counts the same revisions again, so an old id could resume at a wrong place and miss changes unnoticed. An id now begins with the life's mandate, and any other life answers 410.
 A halted ledger resumes nothing and gives no ids, since newer disks of the same life may replace it.
 
-Not covered: a disk that has gone back in time, but lacks nothing that the stations' copy has. Such a disk doesn't halt, and could give a revision to two batches. This was reasoned, and not tried.
+A disk that has gone back in time, but lacks nothing that the stations' copy has, doesn't halt. It could give a revision to two batches, so an id [names its batch's nonce too](breaking-the-desk.md#a-watchs-id-after-a-rollback).
 
 ## Write ids
 - **Cancelling in bulk.** With no id, a late copy cancelled an order that had been sent after the first copy found none. With the write's plain id, the ledger took the second cancellation for a copy of the first.

@@ -102,20 +102,20 @@ func (s *server) watch(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// An eventID says how far a stream has come. A new life starts from other disks, so it gives the same positions to other changes.
+// An eventID says how far a stream has come. It names the life, since even the zero position means something else in the next.
 type eventID struct {
 	life uint32
 	ledger.NewsPosition
 }
 
-const eventIDFormat = "%d-%d-%d"
+const eventIDFormat = "%d-%d-%x-%d"
 
 func (id eventID) String() string {
-	return fmt.Sprintf(eventIDFormat, id.life, id.Revision, id.Changes)
+	return fmt.Sprintf(eventIDFormat, id.life, id.Revision, id.Nonce, id.Changes)
 }
 
 func parseEventID(text string) (id eventID, ok bool) {
-	fmt.Sscanf(text, eventIDFormat, &id.life, &id.Revision, &id.Changes)
+	fmt.Sscanf(text, eventIDFormat, &id.life, &id.Revision, &id.Nonce, &id.Changes)
 	return id, id.String() == text && id.Changes >= 0
 }
 

@@ -51,9 +51,9 @@ func TestAWatchMissesNothingThroughTheDeathOfEveryReplica(t *testing.T) {
 		break
 	}
 	for position, want := range map[string]func(error) bool{
-		"0-999999999-0": func(err error) bool { return errors.Is(err, client.ErrWatchBroke) },
-		"7":             func(err error) bool { return client.CodeOf(err) == client.CodeInvalid },
-		"0-0--1":        func(err error) bool { return client.CodeOf(err) == client.CodeInvalid },
+		"0-999999999-0-0": func(err error) bool { return errors.Is(err, client.ErrWatchBroke) },
+		"7":               func(err error) bool { return client.CodeOf(err) == client.CodeInvalid },
+		"0-0-0--1":        func(err error) bool { return client.CodeOf(err) == client.CodeInvalid },
 	} {
 		for order, err := range c.Watch(ctx, client.WatchFilter{After: position}) {
 			if !want(err) {

@@ -62,3 +62,27 @@ func TestNewsCanBeReadInPagesForADay(t *testing.T) {
 	expect(read(quiet, 100), "[e]")
 	w.compareTwins()
 }
+
+// A snapshot of running machines that is put back takes their clocks back too, so the same revisions come again.
+func TestAPositionInLostEntriesIsNotTakenForOneInThoseThatFollow(t *testing.T) {
+	w := newWorld(t)
+	nonce := uint64(0)
+	order := func(id string) ledger.NewsPosition {
+		nonce++
+		w.commit(0, &ledger.Batch{Now: w.now, Nonce: nonce, Commands: submitting(smallOrder(id, 0))})
+		return ledger.Archive{Reader: w.nations[0].store}.EndOfNews()
+	}
+	shared, disk := order("shared"), w.nations[0].store.Clone()
+	lost := order("lost")
+	w.restore(0, disk)
+	if again := order("new"); again.Revision != lost.Revision {
+		t.Fatalf("the branches have the revisions %d and %d, which tell them apart", lost.Revision, again.Revision)
+	}
+	archive := ledger.Archive{Reader: w.nations[0].store}
+	if news, _, err := archive.NewsAfter(lost, false, 100); !errors.Is(err, ledger.ErrNewsGone) {
+		t.Errorf("a watch that resumed from the lost entry got %v, %v", news, err)
+	}
+	if news, _, err := archive.NewsAfter(shared, false, 100); err != nil || news[len(news)-1].Orders[0].Request.Id != "new" {
+		t.Errorf("a watch that resumed from before the fork got %v, %v", news, err)
+	}
+}
