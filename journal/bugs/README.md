@@ -310,6 +310,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1150](bug-1150-whose-word-drops-a-folders-end.md#bug-1150) | Since the fix of bug 1132, a restore from a folder can apply a write that was never committed, if a station got a new disk in a life between |
 | [1151](bug-1150-whose-word-drops-a-folders-end.md#bug-1151) | A restore from a folder drops its last confirmed writes, if a life between has removed the stations that had them |
 | [1160](bug-1160-what-counts-as-a-loss.md#bug-1160) | A restore from a folder drops its last confirmed writes, if the dead stations that had them are removed during a halt |
+| [1200](bug-1200-a-new-life-decides-again.md) | A new life decided a second time an order that was waiting on its old disks |
 
 ## Not a bug
 

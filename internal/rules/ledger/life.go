@@ -10,6 +10,7 @@ package ledger
 //   - They may have given any quota away. So an hour is used only once the witnesses have cleared it (testimony.go).
 //   - They may have countersigned any partner's deed. So the nation is no witness for the hours that they could reach.
 //   - They may have saved an order under any id or serial. So no id is denied, and serials start afresh.
+//   - They may have decided any order that waits. So none is decided, unless its desk sends it again.
 //
 // Once it is voted, the life first seals a majority of the nation's stations, so that an old site can confirm no more, and
 // reads them to the end. So it begins with all that was ever confirmed.
@@ -312,6 +313,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	life.Campaigns = new(Recopy) // a backup may have brought some that the keepers lack
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
 	life.save(l.store)
+	l.releaseAll()
 	for _, serial := range l.queue.Keys() {
 		l.inherit(l.order(serial))
 	}

@@ -143,3 +143,31 @@ func TestTheForecastHearsOfABurstOrASmallBatchButNotOfAPlan(t *testing.T) {
 		}
 	}
 }
+
+// A halted leader turns away what waits, but only once it has heard most stations. A life can begin without them.
+func TestANewLifeDecidesNothingThatWaitedInAFormerOne(t *testing.T) {
+	for _, kind := range []string{"an order", "a batch"} {
+		t.Run(kind, func(t *testing.T) {
+			w := acquainted(t)
+			r := w.inHour(9, w.charter.Share(0, 0).EnergyJ+1)
+			r.Id = "short"
+			command := admitting(r, false)
+			if kind == "a batch" {
+				command = together(r)
+			}
+			w.must(w.do(0, command).Err)
+			disk, decide := w.nations[0].store.Clone(), deciding(&ledger.Decide{Turn: w.nations[0].Waitlist().LastTurn()})
+			w.do(0, decide)
+			answer, elsewhere := w.findOrder(0, r.Id), w.copyOf(0)
+
+			w.restore(0, disk)
+			w.readBack(0, elsewhere)
+			w.newLife(0)
+			w.do(0, decide)
+			if now := w.findOrder(0, r.Id); now.Serial != answer.Serial || w.nations[0].Waitlist().Len() != 0 {
+				t.Errorf("the answer was %v, and is now %v", answer, now)
+			}
+			w.compareTwins()
+		})
+	}
+}
