@@ -41,6 +41,7 @@ It judges every answer against the final lists, those against the satellites' lo
 | An upgrade from `39a8fefa` by killing the replicas, with orders open. Partners, stations and satellites stay on it | 2,299 | 597 | 207 | 0 |
 | The same by `boreal upgrade apply` | 2,007 | 514 | 179 | 0 |
 | Leaders and most stations killed or paused, lenders paused, followers wiped | 2,121 | 534 | 210 | 0 |
+| The same with another seed, after both fixes and with streamed rounds | 2,971 | 701 | 274 | 0 |
 | A restore from a backup, and a new life | 2,287 | 323 | 122 | 0 |
 | All disks rolled back, and a new life | 2,296 | 422 | 136 | 0 |
 | All disks lost, and a new life | 3,060 | 443 | 137 | 0 |

@@ -16,3 +16,4 @@ A restore is safe, since it revokes the token that sent the order.
 **Test.** `TestANewLifeDecidesNothingThatWaitedInAFormerOne` fails without it, for an order and for a batch.
 
 **Script.** `bench/bugs/1200-new-life-decides-a-waiting-order-again/run`.
+It showed the bug with ledger 44's program and with this one, and passed 20 runs of 20 with the fix.
