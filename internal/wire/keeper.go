@@ -171,7 +171,7 @@ func (k *Keeper) Kept(ctx context.Context, request *KeptRequest) (*KeptPieces, e
 	kept := new(KeptPieces)
 	return kept, k.with(ctx, keptBytes, func(s *spool.Spool) error {
 		records, cursor, err := s.Read(request.Cursor, keptBytes)
-		kept.Cursor = cursor
+		kept.Cursor, kept.End = cursor, s.End()
 		for _, record := range records {
 			piece := new(Piece)
 			err = errors.Join(err, piece.UnmarshalVT(record))

@@ -329,6 +329,7 @@ type KeptPieces struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pieces        []*Piece               `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"` // the cursor after all that the keeper has just now, or 0 if it doesn't say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +378,13 @@ func (x *KeptPieces) GetCursor() uint64 {
 	return 0
 }
 
+func (x *KeptPieces) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_internal_wire_keeper_proto protoreflect.FileDescriptor
 
 const file_internal_wire_keeper_proto_rawDesc = "" +
@@ -410,11 +418,12 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\astreams\x18\x03 \x01(\bR\astreams\x12\x18\n" +
 	"\aanswers\x18\x04 \x01(\rR\aanswers\"%\n" +
 	"\vKeptRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"P\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"b\n" +
 	"\n" +
 	"KeptPieces\x12*\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x12.boreal.wire.PieceR\x06pieces\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursorB%Z#accord.example/boreal/internal/wireb\x06proto3"
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03endB%Z#accord.example/boreal/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_keeper_proto_rawDescOnce sync.Once

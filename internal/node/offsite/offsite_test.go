@@ -1,6 +1,7 @@
 package offsite
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -36,7 +37,8 @@ type rig struct {
 	stops   [3]func()
 	flush   atomic.Int64 // how long each station takes over a flush, as a Duration
 	sites   [3]site
-	replica int // which the next start is
+	replica int  // which the next start is
+	beside  *rig // if this is a second site, the one whose stations it calls
 
 	mu     sync.Mutex
 	disk   *store.Memory
@@ -80,7 +82,8 @@ func (r *rig) pass(d time.Duration) { clock.Pause(r.Context(), d) }
 func (r *rig) endpoint(id wire.Identity, key ed25519.PrivateKey) *wire.Endpoint {
 	e, err := wire.NewEndpoint(r.charter, id, key, "")
 	r.must(err)
-	e.Use(network{&r.network, r})
+	first := cmp.Or(r.beside, r)
+	e.Use(network{&first.network, first})
 	return e
 }
 

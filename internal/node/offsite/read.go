@@ -205,9 +205,10 @@ func (r *reading) holds(key []byte) bool {
 	return err == nil
 }
 
-// readOn reads from a bookmark to the keeper's end.
+// readOn reads from a bookmark to the keeper's end, as that stands at the first answer. A busy leader, of an old site or of the
+// new life, adds a piece in less than a round trip, so there may never be an empty answer.
 func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClient, mark *bookmark) error {
-	for mark.leftBytes > 0 && len(mark.unopened) < mostUnknownKeys {
+	for end := uint64(0); (end == 0 || mark.cursor < end) && mark.leftBytes > 0 && len(mark.unopened) < mostUnknownKeys; {
 		call, cancel := context.WithTimeout(ctx, pieceWithin)
 		kept, err := client.Kept(call, &wire.KeptRequest{Cursor: mark.cursor})
 		cancel()
@@ -232,7 +233,7 @@ func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClien
 		if err := r.take(ctx, opened); err != nil {
 			return err
 		}
-		mark.cursor, mark.leftBytes = kept.Cursor, mark.leftBytes-kept.SizeVT()
+		mark.cursor, mark.leftBytes, end = kept.Cursor, mark.leftBytes-kept.SizeVT(), cmp.Or(end, kept.End)
 	}
 	return nil
 }

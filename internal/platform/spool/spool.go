@@ -279,6 +279,16 @@ func (s *Spool) Read(from Cursor, enoughBytes int) (records [][]byte, next Curso
 	return nil, from, nil
 }
 
+// End returns the cursor after the newest record, or 0 if no file is open for more.
+func (s *Spool) End() Cursor {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil {
+		return 0
+	}
+	return s.numbers[len(s.numbers)-1]<<32 | uint64(s.size)
+}
+
 // Close releases the open file.
 func (s *Spool) Close() error {
 	s.mu.Lock()
