@@ -138,6 +138,12 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 				return
 			}
 		}
+		if to.role == client.Read && !slices.Contains(openRoutes, to.id) {
+			if err := s.vouchInHalt(ctx, r.Header, w.Header()); err != nil {
+				writeProblem(w, explain(err))
+				return
+			}
+		}
 		if to.role == client.Administer && !to.diagnoses {
 			if err := s.vouchForAdministrator(ctx, to, r.Header, w.Header()); err != nil {
 				writeProblem(w, explain(err))

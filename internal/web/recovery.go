@@ -83,13 +83,20 @@ var errReadingCopy = unavailable.say("this nation has halted, and is reading its
 
 // awaitCopy waits a little for a halted ledger to read its copy, which may show that the caller's token is revoked.
 func (s *server) awaitCopy(ctx context.Context) error {
-	const patience, lookEvery = 3 * time.Second, 20 * time.Millisecond
-	for began := time.Now(); s.node.AwaitsCopy(); {
-		if time.Since(began) > patience || !clock.Pause(ctx, lookEvery) {
-			return errReadingCopy
-		}
+	if !awaitReading(ctx, func() bool { return !s.node.AwaitsCopy() }) {
+		return errReadingCopy
 	}
 	return nil
+}
+
+func awaitReading(ctx context.Context, ended func() bool) bool {
+	const patience, lookEvery = 3 * time.Second, 20 * time.Millisecond
+	for began := time.Now(); !ended(); {
+		if time.Since(began) > patience || !clock.Pause(ctx, lookEvery) {
+			return false
+		}
+	}
+	return true
 }
 
 // whyIncomplete says why the ledger may lack some of the nation's orders and deeds, or is empty.

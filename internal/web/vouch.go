@@ -24,6 +24,9 @@ import (
 // mendingRoutes are those that a nation may need before it can hear its stations or read its copy.
 var mendingRoutes = []string{"set-time", "upgrade", "revoke-token", "roster-heard", "add-station", "change-station", "remove-station", "recover"}
 
+// openRoutes are the reads that any token on the replica's disks may make, since operators need them to mend such a nation.
+var openRoutes = []string{"status", "metrics", "versions", "list-stations", "list-rosters", "signed-rosters"}
+
 const needsKeys = "this nation has yet to read a majority of its stations, so it can't tell whether that token is revoked, and has changed nothing. " +
 	"Start the stations. If they are gone for good, an administrator must prove the nation's keys: " +
 	"run the boreal command with --keys FOLDER, where FOLDER holds the replica's --nation-key and --mandate-keys"
@@ -54,6 +57,23 @@ func (s *server) vouchForAdministrator(ctx context.Context, to route, request, a
 	case doubt != nil && !(mends && (doubt == errReadingCopy || errors.Is(doubt, node.ErrUncorroborated))):
 		return doubt
 	}
+	return s.demandKeys(ctx, proof, answer)
+}
+
+// vouchInHalt keeps a reader out while a halted ledger has only its disks' word that it has read its copy. That reading may have
+// come before the revocation of the caller's token. If the stations are heard, a new reading is under way, and it waits for that.
+func (s *server) vouchInHalt(ctx context.Context, request, answer http.Header) error {
+	if s.node.ReadSinceStart() {
+		return nil
+	}
+	if s.node.CheckCorroborated() == nil && awaitReading(ctx, s.node.ReadSinceStart) {
+		return s.stillLive(ctx)
+	}
+	return s.demandKeys(ctx, request.Get(client.KeyProofHeader), answer)
+}
+
+// demandKeys fails, with a challenge in the answer's header, unless a proof is of all the replica's keys.
+func (s *server) demandKeys(ctx context.Context, proof string, answer http.Header) error {
 	lacking := s.unproven(ctx, proof)
 	if lacking == nil {
 		return nil

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
@@ -167,6 +168,31 @@ func TestNoRouteLetsASecretActWhoseRevocationIsOnlyAtTheStations(t *testing.T) {
 	}
 }
 
+// Bug 1230: such disks say that they have read their copy, and only administrators' routes doubted that.
+func TestDisksFromAHaltShowARevokedSecretOnlyTheStatusAndTheRosters(t *testing.T) {
+	open := []string{"GET /metrics", "GET /v1/status", "GET /v1/upgrade", "GET /v1/stations", "GET /v1/rosters", "GET /v1/rosters/signed"}
+	for stations, name := range []string{"no station", "one station of two"} {
+		t.Run(name, func(t *testing.T) {
+			withKeptNation(t, func(k *keptNation) {
+				dir := k.disksFromBeforeARevocation()["halted"]
+				for i := range stations {
+					k.startStation(i)
+				}
+				k.startOn(dir)
+				for pattern, to := range k.handler.(*router).routes {
+					if method, path, _ := strings.Cut(pattern, " "); to.role == client.Read && !slices.Contains(open, pattern) {
+						soon, cancel := context.WithTimeout(k.Context(), time.Minute) // ends a watch
+						w := ask(soon, withoutDeadlines(k.handler), method, regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "0"), "")
+						if cancel(); w.Code != http.StatusServiceUnavailable && w.Code != http.StatusUnauthorized {
+							k.Errorf("%s got %d: %.100s", pattern, w.Code, w.Body)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
 // Without this, the test above would pass on bodies that no nation takes.
 func TestANationThatHasReadItsStationsTurnsNoneOfThoseRequestsAway(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
@@ -204,11 +230,13 @@ func TestAHaltedNationThatRestartsNeedsNoKeysOnceItHasReadAgain(t *testing.T) {
 		k.startOn(dir)()
 		stop := k.startOn(dir)
 		k.expect(http.StatusOK, "GET", "/v1/tokens", "")
+		k.expect(http.StatusOK, "GET", "/v1/motions", "")
 		stop()
 		stop0()
 		stop1()
 		k.startOn(dir)
 		k.expectWithKeys(http.StatusOK, "GET", "/v1/tokens", "", k.keys.Nations[0])
+		k.expectWithKeys(http.StatusOK, "GET", "/v1/motions", "", k.keys.Nations[0])
 	})
 }
 
