@@ -59,7 +59,7 @@ Ledger 44 spared nothing, so its removals count so too. A migration could call t
 
 Writing out the cases found the sixth row. Such disks say that their copy is read, so every route was open, and not only the mending ones.
 A replica now believes that only if it or a sibling has seen the reading since it started. Resetting the ledger's flag at a start was the other way. It needs a commit before the first tick and during an upgrade, and a fault there would stop the nation, where this one only asks for the keys.
-A `read` token that was made in such a halt and revoked later can still read those disks until the copy is read again.
+This first covered only administrators' routes. Reads followed with [bug 1230](bugs/bug-1230-a-reading-of-the-copy.md#bug-1230).
 
 Reading also showed that a replica took a sibling's word that the stations had been heard before it had applied the halt which they caused. It now passes a barrier first. No test shows that gap.
 

@@ -311,6 +311,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1151](bug-1150-whose-word-drops-a-folders-end.md#bug-1151) | A restore from a folder drops its last confirmed writes, if a life between has removed the stations that had them |
 | [1160](bug-1160-what-counts-as-a-loss.md#bug-1160) | A restore from a folder drops its last confirmed writes, if the dead stations that had them are removed during a halt |
 | [1200](bug-1200-a-new-life-decides-again.md) | A new life decided a second time an order that was waiting on its old disks |
+| [1230](bug-1230-a-reading-of-the-copy.md#bug-1230) | Disks from the middle of a halt showed a revoked secret the nation's orders |
+| [1231](bug-1230-a-reading-of-the-copy.md#bug-1231) | A reading of the copy never ended beside a busy leader, so no new life began |
 
 ## Not a bug
 

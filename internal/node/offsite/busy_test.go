@@ -20,11 +20,7 @@ func (r *rig) keepBusy(c *Copy) (stop func()) {
 	saving.Go(func() {
 		for clock.Pause(ctx, 50*time.Millisecond) && !c.Halted() {
 			r.save(1)
-			r.locked(func() {
-				position, hash := c.changes.End(r.disk)
-				c.Gate.Note(Mark{position, hash}, false, false)
-			})
-			c.Gate.Stored()
+			r.tellGate(c)
 		}
 	})
 	return func() { cancel(); saving.Wait() }
