@@ -61,6 +61,9 @@ So a backlog's third of a link of 600 ms is about 1,000 orders a second. Above t
 
 ## Not tried
 
+- The two fixes on real processes, since no cores were free by then. Their tests in virtual time fail without them. Bug 1231's script is a tidied form of the trial that showed it, and has not run.
+- The same or empty disks in `dead_stations_fuzz.py`, which none of the 18 seeds drew. The seed now names the disks, and that form has not run. Nor did dead stations come back, or disks of 39a8fefa.
+- A planted fault, to show that `stream_fuzz.py` would notice one.
 - Loss of power at a station with pieces in flight. A kill keeps what the kernel has, so only failing and slow flushes stood in for it.
 - Pleas and countersignatures were judged only by the outside check, and not while stations were held off.
 - The bound on timings' memory was read, and not measured.
