@@ -144,7 +144,7 @@ func (s *server) admit(to route, handle http.HandlerFunc) http.HandlerFunc {
 				return
 			}
 		}
-		if to.role == client.Administer && !to.diagnoses {
+		if to.role == client.Administer {
 			if err := s.vouchForAdministrator(ctx, to, r.Header, w.Header()); err != nil {
 				writeProblem(w, explain(err))
 				return

@@ -37,7 +37,7 @@ type route struct {
 	// namesVersion is set for a write whose body says which state it changes, so that a late copy does nothing. It needs no write id.
 	namesVersion bool
 	// diagnoses is set for an administrator's read of the process, which has nothing from the ledger. It is needed most while that
-	// is in doubt, so the token is judged by this replica's disk alone.
+	// is in doubt, so it waits for no other replica or station.
 	diagnoses bool
 	// timed is set if it submits orders, whose wait then counts from when the request came.
 	timed bool

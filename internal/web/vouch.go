@@ -45,6 +45,12 @@ func (s *server) vouchForAdministrator(ctx context.Context, to route, request, a
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	mends, proof := slices.Contains(mendingRoutes, to.id), request.Get(client.KeyProofHeader)
+	if to.diagnoses { // which waits for nothing
+		if s.mayBeOld() || !s.node.ReadSinceStart() {
+			return s.demandKeys(ctx, proof, answer)
+		}
+		return nil
+	}
 	if mends && proof != "" && s.unproven(ctx, proof) == nil {
 		return s.stillLive(ctx)
 	}

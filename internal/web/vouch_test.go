@@ -111,7 +111,6 @@ func (k *keptNation) deskWrites() map[string]string {
 }
 
 // tryEveryRoute calls each route that needs more than the role read, in the order of their patterns. An administrator's get no body.
-// It leaves out profiles, which change nothing and, like the status, stay open to diagnose such a nation.
 func (k *keptNation) tryEveryRoute(judge func(pattern string, to route, w *httptest.ResponseRecorder)) {
 	routes := k.handler.(*router).routes
 	for _, pattern := range slices.Sorted(maps.Keys(routes)) {
@@ -119,7 +118,7 @@ func (k *keptNation) tryEveryRoute(judge func(pattern string, to route, w *httpt
 		body, known := k.deskWrites()[pattern]
 		if to := routes[pattern]; to.role == client.Task && !known {
 			k.Errorf("give deskWrites a body for %s", pattern)
-		} else if rank(to.role) > ledger.Token_READ && pattern != "GET /v1/profiles/{kind}" {
+		} else if rank(to.role) > ledger.Token_READ {
 			judge(pattern, to, ask(k.Context(), withoutDeadlines(k.handler), method, regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "0"), body))
 		}
 	}
