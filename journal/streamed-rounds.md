@@ -102,3 +102,27 @@ The gate now wakes only those whose position has become safe, and a backlog's pi
 - No test had noticed a plea that left before its debit was safe. `TestNoPleaLeavesBeforeItsDebitIsSafe` does.
 
 `boreal drill smoke` held every promise with nations and stations of `39a8fefa` and of this change, mixed in all four ways.
+
+## On a quiet machine
+
+`39a8fefa` and `e99a9b08` ran in turn, three times each, on 32 AMD EPYC cores that did nothing else, with real fsync and seeds that nothing was tuned to.
+The later commit also has the desk and the timing of orders. With equal links those change no decision, and `bench/lending` gives both commits the same figures, so the waits' gain is the stream's. Cells are in the order run.
+
+| `crisis --seed 9501 --ends 4800`, ms | `39a8fefa` | `e99a9b08` |
+|---|---|---|
+| worst p99 | 159, 146, 145 | 142, 140, 141 |
+| p99 on quota already held | 118, 31, 31 | 30, 14, 15 |
+| a refusal, p50 | 18.3, 17.7, 17.6 | 6.8, 5.4, 5.7 |
+| a refusal, p99 | 57, 32, 31 | 41, 14, 14 |
+| cores | 6.1, 6.0, 5.9 | 7.1, 6.5, 6.9 |
+| **`exact --seed 9502 --ends 1800`** | | |
+| worst p99 | 336, 186, 185 | 154, 154, 150 |
+| p99 on quota already held | 78, 26, 25 | 11, 10, 10 |
+| cores | 7.1, 6.2, 6.2 | 6.4, 6.2, 6.2 |
+| **`flat-out --for 8s`, grants a second** | | |
+| `boreal-spread` | 25,100, 32,300, 32,900 | 34,000, 36,300, 39,900 |
+| `postgres`, in the same run | 11,900, 13,600, 13,100 | 12,800, 13,100, 14,100 |
+| processor seconds that the machine waited for its host | 353, 9, 13 | 122, 4, 4 |
+
+Fill was the same on both, 98.9% and 100%, and no promise broke. The wait fell, and `crisis` costs 9 to 16% more processor time, which is the wrong way for the target of half.
+Flat out, the commit also has 567762f6's quicker writes, so that gain is not the stream's alone.
