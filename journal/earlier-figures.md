@@ -211,3 +211,19 @@ A drill takes about four minutes, `return` eight and `burst` one. `--pin 4` and 
 
     go -C bench run ./plots tails /tmp/baseline /tmp/today ../journal/images/tails.svg
     go -C bench run ./plots runs plots/runs.jsonl ../journal/images/runs.svg
+
+## At 3249a1bb
+
+Each row is one whole drill on 32 quiet cores, against a target of 100 ms. That commit granted before a loan's deed counted, and did not wait for stations.
+
+| workload, seed | worst p99 | its p99.9 | p99 on quota already held | longest | orders that waited a round trip | fill: overall, hot, worst nation | needless refusals | ran | cores |
+|---|---|---|---|---|---|---|---|---|---|
+| `crisis` 9400 | 94 | 143 | 12 | 356 | 0.7% | 99.0, 97.5, 96.9% | 0.014% | 99.99% | 5.3 |
+| `crisis-many` 9401 | **156** | 347 | 13 | 923 | 1.9% | 99.0, 98.4, 97.6% | 0.011% | 99.99% | 6.4 |
+| `exact` 9402 | 99.6 | 105 | 8 | 216 | 30% | 100, 100, 99.8% | 0 | 100% | 5.9 |
+| `plans` 9403 | **158** | 198 | 35 | 205 | 89% | 100, 100, 100% | 0 | 100% | 2.9 |
+| `region` 9404 | **151** | 214 | 30 | 711 | 3.3% | 99.1, 100.8, 97.8% | 0.014% | 99.99% | 6.6 |
+| `physical` 9406 | **194** | 252 | 32 | 628 | 6.2% | 97.7, 97.2, 94.0% | 0.010% | 99.99% | 7.6 |
+| `random` 9405 | **335** | 6,431 | 54 | 13,964 | 24% | 100.4, 103.3, 97.0% | 0.65% | 100% | 16.8 |
+
+At `afc82f51`, three runs of 10 s flat out gave 55,500, 51,200 and 53,200 grants a second, with a p99 of 494, 233 and 437 ms at 4,096 orders in flight. PostgreSQL gave 14,000, 13,800 and 14,800, with 31, 30 and 30 ms at 96.

@@ -74,3 +74,27 @@ On three cores, shared with its load, with the disk in memory:
 | `tiny-shares`, 35 | 88, 120 | 100 |
 
 A nation's 160 connections need five round trips, or 400 ms, for a burst of 700. Pipelining would remove that, and was not tried.
+
+## On a quiet machine
+
+`39a8fefa` and `e99a9b08` played the same files in turn, three times each, on 32 cores that did nothing else, with new seeds. Cells are in the order run.
+The machine waited 684, 54 and 7 processor seconds for its host in the runs of `39a8fefa`, and 26, 8 and 9 in the others. No audit found a violation.
+
+| workload, seed, `--ends` | | `39a8fefa` | `e99a9b08` |
+|---|---|---|---|
+| `long-ranges` 9603 | worst p99, ms | 188, 152, 153 | 144, 143, 143 |
+| | fill; hot; the worst nation's | 76; 64; 49% | 75; 64; 48% |
+| | cores | 7.3, 5.7, 5.7 | 6.7, 6.8, 6.7 |
+| `place-bursts` 9604, 4200 | worst p99 | 1,834, 1,022, 1,251 | 956, 927, 918 |
+| | p99 on quota held | 1,150, 804, 809 | 713, 627, 678 |
+| | cores | 10.8, 9.0, 9.3 | 11.3, 11.1, 10.9 |
+| `plan-uploads` 9605, 2700 | worst p99 | 361, 286, 273 | 287, 306, 276 |
+| | cores | 9.7, 8.9, 8.6 | 9.6, 9.5, 9.7 |
+| `tiny-shares` 9606, 50 | unanswered, of 10,265 | 1,834, 1,945, 1,876 | 0 |
+| | borrowed p99 | 30,000, 32,000, 30,300 | 225, 220, 262 |
+| | fill | 83, 82, 83% | 100% |
+
+All four miss a target on both commits. `plan-uploads` and `place-bursts` miss by less than on 11 shared cores, and these runs were cut short.
+
+We had not expected `tiny-shares` to recover, and have not isolated why. The likeliest cause is that the later commit deals small shares in pieces, so the two did not play the same charter.
+On 11 shared cores seed 1 still left 454 orders unanswered, so the cliff is still there. Play it on scarce cores, and with `small_shares: spread`, before calling it mended.
