@@ -68,3 +68,18 @@ Killing and pausing leaders, and loading a history, already worked. We changed t
 
 **A wrong guess.** With 27 machines, every nation's first replica is on the same nine, and we thought that those would lead. We wrote a placement that spread them, and dropped it when the logs showed first leaders of 0, 0, 0, 0, 1, 1 and 2.
 That sample is small: look at the machines' loads on the next large run.
+
+## On a machine of 32 cores
+
+**36 nations don't become ready.** At `88294494`, with 20,000 open files, three starts of 36 nations of three replicas, 500 stations and 5,000 satellites were each stopped after 150 s, still starting.
+None reported a lack of files. They kept 24 to 28 cores busy, and the machine waited 849, 709 and 310 processor seconds for its host. Whether a longer start would end was not tried. An idle replica's cost is the next thing to look at.
+
+**In service,** `crisis --seed 9501 --in-service --ends 2400` at `e99a9b08` held every promise, and filled 98%. The host was busy: the machine waited 413, 434 and 367 processor seconds for it. Waits are in ms, in the order run.
+
+| | the limit: p50, p99 | p50 | p99 | p99 of each order's wait over its limit |
+|---|---|---|---|---|
+| on quota held | 165, 235 | 221, 269, 231 | 522, 717, 493 | 3.1, 4.4, 2.9 |
+| waited for a loan | 684, 684 | 811, 879, 791 | 1,407, 1,411, 1,139 | 2.1, 2.1, 1.7 |
+| refused | 165, 235 | 244, 230, 210 | 842, 843, 636 | 5.1, 5.0, 3.9 |
+
+The typical order is within 1.5 times its limit, and the slowest 1% are not within twice. The limit itself is mostly the way to the fifth nearest of nine stations, which keepers near the replicas would remove.
