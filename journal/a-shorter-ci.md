@@ -60,3 +60,14 @@ The price is that such a failure stays until its bug is fixed or the rules chang
 - Setting `RAPID_SEED` in `.ci/run` would leave a plain `go test` with other seeds.
 - Seeding in an `init` would need no change to the tests. But the test cache doesn't see files that are read so early, and would offer a pass with the old seed.
 - We keep no list of failed seeds for rapid. It replays its own files of failed cases first, and those are already shrunk.
+
+## The first whole runs
+The sums above gave 32 minutes, and were too hopeful. Both runs were on 32 cores.
+
+| commit | minutes | the host withheld | |
+|---|---|---|---|
+| `e99a9b08` | 41 | about 800 s | Four tests failed, since PostgreSQL's user could not enter the folder in memory. Simulator seeds ran beside it at idle priority |
+| `88294494` | 38 | about 1,400 s | It passed. The race detector now runs beside `unit`, and `web`'s tests under it are dealt to four processes: 201 s in place of 440 |
+
+**The aim of 35 is missed.** The drills end after 29 minutes, and the second queue five minutes later: the trials take 8 minutes and the upgrades 5, while the drills' 12 cores stand idle at the end.
+Running those two beside each other would save about 5, but puts a third user on the disk, and was not tried. `--quick` has not been timed as a whole; its stages took about 4 minutes on 32 cores and 9 more on 10.
