@@ -6,6 +6,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 ## Where the time goes
 - [an-orders-time](an-orders-time.md): how every order says where its wait went, and what that costs.
 - [where-the-time-goes](where-the-time-goes.md): the main job at 39a8fefa, on 27 machines and on one, beside its limits.
+- [where-the-time-goes-with-the-stream](where-the-time-goes-with-the-stream.md): `crisis` after streamed rounds, from the drill's own report.
 - [the-table-from-one-command](the-table-from-one-command.md): every drill's report gives that table, how it counts a limit, and what measuring costs.
 - [hard-workloads](hard-workloads.md): four kinds of traffic that we handled badly, and why the PostgreSQL peer deadlocked.
 
