@@ -44,6 +44,8 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
 | [1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) | A satellite that was once frozen runs orders late when its clock is set back by as much |
+| [1240](bug-1240-two-seeds.md) | An order ran late in one simulator seed |
+| [1241](bug-1240-two-seeds.md) | The only undisturbed grant of one simulator seed did not run |
 | [1161](bug-1160-what-counts-as-a-loss.md#bug-1161) | Since the second fix of bug 1132, a restore from a folder can apply a write that was never committed, if a life between accepted a loss and lost nothing |
 
 ## Open, with no test

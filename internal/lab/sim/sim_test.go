@@ -68,6 +68,20 @@ func TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack(t *test
 	play(t, 7501835, 1)
 }
 
+func TestNoOrderRunsLateInSeed60007056(t *testing.T) {
+	if knownbug.Open(t, 1240, `runs_once: .* ran late`) {
+		return
+	}
+	play(t, 60007056, 1)
+}
+
+func TestTheOnlyUndisturbedGrantOfSeed60007665Runs(t *testing.T) {
+	if knownbug.Open(t, 1241, `enough_happened: only 0 ran of 1 grants`) {
+		return
+	}
+	play(t, 60007665, 1)
+}
+
 // This seed showed bug 1125.
 func TestAnOrderThatBorrowsASecondAtATimeIsAnsweredInTenSeconds(t *testing.T) {
 	play(t, 7517355, 1)
