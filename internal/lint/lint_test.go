@@ -36,6 +36,8 @@ var layers = [][]string{
 	{"rules/control"},
 	{"rules/lending", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
+	{"rules/ledger/access"}, // the ledger's parts, which can't import it
+	{"rules/ledger/keyspace", "rules/ledger/input"},
 	{"rules/roster", "rules/campaign"},
 	{"rules/fleet"},
 	{"rules/pilot"},
@@ -48,6 +50,8 @@ var layers = [][]string{
 }
 
 var pure = []string{"rules/campaign", "rules/fleet", "rules/roster", "rules/pilot", "rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"}
+
+func isPure(pkg string) bool { return slices.Contains(pure, pkg) || path.Dir(pkg) == "rules/ledger" }
 
 // harmless are the packages from elsewhere that a pure one may import. Where
 // names are listed, it may use only those.
@@ -144,14 +148,14 @@ func TestImportsPointDownwards(t *testing.T) {
 func TestPurePackagesArePure(t *testing.T) {
 	facts := []string{"world/charter", "world/orbit", "world/msg", "world/release", "platform/store"}
 	eachSource(t, func(name, pkg string, file *ast.File) {
-		if !slices.Contains(pure, pkg) && path.Dir(pkg) != "rules/control" {
+		if !isPure(pkg) && path.Dir(pkg) != "rules/control" {
 			return
 		}
 		allowed := map[string][]string{} // by the name that the file uses
 		for _, spec := range file.Imports {
 			other, ours := imported(spec)
 			names, listed := harmless[other]
-			if ours && !slices.Contains(pure, other) && !slices.Contains(facts, other) || !ours && !listed {
+			if ours && !isPure(other) && !slices.Contains(facts, other) || !ours && !listed {
 				t.Errorf("%s imports %s, which may bring a clock, a socket, a disk or randomness", name, other)
 			}
 			if allowed[path.Base(other)] = names; spec.Name != nil {

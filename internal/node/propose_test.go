@@ -13,6 +13,7 @@ import (
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -98,14 +99,14 @@ func doubtful(t *testing.T, meanwhile *ledger.Command) (*proposer, *ledger.Ledge
 
 func addToken(by, name string) *ledger.Command {
 	hash := sha256.Sum256([]byte(name))
-	return &ledger.Command{By: by, Does: &ledger.Command_AddToken{AddToken: &ledger.Token{Name: name, Role: ledger.Token_ADMINISTER, Hash: hash[:]}}}
+	return &ledger.Command{By: by, Does: &ledger.Command_AddToken{AddToken: &access.Token{Name: name, Role: access.Token_ADMINISTER, Hash: hash[:]}}}
 }
 
 // ErrTokenRevoked becomes a 401, which promises that the request changed nothing.
 func TestNo401ForACommandThatWasApplied(t *testing.T) {
 	p, l := doubtful(t, &ledger.Command{By: "chief", Does: &ledger.Command_RevokeToken{RevokeToken: "desk"}})
 	err := p.do(t.Context(), addToken("desk", "new")).Err
-	if len(l.Tokens()) != 2 {
+	if len(l.Access().Tokens()) != 2 {
 		t.Fatal("the command was not applied")
 	}
 	if err != nil && !errors.Is(err, ErrUnavailable) {

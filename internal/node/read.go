@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 )
 
 // Barrier returns once this replica has all that was committed before the call.
@@ -52,12 +53,12 @@ func (n *Node) Browse(ctx context.Context, read func(ledger.Archive) error) erro
 
 // Token returns the token with a secret, revoked or not, or nil. It takes no
 // lock, and may be behind until the next Barrier.
-func (n *Node) Token(secret string) *ledger.Token {
+func (n *Node) Token(secret string) *access.Token {
 	return (*n.machine.tokens.Load())[sha256.Sum256([]byte(secret))]
 }
 
 // Bootstraps says which bootstrap secrets a restore has barred. Like Token, it takes no lock.
-func (n *Node) Bootstraps() ledger.Bootstraps { return *n.machine.bootstraps.Load() }
+func (n *Node) Bootstraps() access.Bootstraps { return *n.machine.bootstraps.Load() }
 
 // Halted reports whether the ledger has halted. It takes no lock.
 func (n *Node) Halted() bool { return n.halted() }

@@ -15,6 +15,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -116,7 +117,7 @@ func TestARequestWhoseOwnTimeRanOutDoesNotBlameTheStations(t *testing.T) {
 		defer cancel()
 		time.Sleep(time.Second) // as behind a slow commit
 		err := n.Confirm(ctx, func() error {
-			_, err := n.Do(f.Context(), &ledger.Command{Does: &ledger.Command_AddToken{AddToken: ledger.BootstrapToken("secret")}})
+			_, err := n.Do(f.Context(), &ledger.Command{Does: &ledger.Command_AddToken{AddToken: access.BootstrapToken("secret")}})
 			return err
 		})
 		if _, blamed := errors.AsType[*QuorumError](err); blamed || !errors.Is(err, ErrUnavailable) {

@@ -14,6 +14,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 )
 
 func (s *server) mountAdministration(r *router) {
@@ -46,14 +47,14 @@ func (s *server) setTime(ctx context.Context, in *struct{ Body client.TimeSettin
 	return s.viewStatus(), nil
 }
 
-func viewToken(t *ledger.Token) client.Token {
-	return client.Token{Name: ledger.Shown(t.Name), Role: roles[t.Role], Created: moment(t.Created), Revoked: t.Revoked,
-		CancelAny: t.Role >= ledger.Token_TASK && !t.CancelsOnlyOwn}
+func viewToken(t *access.Token) client.Token {
+	return client.Token{Name: access.Shown(t.Name), Role: roles[t.Role], Created: moment(t.Created), Revoked: t.Revoked,
+		CancelAny: t.Role >= access.Token_TASK && !t.CancelsOnlyOwn}
 }
 
 func (s *server) listTokens(ctx context.Context, _ *struct{}) (page client.Page[client.Token], err error) {
 	err = s.read(ctx, func(l *ledger.Ledger) {
-		for _, token := range l.Tokens() {
+		for _, token := range l.Access().Tokens() {
 			page.Items = append(page.Items, viewToken(token))
 		}
 	})
@@ -73,8 +74,8 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 	secret := "boreal_" + rand.Text()
 	hash := sha256.Sum256([]byte(secret))
 	err := ledger.ErrConflict
-	if name != ledger.Bootstrap {
-		token := &ledger.Token{Name: name, Role: rank(in.Body.Role), Hash: hash[:], CancelsOnlyOwn: in.Body.Role == client.Task && !in.Body.CancelAny}
+	if name != access.Bootstrap {
+		token := &access.Token{Name: name, Role: rank(in.Body.Role), Hash: hash[:], CancelsOnlyOwn: in.Body.Role == client.Task && !in.Body.CancelAny}
 		_, err = s.do(ctx, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: token}})
 	}
 	made := s.node.Token(secret) // nil if another copy of the request made the token, with another secret
@@ -96,7 +97,7 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 func (s *server) revokeToken(ctx context.Context, in *struct {
 	Name string `path:"name"`
 }) (client.Token, error) {
-	if in.Name == ledger.Bootstrap {
+	if in.Name == access.Bootstrap {
 		return s.revokeBootstrap(ctx)
 	}
 	if wrong := checkName("name", in.Name); wrong != nil {
@@ -116,7 +117,7 @@ func (s *server) revokeBootstrap(ctx context.Context) (client.Token, error) {
 	if callerOf(ctx).Token == s.bootstrap {
 		return client.Token{}, conflict.say("the nation might be left with no administrator: make a token with the role administer, and revoke this one with that")
 	}
-	revoked := &ledger.Token{Name: s.bootstrap.Name, Role: s.bootstrap.Role, Hash: s.bootstrap.Hash, Revoked: true}
+	revoked := &access.Token{Name: s.bootstrap.Name, Role: s.bootstrap.Role, Hash: s.bootstrap.Hash, Revoked: true}
 	if _, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: revoked}}); err != nil {
 		return client.Token{}, err
 	}
@@ -125,7 +126,7 @@ func (s *server) revokeBootstrap(ctx context.Context) (client.Token, error) {
 
 func (s *server) viewTokenCalled(name string) (view client.Token, _ error) {
 	err := s.peek(func(l *ledger.Ledger) {
-		for _, token := range l.Tokens() {
+		for _, token := range l.Access().Tokens() {
 			if token.Name == name {
 				view = viewToken(token)
 			}
@@ -188,7 +189,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request) {
 		s.log.Warn("a backup broke off", "error", err)
 		panic(http.ErrAbortHandler) // so that the client can't take half of one for a whole
 	}
-	s.log.Info("a backup was taken", "by", ledger.Shown(callerOf(ctx).Name))
+	s.log.Info("a backup was taken", "by", access.Shown(callerOf(ctx).Name))
 }
 
 // A checked writer takes no more once its check fails.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"accord.example/boreal/client"
-	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 )
 
 // A gate bounds how many requests of one sort are in flight. It turns the rest
@@ -172,7 +172,7 @@ func clientsClock(header http.Header) (time.Time, *problem) {
 
 // A caller is the token that a request was admitted with.
 type caller struct {
-	*ledger.Token
+	*access.Token
 	secret string
 }
 
@@ -180,15 +180,15 @@ type callerKey struct{}
 
 func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
 
-var roles = []client.Role{ledger.Token_READ: client.Read, ledger.Token_TASK: client.Task, ledger.Token_ADMINISTER: client.Administer}
+var roles = []client.Role{access.Token_READ: client.Read, access.Token_TASK: client.Task, access.Token_ADMINISTER: client.Administer}
 
-func rank(role client.Role) ledger.Token_Role { return ledger.Token_Role(slices.Index(roles, role)) }
+func rank(role client.Role) access.Token_Role { return access.Token_Role(slices.Index(roles, role)) }
 
-func bootstrapToken(secret string) *ledger.Token {
+func bootstrapToken(secret string) *access.Token {
 	if secret = strings.TrimSpace(secret); secret == "" {
 		return nil
 	}
-	return ledger.BootstrapToken(secret)
+	return access.BootstrapToken(secret)
 }
 
 // authenticate goes by what this replica knows, which costs no round trip. A

@@ -15,6 +15,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/web/stapi"
 )
 
@@ -34,7 +35,7 @@ func (k *keptNation) send(request string, headers ...string) *httptest.ResponseR
 // getAhead stops one of the two stations, and commits a change that no quorum can then have.
 func (k *keptNation) getAhead(stopStation func()) {
 	stopStation()
-	_, err := k.node.Do(k.Context(), &ledger.Command{By: ledger.Bootstrap, Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 1}}})
+	_, err := k.node.Do(k.Context(), &ledger.Command{By: access.Bootstrap, Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 1}}})
 	k.must(err)
 }
 

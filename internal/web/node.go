@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/roster"
 )
 
@@ -97,7 +98,7 @@ func explain(err error) *problem {
 		return overloaded.say("%v; send it with another token, or have the retention shortened", err)
 	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrStalled, ledger.ErrNoRoom, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrCannotSetTime, ledger.ErrPolicyChanged, escrow.ErrTooManyDeeds):
 		return conflict.say("%v", err)
-	case is(node.ErrRosterUnsafe, ledger.ErrNotOurs, ledger.ErrOldPartner, ledger.ErrWriteRefused, ledger.ErrWriteReused, campaign.ErrTooMany):
+	case is(node.ErrRosterUnsafe, ledger.ErrNotOurs, ledger.ErrOldPartner, access.ErrWriteRefused, access.ErrWriteReused, campaign.ErrTooMany):
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)

@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 )
 
 type writeIDKey struct{}
@@ -73,10 +74,10 @@ func (s *server) once(ctx context.Context, to route, input any, handle func(cont
 	if err := json.MarshalWrite(digest, []any{to.pattern, input}, json.Deterministic(true), leniently); err != nil {
 		return malformed.say("the request can't be recorded: %.200s", err)
 	}
-	write := &ledger.Write{Id: ledgersWriteID(ctx, name), Digest: digest.Sum(nil)}
+	write := &access.Write{Id: ledgersWriteID(ctx, name), Digest: digest.Sum(nil)}
 	ctx = node.WithWrite(ctx, write)
 
-	end := new(ledger.Written)
+	end := new(access.Written)
 	if err := handle(ctx); err != nil {
 		wrong := explain(err)
 		if wrong.Status >= http.StatusTooManyRequests {

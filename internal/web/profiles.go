@@ -18,7 +18,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 )
 
 // A profiler begins a profile, which stop completes. One that is not timed is of one moment.
@@ -109,7 +109,7 @@ func (s *server) takeProfile(w http.ResponseWriter, r *http.Request) {
 	if err := stop(); err != nil || out.err != nil || ctx.Err() != nil {
 		panic(http.ErrAbortHandler) // so that the client can't take half of one for a whole
 	}
-	s.log.Info("a profile was taken", "kind", kind, "by", ledger.Shown(callerOf(ctx).Name))
+	s.log.Info("a profile was taken", "kind", kind, "by", access.Shown(callerOf(ctx).Name))
 }
 
 // firstError keeps a writer's error, which the runtime's profilers drop.

@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/station"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -105,7 +106,7 @@ func (k *keptNation) expect(status int, method, target, body string) string {
 func (k *keptNation) revokeAndStop() {
 	defer k.startStation(1)()
 	stopStation, stop := k.startStation(0), k.found()
-	revoked := ledger.BootstrapToken(testToken)
+	revoked := access.BootstrapToken(testToken)
 	revoked.Revoked = true
 	_, err := k.node.Do(k.Context(), &ledger.Command{Does: &ledger.Command_AddToken{AddToken: revoked}})
 	k.must(err)

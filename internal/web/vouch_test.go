@@ -22,6 +22,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -67,7 +68,7 @@ func (k *keptNation) snapshot(dir string, stop func()) string {
 // revokeOn runs a disk for long enough to give both stations the revocation of the bootstrap secret.
 func (k *keptNation) revokeOn(dir string) {
 	defer k.startOn(dir)()
-	revoked := ledger.BootstrapToken(testToken)
+	revoked := access.BootstrapToken(testToken)
 	revoked.Revoked = true
 	k.must(k.node.Confirm(k.Context(), func() error {
 		_, err := k.node.Do(k.Context(), &ledger.Command{Does: &ledger.Command_AddToken{AddToken: revoked}})
@@ -118,7 +119,7 @@ func (k *keptNation) tryEveryRoute(judge func(pattern string, to route, w *httpt
 		body, known := k.deskWrites()[pattern]
 		if to := routes[pattern]; to.role == client.Task && !known {
 			k.Errorf("give deskWrites a body for %s", pattern)
-		} else if rank(to.role) > ledger.Token_READ {
+		} else if rank(to.role) > access.Token_READ {
 			judge(pattern, to, ask(k.Context(), withoutDeadlines(k.handler), method, regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "0"), body))
 		}
 	}

@@ -27,7 +27,7 @@ import (
 
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/platform/socket"
-	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/web/console"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -56,7 +56,7 @@ type server struct {
 	log     *slog.Logger
 	labURL  string
 
-	bootstrap *ledger.Token // nil if there is none
+	bootstrap *access.Token // nil if there is none
 	keyNonce  string        // see keyChallenge
 	loopback  bool
 	gates

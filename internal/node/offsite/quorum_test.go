@@ -13,6 +13,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 )
@@ -344,7 +345,7 @@ func TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped(t *testing.T) {
 		r.save(3)
 		const writes = 40
 		for i := range byte(writes) {
-			r.must(r.commit(&ledger.Command{Write: &ledger.Write{Id: []byte{i}}, Does: &ledger.Command_Policy{Policy: new(ledger.Policy)}}))
+			r.must(r.commit(&ledger.Command{Write: &access.Write{Id: []byte{i}}, Does: &ledger.Command_Policy{Policy: new(ledger.Policy)}}))
 		}
 		for range 3 { // the day's own copying of open orders is then over
 			r.pass(time.Minute)
@@ -369,7 +370,7 @@ func TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped(t *testing.T) {
 		}
 		r.locked(func() {
 			for i := range byte(writes) {
-				if (ledger.Archive{Reader: r.disk}).Written([]byte{i}) == nil {
+				if access.Ended(r.disk, []byte{i}) == nil {
 					r.Errorf("the id of write %d was not read back", i)
 					break
 				}

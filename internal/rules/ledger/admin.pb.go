@@ -78,55 +78,6 @@ func (Policy_Part) EnumDescriptor() ([]byte, []int) {
 	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{0, 0}
 }
 
-type Token_Role int32
-
-const (
-	Token_READ       Token_Role = 0
-	Token_TASK       Token_Role = 1
-	Token_ADMINISTER Token_Role = 2
-)
-
-// Enum value maps for Token_Role.
-var (
-	Token_Role_name = map[int32]string{
-		0: "READ",
-		1: "TASK",
-		2: "ADMINISTER",
-	}
-	Token_Role_value = map[string]int32{
-		"READ":       0,
-		"TASK":       1,
-		"ADMINISTER": 2,
-	}
-)
-
-func (x Token_Role) Enum() *Token_Role {
-	p := new(Token_Role)
-	*p = x
-	return p
-}
-
-func (x Token_Role) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Token_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_rules_ledger_admin_proto_enumTypes[1].Descriptor()
-}
-
-func (Token_Role) Type() protoreflect.EnumType {
-	return &file_internal_rules_ledger_admin_proto_enumTypes[1]
-}
-
-func (x Token_Role) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Token_Role.Descriptor instead.
-func (Token_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{1, 0}
-}
-
 // Policy is what a nation's administrators have set.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -250,114 +201,6 @@ func (x *Policy) GetInTurn() bool {
 	return false
 }
 
-type Token struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role           Token_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=boreal.ledger.Token_Role" json:"role,omitempty"`
-	Hash           []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret
-	Created        int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
-	Revoked        bool                   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	MadeBy         string                 `protobuf:"bytes,1160,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`           // the name of the token that made it
-	Undated        bool                   `protobuf:"varint,1161,opt,name=undated,proto3" json:"undated,omitempty"`                      // the replicas had not agreed on the time then, so created may be too early
-	RevokedAt      int64                  `protobuf:"varint,1162,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"` // 0 if that is not known
-	CancelsOnlyOwn bool                   `protobuf:"varint,800,opt,name=cancels_only_own,json=cancelsOnlyOwn,proto3" json:"cancels_only_own,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Token) Reset() {
-	*x = Token{}
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Token) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Token) ProtoMessage() {}
-
-func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Token.ProtoReflect.Descriptor instead.
-func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Token) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Token) GetRole() Token_Role {
-	if x != nil {
-		return x.Role
-	}
-	return Token_READ
-}
-
-func (x *Token) GetHash() []byte {
-	if x != nil {
-		return x.Hash
-	}
-	return nil
-}
-
-func (x *Token) GetCreated() int64 {
-	if x != nil {
-		return x.Created
-	}
-	return 0
-}
-
-func (x *Token) GetRevoked() bool {
-	if x != nil {
-		return x.Revoked
-	}
-	return false
-}
-
-func (x *Token) GetMadeBy() string {
-	if x != nil {
-		return x.MadeBy
-	}
-	return ""
-}
-
-func (x *Token) GetUndated() bool {
-	if x != nil {
-		return x.Undated
-	}
-	return false
-}
-
-func (x *Token) GetRevokedAt() int64 {
-	if x != nil {
-		return x.RevokedAt
-	}
-	return 0
-}
-
-func (x *Token) GetCancelsOnlyOwn() bool {
-	if x != nil {
-		return x.CancelsOnlyOwn
-	}
-	return false
-}
-
 // An Act is an entry of the audit trail.
 type Act struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -373,7 +216,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +228,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +241,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{2}
+	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -443,120 +286,6 @@ func (x *Act) GetAfterOrder() uint64 {
 	return 0
 }
 
-// A Write says which client's request a command comes from. See writes.go.
-type Write struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`                // SHA-256 of the token's name and of the client's name for the write
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`        // SHA-256 of the request
-	Continues     bool                   `protobuf:"varint,3,opt,name=continues,proto3" json:"continues,omitempty"` // more of its commands follow, so this one doesn't end it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Write) Reset() {
-	*x = Write{}
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Write) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Write) ProtoMessage() {}
-
-func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Write.ProtoReflect.Descriptor instead.
-func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Write) GetId() []byte {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *Write) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *Write) GetContinues() bool {
-	if x != nil {
-		return x.Continues
-	}
-	return false
-}
-
-// Written is how a write ended.
-type Written struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Refusal       []byte                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"` // what its client was told, unless it succeeded
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Written) Reset() {
-	*x = Written{}
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Written) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Written) ProtoMessage() {}
-
-func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Written.ProtoReflect.Descriptor instead.
-func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_admin_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Written) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *Written) GetRefusal() []byte {
-	if x != nil {
-		return x.Refusal
-	}
-	return nil
-}
-
 type Policy_Date struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Life          uint32                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
@@ -567,7 +296,7 @@ type Policy_Date struct {
 
 func (x *Policy_Date) Reset() {
 	*x = Policy_Date{}
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +308,7 @@ func (x *Policy_Date) String() string {
 func (*Policy_Date) ProtoMessage() {}
 
 func (x *Policy_Date) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_admin_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,23 +365,7 @@ const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\vRETENTION_S\x10\x03\x12\v\n" +
 	"\aIN_TURN\x10\x04B\n" +
 	"\n" +
-	"\b_in_turn\"\xbe\x02\n" +
-	"\x05Token\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
-	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
-	"\acreated\x18\x04 \x01(\x03R\acreated\x12\x18\n" +
-	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x18\n" +
-	"\amade_by\x18\x88\t \x01(\tR\x06madeBy\x12\x19\n" +
-	"\aundated\x18\x89\t \x01(\bR\aundated\x12\x1e\n" +
-	"\n" +
-	"revoked_at\x18\x8a\t \x01(\x03R\trevokedAt\x12)\n" +
-	"\x10cancels_only_own\x18\xa0\x06 \x01(\bR\x0ecancelsOnlyOwn\"*\n" +
-	"\x04Role\x12\b\n" +
-	"\x04READ\x10\x00\x12\b\n" +
-	"\x04TASK\x10\x01\x12\x0e\n" +
-	"\n" +
-	"ADMINISTER\x10\x02\"\x86\x01\n" +
+	"\b_in_turn\"\x86\x01\n" +
 	"\x03Act\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x0e\n" +
@@ -660,14 +373,7 @@ const file_internal_rules_ledger_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x05 \x01(\tR\x04what\x12\x1f\n" +
 	"\vafter_order\x18\x06 \x01(\x04R\n" +
-	"afterOrder\"M\n" +
-	"\x05Write\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
-	"\tcontinues\x18\x03 \x01(\bR\tcontinues\";\n" +
-	"\aWritten\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\fR\arefusalB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"afterOrderB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_admin_proto_rawDescOnce sync.Once
@@ -681,27 +387,22 @@ func file_internal_rules_ledger_admin_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_admin_proto_rawDescData
 }
 
-var file_internal_rules_ledger_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_rules_ledger_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_rules_ledger_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_rules_ledger_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_rules_ledger_admin_proto_goTypes = []any{
 	(Policy_Part)(0),    // 0: boreal.ledger.Policy.Part
-	(Token_Role)(0),     // 1: boreal.ledger.Token.Role
-	(*Policy)(nil),      // 2: boreal.ledger.Policy
-	(*Token)(nil),       // 3: boreal.ledger.Token
-	(*Act)(nil),         // 4: boreal.ledger.Act
-	(*Write)(nil),       // 5: boreal.ledger.Write
-	(*Written)(nil),     // 6: boreal.ledger.Written
-	(*Policy_Date)(nil), // 7: boreal.ledger.Policy.Date
+	(*Policy)(nil),      // 1: boreal.ledger.Policy
+	(*Act)(nil),         // 2: boreal.ledger.Act
+	(*Policy_Date)(nil), // 3: boreal.ledger.Policy.Date
 }
 var file_internal_rules_ledger_admin_proto_depIdxs = []int32{
-	7, // 0: boreal.ledger.Policy.dates:type_name -> boreal.ledger.Policy.Date
+	3, // 0: boreal.ledger.Policy.dates:type_name -> boreal.ledger.Policy.Date
 	0, // 1: boreal.ledger.Policy.sets:type_name -> boreal.ledger.Policy.Part
-	1, // 2: boreal.ledger.Token.role:type_name -> boreal.ledger.Token.Role
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_admin_proto_init() }
@@ -715,8 +416,8 @@ func file_internal_rules_ledger_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_admin_proto_rawDesc), len(file_internal_rules_ledger_admin_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

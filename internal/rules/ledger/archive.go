@@ -138,19 +138,6 @@ func (a Archive) numbered(stem []byte, from uint64, backward bool) iter.Seq2[[]b
 	return a.Reader.ScanBack(stem, at(from+1))
 }
 
-func records[T any, R interface {
-	*T
-	msg.Record
-}](values iter.Seq2[[]byte, []byte]) iter.Seq[R] {
-	return func(yield func(R) bool) {
-		for _, value := range values {
-			if !yield(decode(value, R(new(T)))) {
-				return
-			}
-		}
-	}
-}
-
 // Acknowledges reports whether the order got its lane number in this step of its history.
 func (e *Event) Acknowledges() bool {
 	return e.Kind == Event_ACKNOWLEDGED || e.Kind == Event_CHANGED && e.State == msg.State_ACCEPTED

@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -46,7 +47,7 @@ func (c *copier) noteTimetable(hour int64) {
 }
 func (c *copier) noteVote(v *msg.Signed) { c.changes().Votes = append(c.changes().Votes, v) }
 
-func (c *copier) noteToken(t *Token) {
+func (c *copier) noteToken(t *access.Token) {
 	if changes := c.changes(); t.Revoked {
 		changes.Revoked = append(changes.Revoked, t)
 	}
@@ -254,7 +255,7 @@ func (l *Ledger) takeRecords(piece *Records) {
 		}
 	}
 	for _, t := range piece.Revoked {
-		l.restoreRevocation(t)
+		l.noteTokens("", l.access.RestoreRevocation(l.store, t, l.Now()))
 	}
 	for _, write := range piece.Writes {
 		l.saveWrite(write)

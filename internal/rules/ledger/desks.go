@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+
+	"accord.example/boreal/internal/rules/ledger/access"
 )
 
 // ErrAnotherDesks means that a token which may cancel only what it sent tried to cancel something else.
@@ -32,7 +34,7 @@ func (a Archive) checkMayCancel(o *Order, by string) error {
 // CheckMayReplace returns an error if a request replaces an order that its token may not cancel.
 func (a Archive) CheckMayReplace(r *Request, by string) (err error) {
 	for _, id := range r.Replaces {
-		err = cmp.Or(err, a.checkMayCancel(a.Find(id), Shown(by)))
+		err = cmp.Or(err, a.checkMayCancel(a.Find(id), access.Shown(by)))
 	}
 	return err
 }
@@ -41,7 +43,7 @@ func (a Archive) checkActsFor(desk, by string) error {
 	if desk == by {
 		return nil
 	}
-	if value, _ := a.Reader.Get(nameKey(tokenPrefix, by)); decode(value, new(Token)).CancelsOnlyOwn {
+	if access.Find(a.Reader, by).GetCancelsOnlyOwn() {
 		return fmt.Errorf("%w, and that came from %q; use a token that was made with cancel_any", ErrAnotherDesks, desk)
 	}
 	return nil

@@ -6,9 +6,6 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// PutToken writes a token straight to a store, since making thousands by command takes long.
-func PutToken(s store.Store, t *Token) { s.Set(nameKey(tokenPrefix, t.Name), msg.Encode(t)) }
-
 // TakeTokensRoom leaves the tokens only some bytes of their room, until the ledger is loaded again.
 func TakeTokensRoom(l *Ledger, leftBytes int64) {
 	l.usage.add(refusedTo+"others", tokensRoomBytes-leftBytes)

@@ -11,6 +11,7 @@ import (
 	"fmt"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -53,7 +54,7 @@ func MarkRestored(s store.Store) error {
 	life := loadLife(s)
 	life.Asked, life.CopyRead = 0, false // or one vote would wake every ledger that is made from this backup
 	life.save(s)
-	l.revokeTokens()
+	access.RevokeAll(s)
 	l.note("", "restore", "from a backup of this time; every token is revoked")
 	s.Set(totalsKey, msg.Encode(l.totals))
 	return nil

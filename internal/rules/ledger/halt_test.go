@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -147,7 +148,7 @@ func TestAnOrderThatIsSupersededDuringAHaltEndsSoInTheNewLife(t *testing.T) {
 func TestARestoredLedgerDoesNothingUntilItsNewLife(t *testing.T) {
 	w := newWorld(t)
 	hash := sha256.Sum256([]byte("secret"))
-	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: &ledger.Token{Name: "old", Hash: hash[:]}}}).Err)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: &access.Token{Name: "old", Hash: hash[:]}}}).Err)
 	w.order(0, &ledger.Request{NotBefore: w.start + 8*hourS, DurationS: 5})
 	w.must(errors.Join(w.hear(1, 0, false), w.hear(2, 0, false)))
 	w.restoreMarked(0, w.nations[0].store)
@@ -180,7 +181,7 @@ func TestARestoredLedgerDoesNothingUntilItsNewLife(t *testing.T) {
 	if orders := w.orders(0); orders[0].Reason != msg.Reason_SUPERSEDED || orders[1].State != msg.State_EXECUTED {
 		t.Errorf("in the new life, %v", orders)
 	}
-	if !l.Tokens()[hash].Revoked {
+	if !l.Access().Tokens()[hash].Revoked {
 		t.Error("a token of the backup is live")
 	}
 	w.compareTwins()

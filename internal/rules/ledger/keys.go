@@ -2,16 +2,16 @@ package ledger
 
 import (
 	"encoding/binary"
-	"fmt"
 	"iter"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger/keyspace"
 	"accord.example/boreal/internal/world/msg"
 )
 
 // The layout of the store. A key is a prefix and big-endian numbers, or a
 // prefix and a name. Package chain has the prefix 'f', package sequence 'r' and 'B', and package fleet '8'.
-// Package campaign has '4'.
+// Package campaign has '4'. The packages in this folder declare their own.
 const (
 	askedPrefix          = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix           = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
@@ -31,7 +31,6 @@ const (
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
 	earmarkPrefix        = '1' // borrower: Earmarked
 	epochPrefix          = '2' // nothing: the WordID that the nation's words begin from
-	writtenPrefix        = '!' // 0, a write's id: Written. The Settled time at which it ended, its id: nothing
 	retriedPrefix        = '$' // serial: the number of the refusal whose place that attempt took
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot
@@ -44,7 +43,6 @@ const (
 	idPrefix             = 'i' // id: serial, or after a fork perhaps several
 	displacedPrefix      = '6' // serial: the spare numbers of other orders that had it
 	submittedPrefix      = 'j' // serial: Act, the audit trail's line about an order that is forgotten
-	tokenPrefix          = 'k' // name: Token
 	lanePrefix           = 'l' // satellite: LaneState
 	stragglerPrefix      = 'm' // serial: nothing; the order ended after the sweep had passed it
 	sequencePrefix       = 'n' // giver, mandate: the number of its last deed
@@ -78,37 +76,28 @@ const (
 
 var totalsKey = []byte{'T'}
 
-func key(prefix byte, numbers ...uint64) []byte {
-	k := append(make([]byte, 0, 1+8*len(numbers)), prefix)
-	for _, n := range numbers {
-		k = binary.BigEndian.AppendUint64(k, n)
-	}
-	return k
+// Short names for the functions of package keyspace, which most files here use.
+
+func key(prefix byte, numbers ...uint64) []byte   { return keyspace.Key(prefix, numbers...) }
+func nameKey(prefix byte, name string) []byte     { return keyspace.Named(prefix, name) }
+func keyNumber(k []byte, i int) uint64            { return keyspace.Number(k, i) }
+func decode[R msg.Record](value []byte, into R) R { return keyspace.Decode(value, into) }
+func damaged(why error)                           { keyspace.Damaged(why) }
+
+func scan(r store.Reader, prefix byte, from ...uint64) iter.Seq2[[]byte, []byte] {
+	return keyspace.Scan(r, prefix, from...)
 }
 
-func nameKey(prefix byte, name string) []byte { return append([]byte{prefix}, name...) }
+func records[T any, R interface {
+	*T
+	msg.Record
+}](values iter.Seq2[[]byte, []byte]) iter.Seq[R] {
+	return keyspace.Records[T, R](values)
+}
 
 func voteKey(motion msg.Digest, voter int) []byte {
 	return binary.BigEndian.AppendUint64(append(key(votePrefix), motion[:]...), uint64(voter))
 }
-
-// keyNumber returns one of the numbers that a key was made of.
-func keyNumber(k []byte, i int) uint64 { return binary.BigEndian.Uint64(k[1+8*i:]) }
-
-// scan yields the records of a prefix, from the given numbers on.
-func scan(r store.Reader, prefix byte, from ...uint64) iter.Seq2[[]byte, []byte] {
-	return r.Scan(key(prefix, from...), key(prefix+1))
-}
-
-// decode reads what the ledger itself has stored.
-func decode[R msg.Record](value []byte, into R) R {
-	if err := into.UnmarshalVT(value); err != nil {
-		damaged(err)
-	}
-	return into
-}
-
-func damaged(why error) { panic(fmt.Errorf("%w: in the ledger: %w", store.ErrDamaged, why)) }
 
 // AppendReads adds keys that applying the batch is sure to look up, so that a store
 // can fetch them ahead. That changes no decision.

@@ -38,7 +38,8 @@ var fates = map[string]string{
 func kindsOfState(t *testing.T) (kinds []string) {
 	for folder, qualifier := range map[string]string{".": "", "../sequence": "sequence.", "../fleet": "fleet.", "../campaign": "campaign."} {
 		paths, _ := filepath.Glob(filepath.Join(folder, "*.go"))
-		for _, path := range paths {
+		inParts, _ := filepath.Glob(filepath.Join(folder, "*", "*.go"))
+		for _, path := range append(paths, inParts...) {
 			file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
 			if err != nil {
 				t.Fatal(err)

@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -119,7 +120,7 @@ func TestANewLifeTakesNoOrderOfItsOwnFromTheCopyNorAMalformedOne(t *testing.T) {
 	own := w.order(0, w.inHour(5, 1))
 	ended, astray := proto.CloneOf(own), proto.CloneOf(own)
 	ended.State, astray.Serial, astray.Request.Id, astray.Satellite = msg.State_CANCELLED, 7, "astray", 1<<20
-	piece := &ledger.Records{Orders: []*ledger.Order{ended, astray, {Serial: 8}}, Revoked: []*ledger.Token{{Revoked: true}}}
+	piece := &ledger.Records{Orders: []*ledger.Order{ended, astray, {Serial: 8}}, Revoked: []*access.Token{{Revoked: true}}}
 	w.must(w.do(0, recovery(&ledger.Recover{Step: &ledger.Recover_Records{Records: piece}})).Err)
 	if got := w.orders(0); len(got) != 1 || got[0].State != own.State {
 		t.Errorf("it has %v", got)

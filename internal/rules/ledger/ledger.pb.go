@@ -11,6 +11,7 @@ package ledger
 
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
+	access "accord.example/boreal/internal/rules/ledger/access"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -181,7 +182,7 @@ func (x *Batch) GetTerm() uint64 {
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	By    string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"` // the name of the token behind it, if any
-	Write *Write                 `protobuf:"bytes,1120,opt,name=write,proto3" json:"write,omitempty"`
+	Write *access.Write          `protobuf:"bytes,1120,opt,name=write,proto3" json:"write,omitempty"`
 	// Types that are valid to be assigned to Does:
 	//
 	//	*Command_Submit
@@ -271,7 +272,7 @@ func (x *Command) GetBy() string {
 	return ""
 }
 
-func (x *Command) GetWrite() *Write {
+func (x *Command) GetWrite() *access.Write {
 	if x != nil {
 		return x.Write
 	}
@@ -303,7 +304,7 @@ func (x *Command) GetCancel() string {
 	return ""
 }
 
-func (x *Command) GetEndWrite() *Written {
+func (x *Command) GetEndWrite() *access.Written {
 	if x != nil {
 		if x, ok := x.Does.(*Command_EndWrite); ok {
 			return x.EndWrite
@@ -402,7 +403,7 @@ func (x *Command) GetPolicy() *Policy {
 	return nil
 }
 
-func (x *Command) GetAddToken() *Token {
+func (x *Command) GetAddToken() *access.Token {
 	if x != nil {
 		if x, ok := x.Does.(*Command_AddToken); ok {
 			return x.AddToken
@@ -703,7 +704,7 @@ type Command_Cancel struct {
 }
 
 type Command_EndWrite struct {
-	EndWrite *Written `protobuf:"bytes,1121,opt,name=end_write,json=endWrite,proto3,oneof"` // ends a write that changed nothing. Its digest is the write's
+	EndWrite *access.Written `protobuf:"bytes,1121,opt,name=end_write,json=endWrite,proto3,oneof"` // ends a write that changed nothing. Its digest is the write's
 }
 
 type Command_Tick struct {
@@ -748,7 +749,7 @@ type Command_Policy struct {
 }
 
 type Command_AddToken struct {
-	AddToken *Token `protobuf:"bytes,13,opt,name=add_token,json=addToken,proto3,oneof"`
+	AddToken *access.Token `protobuf:"bytes,13,opt,name=add_token,json=addToken,proto3,oneof"`
 }
 
 type Command_RevokeToken struct {
@@ -1465,7 +1466,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1606,15 +1607,15 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Hear)(nil),                   // 7: boreal.ledger.Hear
 	(*Drain)(nil),                  // 8: boreal.ledger.Drain
 	(*Upgrade)(nil),                // 9: boreal.ledger.Upgrade
-	(*Write)(nil),                  // 10: boreal.ledger.Write
+	(*access.Write)(nil),           // 10: boreal.ledger.Write
 	(*Submit)(nil),                 // 11: boreal.ledger.Submit
-	(*Written)(nil),                // 12: boreal.ledger.Written
+	(*access.Written)(nil),         // 12: boreal.ledger.Written
 	(*msg.Timetable)(nil),          // 13: boreal.Timetable
 	(*Give)(nil),                   // 14: boreal.ledger.Give
 	(*Publish)(nil),                // 15: boreal.ledger.Publish
 	(*msg.Signed)(nil),             // 16: boreal.Signed
 	(*Policy)(nil),                 // 17: boreal.ledger.Policy
-	(*Token)(nil),                  // 18: boreal.ledger.Token
+	(*access.Token)(nil),           // 18: boreal.ledger.Token
 	(*msg.Certificate)(nil),        // 19: boreal.Certificate
 	(*msg.Assents)(nil),            // 20: boreal.Assents
 	(*msg.RosterChain)(nil),        // 21: boreal.RosterChain

@@ -6,6 +6,7 @@ package ledger
 
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
+	access "accord.example/boreal/internal/rules/ledger/access"
 	msg "accord.example/boreal/internal/world/msg"
 	binary "encoding/binary"
 	fmt "fmt"
@@ -3724,7 +3725,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Token{}
+				v := &access.Token{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -4932,7 +4933,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Write == nil {
-				m.Write = &Write{}
+				m.Write = &access.Write{}
 			}
 			if err := m.Write.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -4972,7 +4973,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Written{}
+				v := &access.Written{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}

@@ -10,6 +10,7 @@ package ledger
 
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
+	access "accord.example/boreal/internal/rules/ledger/access"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -36,7 +37,7 @@ type Changes struct {
 	Campaigns     []uint64               `protobuf:"varint,800,rep,packed,name=campaigns,proto3" json:"campaigns,omitempty"`
 	Timetables    []int64                `protobuf:"varint,4,rep,packed,name=timetables,proto3" json:"timetables,omitempty"` // their hours
 	Votes         []*msg.Signed          `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
-	Revoked       []*Token               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked       []*access.Token        `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
 	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
@@ -135,7 +136,7 @@ func (x *Changes) GetVotes() []*msg.Signed {
 	return nil
 }
 
-func (x *Changes) GetRevoked() []*Token {
+func (x *Changes) GetRevoked() []*access.Token {
 	if x != nil {
 		return x.Revoked
 	}
@@ -207,7 +208,7 @@ type Records struct {
 	Campaigns     []*campaign.Copy       `protobuf:"bytes,800,rep,name=campaigns,proto3" json:"campaigns,omitempty"`
 	Timetables    []*msg.Timetable       `protobuf:"bytes,2,rep,name=timetables,proto3" json:"timetables,omitempty"`
 	Votes         []*msg.Signed          `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
-	Revoked       []*Token               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked       []*access.Token        `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
 	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
@@ -292,7 +293,7 @@ func (x *Records) GetVotes() []*msg.Signed {
 	return nil
 }
 
-func (x *Records) GetRevoked() []*Token {
+func (x *Records) GetRevoked() []*access.Token {
 	if x != nil {
 		return x.Revoked
 	}
@@ -1017,7 +1018,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xfb\x04\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xfb\x04\n" +
 	"\aChanges\x12\x17\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\bR\x06roster\x122\n" +
@@ -1157,7 +1158,7 @@ var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*Recopy)(nil),          // 7: boreal.ledger.Recopy
 	(*EndedWrite)(nil),      // 8: boreal.ledger.EndedWrite
 	(*msg.Signed)(nil),      // 9: boreal.Signed
-	(*Token)(nil),           // 10: boreal.ledger.Token
+	(*access.Token)(nil),    // 10: boreal.ledger.Token
 	(*msg.Closures)(nil),    // 11: boreal.Closures
 	(*OrbitInUse)(nil),      // 12: boreal.ledger.OrbitInUse
 	(*msg.Assents)(nil),     // 13: boreal.Assents

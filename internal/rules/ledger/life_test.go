@@ -13,6 +13,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -269,7 +270,7 @@ func TestAHaltedNationVotesForItsOwnNewLife(t *testing.T) {
 func TestANewLifeKnowsItsVotesAndRevokedTokensFromTheCopy(t *testing.T) {
 	w := newWorld(t)
 	hash := sha256.Sum256([]byte("secret"))
-	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: &ledger.Token{Name: "stolen", Hash: hash[:]}}}).Err)
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: &access.Token{Name: "stolen", Hash: hash[:]}}}).Err)
 	old := w.nations[0].store.Clone()
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_RevokeToken{RevokeToken: "stolen"}}).Err)
 	w.voteFor(0, w.motion(msg.Motion_REVOKE, 2))
@@ -283,7 +284,7 @@ func TestANewLifeKnowsItsVotesAndRevokedTokensFromTheCopy(t *testing.T) {
 	if votes := w.nations[0].Draft(0, w.contact()).Segment.OpenVotes; len(votes) != 1 || votes[0].Nation != 2 {
 		t.Errorf("it tells a satellite in safe mode of the votes %v", votes)
 	}
-	if !w.nations[0].Tokens()[hash].Revoked {
+	if !w.nations[0].Access().Tokens()[hash].Revoked {
 		t.Error("the token is live again")
 	}
 }

@@ -6,6 +6,7 @@ package ledger
 
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
+	access "accord.example/boreal/internal/rules/ledger/access"
 	msg "accord.example/boreal/internal/world/msg"
 	binary "encoding/binary"
 	fmt "fmt"
@@ -1951,7 +1952,7 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Revoked = append(m.Revoked, &Token{})
+			m.Revoked = append(m.Revoked, &access.Token{})
 			if err := m.Revoked[len(m.Revoked)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2547,7 +2548,7 @@ func (m *Records) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Revoked = append(m.Revoked, &Token{})
+			m.Revoked = append(m.Revoked, &access.Token{})
 			if err := m.Revoked[len(m.Revoked)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

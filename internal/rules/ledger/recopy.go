@@ -5,6 +5,8 @@ package ledger
 import (
 	"cmp"
 	"slices"
+
+	"accord.example/boreal/internal/rules/ledger/access"
 )
 
 // planRecopy is the migration that has all ended orders copied. No record says which of them beginCopy left out, or stations dropped for room.
@@ -84,14 +86,13 @@ func (l *Ledger) recopyWrites(times *Recopy) (rest *Recopy) {
 	}
 	var next []*EndedWrite
 	last := times.From
-	for k := range l.store.Scan(key(writtenPrefix, times.From), key(writtenPrefix, times.Through+1)) {
-		if len(next) >= ordersPerChange && keyNumber(k, 0) > last {
-			rest = &Recopy{From: keyNumber(k, 0), Through: times.Through}
+	for ended, id := range access.EndedBetween(l.store, times.From, times.Through) {
+		if len(next) >= ordersPerChange && ended > last {
+			rest = &Recopy{From: ended, Through: times.Through}
 			break
 		}
-		id := slices.Clone(k[len(writtenKey(0, nil)):])
-		written := l.archive().Written(id)
-		next, last = append(next, &EndedWrite{Id: id, Digest: written.GetDigest(), Refusal: written.GetRefusal()}), keyNumber(k, 0)
+		written := access.Ended(l.store, id)
+		next, last = append(next, &EndedWrite{Id: id, Digest: written.GetDigest(), Refusal: written.GetRefusal()}), ended
 	}
 	for some := range slices.Chunk(next, ordersPerChange) {
 		l.copier.changes().Writes = append(l.copier.changes().Writes, some...)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"strings"
 	"time"
@@ -10,13 +9,14 @@ import (
 	"unicode/utf8"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/input"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
 // Limits on a request.
 const (
-	MaxIDBytes    = 128
+	MaxIDBytes    = input.MaxNameBytes
 	MaxLabelBytes = 128
 	MaxNoteBytes  = 512
 	MaxDurationS  = escrow.HourS
@@ -24,13 +24,10 @@ const (
 )
 
 // An InvalidError says which field of a command is wrong, and what to do.
-type InvalidError struct{ Field, Why string }
+type InvalidError = input.InvalidError
 
-func (e *InvalidError) Error() string { return e.Field + ": " + e.Why }
-
-func invalid(field, format string, args ...any) error {
-	return &InvalidError{field, fmt.Sprintf(format, args...)}
-}
+func invalid(field, format string, args ...any) error { return input.Invalid(field, format, args...) }
+func checkName(field, name string) error              { return input.CheckName(field, name) }
 
 // Check says what is wrong with a request, whenever it is sent.
 func (r *Request) Check(c *charter.Charter) error {
@@ -64,13 +61,6 @@ func (r *Request) Check(c *charter.Charter) error {
 		return invalid("acknowledge", "give now or in_turn")
 	}
 	return cmp.Or(r.checkImage(), r.checkFleet(c), r.checkReplaces())
-}
-
-func checkName(field, name string) error {
-	if name == "" || len(name) > MaxIDBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
-		return invalid(field, "give 1 to %d bytes of printable text", MaxIDBytes)
-	}
-	return nil
 }
 
 // CheckTimely says if a new request's range is over, or not yet in reach.

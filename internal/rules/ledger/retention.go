@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -31,7 +32,7 @@ func (l *Ledger) sweep(limit int) (swept int) {
 		l.totals.SweptThrough = o.Filed()
 		swept++
 	}
-	swept += l.sweepWrites(limit - swept)
+	swept += access.ForgetWrites(l.store, l.Settled()-l.keptS(likeRecords), limit-swept) // kept as long as an order's id
 	l.totals.SweepAfter = l.Now() + escrow.HourS/60
 	if swept == limit {
 		l.totals.SweepAfter = 0

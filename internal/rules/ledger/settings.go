@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -62,7 +63,7 @@ func (l *Ledger) recopyAccess() {
 	if t.BootstrapMark != "" && t.BootstrapLife != nextLife {
 		l.copier.changes().Bootstraps = &BootstrapRule{Mark: t.BootstrapMark, Kept: t.BootstrapKept, Life: t.BootstrapLife}
 	}
-	for token := range records[Token](scan(l.store, tokenPrefix)) {
+	for token := range access.Stored(l.store) {
 		if token.Revoked {
 			l.copier.noteToken(token)
 		}

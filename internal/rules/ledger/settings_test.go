@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -18,18 +19,18 @@ func (w *world) choosePolicy(p *ledger.Policy) {
 }
 
 func (w *world) revokeSecret(secret string) {
-	t := ledger.BootstrapToken(secret)
+	t := access.BootstrapToken(secret)
 	t.Revoked = true
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: t}}).Err)
 }
 
 func (w *world) makeToken(by, name, secret string) {
-	t := &ledger.Token{Name: name, Hash: ledger.BootstrapToken(secret).Hash}
+	t := &access.Token{Name: name, Hash: access.BootstrapToken(secret).Hash}
 	w.must(w.do(0, &ledger.Command{By: by, Does: &ledger.Command_AddToken{AddToken: t}}).Err)
 }
 
 func isRevoked(l *ledger.Ledger, secret string) bool {
-	return l.Tokens()[sha256.Sum256([]byte(secret))].GetRevoked()
+	return l.Access().Tokens()[sha256.Sum256([]byte(secret))].GetRevoked()
 }
 
 func TestWhatIsReadLateJoinsWhatTheNewLifeHasSet(t *testing.T) {
@@ -108,7 +109,7 @@ func TestNoOrderIsForgottenWhileAKeeperMayHoldALongerRetention(t *testing.T) {
 }
 
 func TestTheTokensThatARevokedSecretMadeGoWhenItsRevocationIsRead(t *testing.T) {
-	w, secret := newWorld(t), ledger.BootstrapToken("old").Name
+	w, secret := newWorld(t), access.BootstrapToken("old").Name
 	w.makeToken(secret, "chief", "chief")
 	old := w.nations[0].store.Clone()
 	w.now++
@@ -141,8 +142,8 @@ func TestARevocationThatIsReadLateSparesANewTokenOfTheSameName(t *testing.T) {
 	w.makeToken("", "desk", "new")
 	w.takePieces(0, elsewhere)
 	for _, l := range []*ledger.Ledger{w.nations[0].Ledger, w.load(0, w.nations[0].store)} {
-		if len(l.Tokens()) != 2 || !isRevoked(l, "former") || isRevoked(l, "new") {
-			t.Errorf("the tokens are %v", l.Tokens())
+		if len(l.Access().Tokens()) != 2 || !isRevoked(l, "former") || isRevoked(l, "new") {
+			t.Errorf("the tokens are %v", l.Access().Tokens())
 		}
 	}
 	w.makeToken("desk", "next", "next")
@@ -175,7 +176,7 @@ func TestAnUpgradeGivesTheCopyThePolicyAndTheRevocations(t *testing.T) {
 	w.restore(0, store.NewMemory())
 	w.readBack(0, elsewhere.catchUp(0, disk))
 	if l := w.nations[0].Ledger; l.Policy().ReservePercent != 60 || !isRevoked(l, "old") {
-		t.Errorf("the copy gave the policy %v, and the tokens %v", l.Policy(), l.Tokens())
+		t.Errorf("the copy gave the policy %v, and the tokens %v", l.Policy(), l.Access().Tokens())
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -71,7 +72,7 @@ func (l *Ledger) admitTogether(given *Together, by string) Result {
 		}
 		return Result{Waits: w.Together.Turn}
 	}
-	if err := l.takesOrders(Shown(by)); err != nil {
+	if err := l.takesOrders(access.Shown(by)); err != nil {
 		return Result{Err: err}
 	}
 	t := &Together{Orders: given.clone().Orders}
@@ -122,7 +123,7 @@ func (l *Ledger) tryTogether(t *Together, by string) Result {
 	if err != nil {
 		return Result{Err: err}
 	} else if refusal != nil {
-		return l.refuseTogether(t, refusal, Shown(by))
+		return l.refuseTogether(t, refusal, access.Shown(by))
 	}
 	h, noted := l.rehearse(l.store), t.Windows
 	h.free(freed)
@@ -147,13 +148,13 @@ func (l *Ledger) tryTogether(t *Together, by string) Result {
 		placements = append(placements, p)
 	}
 	for _, a := range t.Orders {
-		l.replace(a.Request, Shown(by))
+		l.replace(a.Request, access.Shown(by))
 	}
 	var granted Result
 	for i, a := range t.Orders {
 		o := l.newOrder(a.Request)
 		o.Sightings, granted.Orders = a.Sightings, append(granted.Orders, o)
-		l.grant(o, placements[i], Shown(by))
+		l.grant(o, placements[i], access.Shown(by))
 	}
 	return granted
 }
@@ -181,7 +182,7 @@ func (l *Ledger) waitTogether(w *Waiting, p Placement) Result {
 	if t.Rounds++; int(t.Rounds) > 2*len(t.Orders)+2 {
 		refusal := refusedFor(r, msg.Reason_SEARCH_INCOMPLETE, "")
 		refusal.Missing = &Missing{Search: true}
-		return l.refuseTogether(t, refusal, Shown(w.By))
+		return l.refuseTogether(t, refusal, access.Shown(w.By))
 	}
 	if t.Turn == 0 {
 		if t.Orders[0].MustNotWait || l.waitlist.fullFor(w.By) {
@@ -200,7 +201,7 @@ func (l *Ledger) waitTogether(w *Waiting, p Placement) Result {
 // resumeTogether goes on with a batch, now that the order which waited for it has a window or has failed.
 func (l *Ledger) resumeTogether(w *Waiting, d *Decide, p Placement) {
 	if p.Reason != msg.Reason_NO_REASON {
-		l.release(w, l.refuseTogether(w.Together, l.refusalOf(w.Request, d.Sightings, p, d.Missing), Shown(w.By)))
+		l.release(w, l.refuseTogether(w.Together, l.refusalOf(w.Request, d.Sightings, p, d.Missing), access.Shown(w.By)))
 		return
 	}
 	l.waitlist.remove(l.store, w)

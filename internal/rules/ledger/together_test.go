@@ -8,6 +8,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -127,7 +128,7 @@ func TestAReplacementThatTheCopyHasHalfOfIsGrantedAgain(t *testing.T) {
 func TestATokenStillCancelsOnlyItsOwnAfterARecovery(t *testing.T) {
 	w := acquainted(t)
 	add := func(onlyOwn bool) error {
-		token := &ledger.Token{Name: "desk", Role: ledger.Token_TASK, Hash: ledger.BootstrapToken("a secret").Hash, CancelsOnlyOwn: onlyOwn}
+		token := &access.Token{Name: "desk", Role: access.Token_TASK, Hash: access.BootstrapToken("a secret").Hash, CancelsOnlyOwn: onlyOwn}
 		return w.do(0, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: token}}).Err
 	}
 	if w.must(errors.Join(add(true), add(true))); !errors.Is(add(false), ledger.ErrConflict) {

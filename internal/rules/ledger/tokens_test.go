@@ -6,18 +6,19 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 )
 
 // A replica that lags still admits the old token, so it is the ledger that must refuse it.
 func TestARevokedBootstrapTokenWritesNothingAndTheNextOneDoes(t *testing.T) {
 	w := newWorld(t)
-	add := func(by string, token *ledger.Token) error {
+	add := func(by string, token *access.Token) error {
 		return w.do(0, &ledger.Command{By: by, Does: &ledger.Command_AddToken{AddToken: token}}).Err
 	}
-	desk := func(name string) *ledger.Token {
-		return &ledger.Token{Name: name, Hash: ledger.BootstrapToken(name).Hash}
+	desk := func(name string) *access.Token {
+		return &access.Token{Name: name, Hash: access.BootstrapToken(name).Hash}
 	}
-	old, next := ledger.BootstrapToken("old"), ledger.BootstrapToken("next")
+	old, next := access.BootstrapToken("old"), access.BootstrapToken("next")
 	old.Revoked = true
 	w.must(add("chief", old))
 	for _, when := range []string{"before", "after"} {
@@ -31,8 +32,8 @@ func TestARevokedBootstrapTokenWritesNothingAndTheNextOneDoes(t *testing.T) {
 
 func TestRevokedTokensMakeRoomForNewOnesAndNeverComeBack(t *testing.T) {
 	w := newWorld(t)
-	token := func(name, secret string) *ledger.Token {
-		return &ledger.Token{Name: name, Hash: ledger.BootstrapToken(secret).Hash}
+	token := func(name, secret string) *access.Token {
+		return &access.Token{Name: name, Hash: access.BootstrapToken(secret).Hash}
 	}
 	add := func(by, name, secret string) error {
 		return w.do(0, &ledger.Command{By: by, Does: &ledger.Command_AddToken{AddToken: token(name, secret)}}).Err
@@ -42,7 +43,7 @@ func TestRevokedTokensMakeRoomForNewOnesAndNeverComeBack(t *testing.T) {
 		for i := range count {
 			made := token(fmt.Sprint(prefix, i), fmt.Sprint(prefix, i))
 			made.Created, made.Revoked = w.now, revoked
-			ledger.PutToken(s, made)
+			access.Put(s, made)
 		}
 		w.restore(0, s)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/release"
@@ -68,7 +69,7 @@ func (s *Stage) Open() bool {
 // Drain marks the store as drained. The caller must apply no batch until it has called Migrate.
 func (l *Ledger) Drain(s store.Store, by string) {
 	l.store = s
-	l.note(Shown(by), "upgrade", "stopped at version %d, for the replicas to restart", l.totals.Version)
+	l.note(access.Shown(by), "upgrade", "stopped at version %d, for the replicas to restart", l.totals.Version)
 	s.Set(totalsKey, msg.Encode(l.totals))
 	saveStage(s, true, ReadStage(s).Drains+1)
 	l.store = nil

@@ -5,14 +5,15 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/access"
 )
 
-func (w *world) setReserve(percent int64, write *ledger.Write) ledger.Result {
+func (w *world) setReserve(percent int64, write *access.Write) ledger.Result {
 	return w.do(0, &ledger.Command{By: "chief", Write: write, Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: percent, RetentionS: dayS}}})
 }
 
 func TestAWriteIsRememberedForAsLongAsAnOrdersID(t *testing.T) {
-	w, write := newWorld(t), &ledger.Write{Id: []byte("a")}
+	w, write := newWorld(t), &access.Write{Id: []byte("a")}
 	w.must(w.setReserve(5, write).Err)
 	w.must(w.setReserve(6, nil).Err)
 	w.wait(w.now + w.charter.HorizonS + dayS - 1)
@@ -26,9 +27,9 @@ func TestAWriteIsRememberedForAsLongAsAnOrdersID(t *testing.T) {
 }
 
 func TestOnlyItsLastCommandEndsAWrite(t *testing.T) {
-	w, part, last := newWorld(t), &ledger.Write{Id: []byte("a"), Continues: true}, &ledger.Write{Id: []byte("a")}
+	w, part, last := newWorld(t), &access.Write{Id: []byte("a"), Continues: true}, &access.Write{Id: []byte("a")}
 	for i, step := range []struct {
-		write *ledger.Write
+		write *access.Write
 		want  int64
 	}{{part, 1}, {last, 2}, {part, 2}, {last, 2}} {
 		if got := w.setReserve(int64(i+1), step.write); got.Policy.GetReservePercent() != step.want {
@@ -41,23 +42,23 @@ func TestACopyOfAGiftGetsItsDeedOrItsRefusal(t *testing.T) {
 	w := newWorld(t)
 	give := func(id string) ledger.Result {
 		gift := &ledger.Give{Id: id, Receiver: 1, Hour: w.now/hourS + 2, EnergyJ: 1}
-		return w.do(0, &ledger.Command{By: "chief", Write: &ledger.Write{Id: []byte(id)}, Does: &ledger.Command_Give{Give: gift}})
+		return w.do(0, &ledger.Command{By: "chief", Write: &access.Write{Id: []byte(id)}, Does: &ledger.Command_Give{Give: gift}})
 	}
 	first := give("given")
 	w.must(first.Err)
 	if again := give("given"); again.Err != nil || again.Deed.ID != first.Deed.ID {
 		t.Errorf("the copy got %+v", again)
 	}
-	refusal := &ledger.Command_EndWrite{EndWrite: &ledger.Written{Refusal: []byte("the quota is claimed")}}
-	w.must(w.do(0, &ledger.Command{By: "chief", Write: &ledger.Write{Id: []byte("refused")}, Does: refusal}).Err)
-	if late := give("refused"); !errors.Is(late.Err, ledger.ErrWriteRefused) {
+	refusal := &ledger.Command_EndWrite{EndWrite: &access.Written{Refusal: []byte("the quota is claimed")}}
+	w.must(w.do(0, &ledger.Command{By: "chief", Write: &access.Write{Id: []byte("refused")}, Does: refusal}).Err)
+	if late := give("refused"); !errors.Is(late.Err, access.ErrWriteRefused) {
 		t.Errorf("after its refusal a copy got %+v", late)
 	}
 }
 
 func TestALateCopyOfAWriteChangesNothingInANewLife(t *testing.T) {
 	w := newWorld(t)
-	old, first := w.nations[0].store.Clone(), &ledger.Write{Id: []byte("first")}
+	old, first := w.nations[0].store.Clone(), &access.Write{Id: []byte("first")}
 	w.must(w.setReserve(10, first).Err)
 	w.must(w.setReserve(20, nil).Err)
 	kept := w.copyOf(0)
