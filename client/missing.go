@@ -8,7 +8,7 @@ type Missing struct {
 	Timetables  []int `json:"timetables,omitempty" doc:"Nations whose contacts in the order's range have not reached this nation, or their own stations"`
 	Witnesses   []int `json:"witnesses,omitempty" doc:"This nation's witnesses that have yet to clear the order's hours, after a reinstatement"`
 	Satellites  []int `json:"satellites,omitempty" doc:"Those that have yet to report this nation's new life"`
-	Holders     []int `json:"holders,omitempty" doc:"Nations that were borrowing that hour from the same lender, and have yet to let go of it"`
+	Holders     []int `json:"holders,omitempty" deprecated:"true" doc:"Always absent"`
 }
 
 // NextAttempt returns the request that tries a Retryable order again, under the same id.

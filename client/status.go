@@ -28,7 +28,7 @@ type Status struct {
 	ClockLeadS      int64 `json:"clock_lead_s,omitzero" doc:"How far this machine's clock is ahead of the nation's time, if they disagree; negative if it is behind"`
 
 	OrdersAwaitingLoans int       `json:"orders_awaiting_loans,omitzero" doc:"How many granted orders wait for a loan's countersignatures"`
-	Earmarks            []Earmark `json:"earmarks,omitempty" doc:"Those that the nation keeps as a witness"`
+	Earmarks            []Earmark `json:"earmarks,omitempty" deprecated:"true" doc:"Always absent"`
 
 	StationsReached  int   `json:"stations_reached" doc:"How many stations, of any nation, can take its orders up"`
 	StationsDown     []int `json:"stations_down,omitempty" doc:"The nation's own stations that its leader can't reach"`
@@ -47,8 +47,7 @@ type Status struct {
 	Incidents []Incident `json:"incidents,omitempty"`
 }
 
-// An Earmark keeps a lender from giving an hour of a satellite to anyone but its holder, who is borrowing there.
-// It lasts under a second, unless the holder is cut off.
+// An Earmark was a hold on a lender's quota, which releases before ledger 45 could report.
 type Earmark struct {
 	Holder    int       `json:"holder"`
 	Lender    int       `json:"lender"`

@@ -11,8 +11,8 @@ import (
 	"testing"
 )
 
-// With it, the searches take some minutes of processor time more. They are of earmarks, and
-// the designs before them (journal/earmarks.md). Turn it on after a change to one of their models.
+// With it, the searches take some minutes of processor time more. They are of designs
+// that were not kept (journal/holds.md). Turn it on after a change to one of their models.
 var allSearches = flag.Bool("all-searches", false, "also run the searches that CI leaves out")
 
 // A check is one exhaustive search of a model.

@@ -105,13 +105,6 @@ func (n *nation) step(event control.Event) {
 			n.after(n.oneWayMs(n.index, from.index), func() { from.step(answered) })
 		case control.Plead:
 			n.call(a.Witness, a.ID, a.Timeout, commitMs, func() { n.countersign(a) })
-		case control.Tell:
-			witness := n.nations[a.Word.Witness]
-			n.call(witness.index, a.ID, a.Timeout, commitMs, func() {
-				witness.apply(&ledger.Command{Does: &ledger.Command_Word{Word: a.Word}})
-				told := control.Told{ID: a.ID, Yeses: witness.ledger.Yeses(n.index)}
-				n.after(n.oneWayMs(witness.index, n.index), func() { n.step(told) })
-			})
 		case control.Publish:
 			n.after(commitMs, func() { n.publish(a) })
 		}

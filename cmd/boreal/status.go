@@ -101,13 +101,6 @@ func statusWarnings(status *client.Status) (warnings []string) {
 	if status.TooFewWitnesses && status.PendingDeeds > 0 {
 		warnings = append(warnings, fmt.Sprintf("TOO FEW WITNESSES: %d deeds are debited, and stay in transit until more partners are reachable.", status.PendingDeeds))
 	}
-	for _, e := range status.Earmarks {
-		const usualWallS = 5
-		if status.MissionTime.Sub(e.Since).Seconds() > usualWallS*status.Speed {
-			warnings = append(warnings, fmt.Sprintf("EARMARK: since %s nation %d has kept nation %d from lending satellite %d at %s to others. See Trouble with a partner in the runbook.",
-				showTime(e.Since), e.Holder, e.Lender, e.Satellite, showTime(e.Hour)))
-		}
-	}
 	if life := status.Life; !life.UnclearedUntil.IsZero() {
 		warnings = append(warnings, fmt.Sprintf("UNCLEARED: no window before %s can be granted. Too many witnesses have lost their records of what this nation gave away: nation %s. See A new life in the runbook.",
 			showTime(life.UnclearedUntil), showNumbers(life.LostWitnesses, "")))

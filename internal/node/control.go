@@ -82,7 +82,7 @@ func (d *driver) run(ctx context.Context) {
 				d.work(func() control.Event { return d.ask(ctx, a) })
 			case control.Sight:
 				d.work(func() control.Event { return a.Find(d.node.Fleet()) })
-			case control.Plead, control.Publish, control.Tell:
+			case control.Plead, control.Publish:
 				d.signing.put(a)
 			}
 		}
@@ -146,12 +146,6 @@ func (d *driver) lead(ctx context.Context) {
 				}
 				plea := signed
 				call(a.ID, func() control.Event { return d.plead(ctx, a, plea) })
-			case control.Tell:
-				if key, err := n.keys.findAny(a.Keys); err != nil {
-					d.events.put(control.Failed{ID: a.ID})
-				} else {
-					call(a.ID, func() control.Event { return d.tell(ctx, a, n.accord.Sign(key, a.Word)) })
-				}
 			case control.Publish:
 				if command, err := a.Sign(n.accord, n.keys.find); err != nil {
 					n.log.Warn("deeds wait to be published", "error", err)
@@ -197,7 +191,7 @@ func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) c
 	if err != nil && status.Code(err) != codes.InvalidArgument { // which means that it has yet to hear of the plea's mandate
 		return control.Failed{ID: a.ID}
 	}
-	return a.Open(answer.GetSignatures(), answer.GetHolders()...)
+	return a.Open(answer.GetSignatures())
 }
 
 // answer has the controller answer a partner's ask.

@@ -26,7 +26,6 @@ var (
 	rosterVersions      = prometheus.NewDesc("boreal_roster_version", "The version of each nation's roster by which this replica admits keys.", []string{"of"}, nil)
 	queuedOrders        = prometheus.NewDesc("boreal_queued_orders", "Orders that wait for quota.", nil, nil)
 	awaitingOrders      = prometheus.NewDesc("boreal_orders_awaiting_loans", "Granted orders that wait for a loan's countersignatures.", nil, nil)
-	earmarks            = prometheus.NewDesc("boreal_earmarks", "Earmarks that the nation keeps as a witness.", []string{"holder"}, nil)
 	unreachableStations = prometheus.NewDesc("boreal_unreachable_stations", "Stations that the nation's leader can't reach.", []string{"whose"}, nil)
 )
 
@@ -47,16 +46,12 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	var hour int64
 	var queued, awaiting int
-	held := make([]int64, len(n.charter.Nations))
 	var openPlace uint64
 	unreachable := map[bool]int64{} // by whether it is ours
 	err := n.Peek(func(l *ledger.Ledger) error {
 		hour = l.Now()/escrow.HourS + 1
 		_, _, queued = l.Counts()
 		openPlace, awaiting = l.Sequence().Place(), l.OrdersOnPromises()
-		for holder := range l.Earmarks() {
-			held[holder]++
-		}
 		for i, station := range l.Charter().StationsInService() {
 			if !l.Reachable(i) {
 				unreachable[station.Nation == n.Nation()]++
@@ -70,9 +65,6 @@ func (c ledgerCollector) Collect(out chan<- prometheus.Metric) {
 	emit(rulings, int64(openPlace-1))
 	emit(queuedOrders, int64(queued))
 	emit(awaitingOrders, int64(awaiting))
-	for holder, count := range held {
-		emit(earmarks, count, n.charter.Nations[holder].Name)
-	}
 	emit(unreachableStations, unreachable[true], "own")
 	emit(unreachableStations, unreachable[false], "partners")
 	n.collectFlight(emit)

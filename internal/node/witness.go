@@ -2,12 +2,12 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -72,9 +72,6 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 			answer.Signatures[i] = panel.Countersign(key, body)
 		}
 	}
-	if slices.Contains(recorded, false) {
-		n.look(func(l *ledger.Ledger) { answer.Holders = l.Holders(witness, recorded) })
-	}
 	n.deliver(panel, plea, answer.Signatures)
 	return answer, nil
 }
@@ -114,4 +111,10 @@ func (s *partnerService) fetched(ctx context.Context, request *wire.DeedsRequest
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return fetched, s.spend(ctx, max(len(fetched.Deeds), fetched.SizeVT()/deedBytes))
+}
+
+// mandates returns a copy of the ledger's, for checking signatures without it.
+func (n *Node) mandates() (mandates *escrow.Mandates, err error) {
+	err = n.Peek(func(l *ledger.Ledger) error { mandates = l.Mandates().Clone(); return nil })
+	return mandates, err
 }

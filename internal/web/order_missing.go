@@ -16,12 +16,12 @@ import (
 // viewMissing is nil if no station or nation is named.
 func viewMissing(m *ledger.Missing) *client.Missing {
 	satellites := m.AwaitedSatellites()
-	if m == nil || len(slices.Concat(m.Stations, m.AwaitedPartners(), m.Unwitnessed, m.Timetables, m.Witnesses, satellites, m.Holders)) == 0 {
+	if m == nil || len(slices.Concat(m.Stations, m.AwaitedPartners(), m.Unwitnessed, m.Timetables, m.Witnesses, satellites)) == 0 {
 		return nil
 	}
 	return &client.Missing{
 		Stations: ints(m.Stations), Partners: ints(m.AwaitedPartners()), Unwitnessed: ints(m.Unwitnessed),
-		Timetables: ints(m.Timetables), Witnesses: ints(m.Witnesses), Satellites: ints(satellites), Holders: ints(m.Holders),
+		Timetables: ints(m.Timetables), Witnesses: ints(m.Witnesses), Satellites: ints(satellites),
 	}
 }
 
@@ -63,7 +63,7 @@ func nameMissing(view client.Order, c *charter.Charter) client.Order {
 	station, nation := func(i int) string { return cmp.Or(c.Station(i).Name, strconv.Itoa(i)) }, func(i int) string { return c.Nations[i].Name }
 	parts := slices.Concat(
 		named("an answer from station ", m.Stations, station), named("an answer from ", m.Partners, nation), named("the witnesses of ", m.Unwitnessed, nation),
-		named("the timetable of ", m.Timetables, nation), named("the testimony of ", m.Witnesses, nation), named("the end of a loan to ", m.Holders, nation),
+		named("the timetable of ", m.Timetables, nation), named("the testimony of ", m.Witnesses, nation),
 		named("the report of ", m.Satellites, func(i int) string { return c.Satellites[i].Name }))
 	plain := view.Advice
 	view.Advice += " Missing: " + strings.Join(parts, "; ") + "."

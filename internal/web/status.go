@@ -65,16 +65,6 @@ func (s *server) mountPartners(r *router) {
 		summary: "Get one order of a partner's"}, s.getClaim)
 }
 
-func viewEarmarks(l *ledger.Ledger) (earmarks []client.Earmark) {
-	for holder, s := range l.Earmarks() {
-		e := s.Earmark
-		earmarks = append(earmarks, client.Earmark{
-			Holder: holder, Lender: int(e.Lender), Satellite: int(e.Satellite), Hour: moment(e.Hour * escrow.HourS), Since: moment(s.Since),
-		})
-	}
-	return earmarks
-}
-
 func (s *server) viewStatus() client.Status {
 	now, own := s.node.Status(), s.node.Feed().Partner(s.nation)
 	mission, known := s.node.GuessNow()
@@ -102,7 +92,7 @@ func (s *server) viewStatus() client.Status {
 	_ = s.peek(func(l *ledger.Ledger) {
 		_, status.Feeds.Orders, _ = l.Counts()
 		status.Feeds.Deeds, status.Life = l.LastDeed(s.nation), viewLife(l)
-		status.OrdersAwaitingLoans, status.Earmarks = l.OrdersOnPromises(), viewEarmarks(l)
+		status.OrdersAwaitingLoans = l.OrdersOnPromises()
 		status.Copy.Unread = s.node.UnreadKeepers(l)
 		for i, partner := range status.Partners {
 			status.Partners[i].Feeds.Deeds = l.DeedsGiven(partner.Nation)

@@ -87,8 +87,7 @@ func (x *Challenge) GetHops() uint32 {
 
 type Countersignatures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`       // one for each deed of the plea; empty if it is refused for now
-	Holders       []int32                `protobuf:"zigzag32,520,rep,packed,name=holders,proto3" json:"holders,omitempty"` // if an earmark bars any of those: for each, the nation that holds it, or -1
+	Signatures    [][]byte               `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"` // one for each deed of the plea; empty if it is refused for now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,13 +125,6 @@ func (*Countersignatures) Descriptor() ([]byte, []int) {
 func (x *Countersignatures) GetSignatures() [][]byte {
 	if x != nil {
 		return x.Signatures
-	}
-	return nil
-}
-
-func (x *Countersignatures) GetHolders() []int32 {
-	if x != nil {
-		return x.Holders
 	}
 	return nil
 }
@@ -2162,12 +2154,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\tChallenge\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04hops\x18\x03 \x01(\rR\x04hops\"T\n" +
+	"\x04hops\x18\x03 \x01(\rR\x04hops\"A\n" +
 	"\x11Countersignatures\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\fR\n" +
-	"signatures\x12\x19\n" +
-	"\aholders\x18\x88\x04 \x03(\x11R\aholdersJ\x04\b\x02\x10\x03\"\v\n" +
+	"signaturesJ\x04\b\x02\x10\x03J\x06\b\x88\x04\x10\x89\x04\"\v\n" +
 	"\tDelivered\"S\n" +
 	"\fDeedsRequest\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12%\n" +

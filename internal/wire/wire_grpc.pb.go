@@ -55,7 +55,7 @@ type PartnerClient interface {
 	Borrow(ctx context.Context, in *msg.Ask, opts ...grpc.CallOption) (*Taken, error)
 	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
 	Countersign(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*Countersignatures, error)
-	// Earmark answers a signed Word of the caller's nation with signed Yeses.
+	// Earmark is no longer served. A leader of wire 13 still calls it, and waits for nothing that it would answer.
 	Earmark(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*msg.Signed, error)
 	// Deliver brings the caller's countersignatures of deeds that the nation waits for.
 	Deliver(ctx context.Context, in *msg.Delivery, opts ...grpc.CallOption) (*Delivered, error)
@@ -226,7 +226,7 @@ type PartnerServer interface {
 	Borrow(context.Context, *msg.Ask) (*Taken, error)
 	// Countersign answers a signed Plea of the caller's nation, as one of its witnesses.
 	Countersign(context.Context, *msg.Signed) (*Countersignatures, error)
-	// Earmark answers a signed Word of the caller's nation with signed Yeses.
+	// Earmark is no longer served. A leader of wire 13 still calls it, and waits for nothing that it would answer.
 	Earmark(context.Context, *msg.Signed) (*msg.Signed, error)
 	// Deliver brings the caller's countersignatures of deeds that the nation waits for.
 	Deliver(context.Context, *msg.Delivery) (*Delivered, error)

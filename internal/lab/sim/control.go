@@ -92,8 +92,6 @@ func (r *replica) step(event control.Event) {
 			answer := a.Sign(r.accord, r.privateKey)
 			r.calls[a.Call](answer)
 			r.betray(answer)
-		case control.Tell:
-			r.sendWord(a)
 		case control.Plead:
 			r.plead(a)
 		case control.Publish:
@@ -161,9 +159,9 @@ func (r *replica) plead(a control.Plead) {
 		if r.treachery.withholds(a.Plea) {
 			return
 		}
-		witness.countersign(plea, func(signatures [][]byte, holders []int32) {
+		witness.countersign(plea, func(signatures [][]byte) {
 			r.send(a.Witness, r.index, func() {
-				pleaded := a.Open(signatures, holders...)
+				pleaded := a.Open(signatures)
 				r.countSigners(a, pleaded)
 				r.step(pleaded)
 			}, nil)

@@ -295,6 +295,6 @@ func missingOf(m *ledger.Missing) record.Missing {
 	}
 	return record.Missing{
 		Stations: ints(m.GetStations()), Partners: ints(m.AwaitedPartners()), Unwitnessed: ints(m.GetUnwitnessed()),
-		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()), Holders: ints(m.GetHolders()), Satellites: ints(m.AwaitedSatellites()),
+		Timetables: ints(m.GetTimetables()), Witnesses: ints(m.GetWitnesses()), Satellites: ints(m.AwaitedSatellites()),
 	}
 }

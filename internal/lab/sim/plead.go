@@ -15,7 +15,7 @@ import (
 )
 
 // countersign answers a plea, once its record is committed.
-func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte, holders []int32)) {
+func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte)) {
 	witness, bodies, err := ledger.OpenPlea(n.ledger.Charter(), n.ledger.Mandates(), plea)
 	if err != nil {
 		return // it may not have heard of that mandate yet
@@ -33,7 +33,7 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte, 
 				signatures[i] = panel.Countersign(key, bodies[i])
 			}
 		}
-		answer(signatures, n.ledger.Holders(witness, recorded))
+		answer(signatures)
 		n.deliverCountersignatures(plea, signatures)
 	}
 	if recorded, more := n.ledger.Witnessed(n.disk, witness); more {

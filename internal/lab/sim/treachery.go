@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"math"
 	"slices"
 	"time"
@@ -165,4 +166,14 @@ func (n *nation) checkGrantedOnce(o *ledger.Order) {
 			n.fail("no_overlap", "at %v nation %d has granted order %d on seconds that nation %d has granted too", n.now, n.index, o.Serial, other.index)
 		}
 	}
+}
+
+// anyKey returns the private half of one of some keys, or nil if the nation has none.
+func (n *nation) anyKey(keys []ed25519.PublicKey) ed25519.PrivateKey {
+	for _, key := range keys {
+		if private := n.keys[string(key)]; private != nil {
+			return private
+		}
+	}
+	return nil
 }

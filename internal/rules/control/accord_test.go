@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"accord.example/boreal/internal/rules/control"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/lending/lendingtest"
@@ -22,6 +23,7 @@ const (
 
 // An accord drives a controller for each nation, in virtual time.
 type accord struct {
+	shunned map[escrow.Slot]bool // witnesses countersign no deed there
 	*lendingtest.Accord
 	wall       time.Duration
 	agenda     btree.Map[time.Duration, []func()]
@@ -223,14 +225,11 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 		case control.Plead:
 			if then(a.Timeout, control.Failed{ID: a.ID}); !n.leaders[a.Witness].silent {
 				n.after(roundTrip/2, func() {
-					signatures, holders := n.countersign(a)
-					then(roundTrip/2, a.Open(signatures, holders...))
+					signatures := n.countersign(a)
+					then(roundTrip/2, a.Open(signatures))
 					n.deliver(a, signatures)
 				})
 			}
-		case control.Tell:
-			then(a.Timeout, control.Failed{ID: a.ID})
-			n.tell(a, then)
 		case control.Publish:
 			command, _ := a.Sign(n.Charter.Fingerprint(), n.privateKey)
 			propose(a.ID, command)

@@ -19,7 +19,7 @@
 // Other files only save time: distance.go prefers near lenders, rush.go and surge.go ask for many orders at once,
 // and repeats.go shares a search among orders that are alike. dry_run.go plans orders that are only tried.
 // stages.go says what each order waits for, so that a driver can time it.
-// background.go has the work that no desk waits for. holder.go and words.go release the earmarks that an earlier release has left.
+// background.go has the work that no desk waits for.
 package control
 
 import (

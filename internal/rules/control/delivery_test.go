@@ -127,7 +127,7 @@ func TestAPlanThatComesInManyCommitsMakesOneAskOfEachLender(t *testing.T) {
 }
 
 func TestAPlansOrdersShareTheirDeeds(t *testing.T) {
-	a := newEarmarking(t, 7)
+	a := newSettledAccord(t, 7)
 	var plan []*ledger.Request
 	for block := 1; block <= 10; block++ {
 		plan = append(plan, a.fromLender(block), a.requestFor(a.freeTime(2)[block].Start, 5))
@@ -148,17 +148,16 @@ func TestAPlansOrdersShareTheirDeeds(t *testing.T) {
 	}
 }
 
-func TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed(t *testing.T) {
-	a := newEarmarking(t, 7)
-	a.cutOff(2)
-	a.inheritEarmarks(2, a.Slot.Hour)
+func TestAStalledDeedStopsOnlyItsOwnSlotsLoans(t *testing.T) {
+	a := newSettledAccord(t, 7)
+	a.shunned = map[escrow.Slot]bool{a.Slot: true}
 	a.run(3 * time.Second)
-	for block, within := range []time.Duration{2 * time.Second, oneTrip} {
+	for block, within := range []time.Duration{control.StalledAfter + time.Second, oneTrip} {
 		d := a.order(0, a.fromLender(10+10*block))
-		if !d.Order.Retryable() || d.Order.Reason != msg.Reason_PARTNER_UNREACHABLE || !slices.Equal(d.Order.Missing.Holders, []int32{2}) || d.waited > within {
+		if !d.Order.Retryable() || !slices.Equal(d.Order.Missing.Unwitnessed, []int32{1}) || d.waited > within {
 			t.Errorf("after %v, order %d is %v", d.waited, block, d.Order)
 		}
-		a.leaders[1].restart() // only the lender's ledger then knows the holder
+		a.leaders[1].restart() // only the lender's ledger then knows of the stall
 	}
 	if pending := len(a.leaders[1].ledger.Pending()); pending != 1 {
 		t.Errorf("%d deeds are stranded, and not just the first", pending)
@@ -170,7 +169,7 @@ func TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed(t *testing.T) {
 }
 
 func TestAnAskIsNotedBeforeItsDeedSharesTheGrantsCommit(t *testing.T) {
-	a := newEarmarking(t, 7)
+	a := newSettledAccord(t, 7)
 	a.order(0, a.fromLender(1))
 	commits := a.leaders[0].commits
 	note, grant := commits[len(commits)-2], commits[len(commits)-1]
@@ -181,12 +180,11 @@ func TestAnAskIsNotedBeforeItsDeedSharesTheGrantsCommit(t *testing.T) {
 
 // The last release's asks are held for their deeds. This one's slot stalls meanwhile, behind another borrower's deed.
 func TestNoRefusalIsFinalForSecondsWhoseLoanHasJustStalled(t *testing.T) {
-	a := newEarmarking(t, 7)
-	a.cutOff(2)
-	a.inheritEarmarks(2, a.Slot.Hour)
+	a := newSettledAccord(t, 7)
+	a.shunned = map[escrow.Slot]bool{a.Slot: true}
 	a.run(3 * time.Second)
 	a.send(3, false, a.fromLender(10))
-	a.run(800 * time.Millisecond)
+	a.run(control.StalledAfter - 200*time.Millisecond)
 	a.leaders[0].behind = true
 	if d := a.order(0, a.fromLender(20)); !d.Order.Retryable() || len(a.leaders[1].ledger.Pending()) != 2 {
 		t.Errorf("with %d deeds pending, the order is %v", len(a.leaders[1].ledger.Pending()), d.Order)

@@ -50,7 +50,6 @@ type (
 	Pleaded struct {
 		ID         ID
 		Signatures [][]byte // by deed of the plea; nil if there is no good one
-		Holders    []int32  // likewise, if there are any: the nation whose earmark bars the deed, or escrow.Nobody. It may be hostile
 	}
 	// Sighted ends a Sight.
 	Sighted struct {
@@ -103,7 +102,6 @@ type (
 		ID      ID
 		Deeds   []Countersigned
 		Stalled []uint64
-		Holders []int32 // as in ledger.Publish
 	}
 	// Sight finds the first sightings of a request's target within a range. See Sight.Find.
 	Sight struct {

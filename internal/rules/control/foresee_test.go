@@ -17,7 +17,7 @@ func (a *accord) announce(r *ledger.Request) *ledger.Request {
 }
 
 func TestAnAskDoesNotWaitForItsOrdersCommit(t *testing.T) {
-	a := newEarmarking(t, 7)
+	a := newSettledAccord(t, 7)
 	for i, request := range []func() *ledger.Request{func() *ledger.Request { return a.fromLender(1) }, func() *ledger.Request { return a.beyondShare(1) }} {
 		if d := a.order(0, a.announce(request())); !d.granted() || d.waited > oneTrip+roundTrip/2-slowCommit || a.asks != i+1 {
 			t.Errorf("after %v and %d asks, order %d is %v", d.waited, a.asks, i, d.Order)
@@ -27,15 +27,15 @@ func TestAnAskDoesNotWaitForItsOrdersCommit(t *testing.T) {
 }
 
 func TestARefusalRestsOnTheAskThatWentAheadOfItsOrder(t *testing.T) {
-	a := newEarmarking(t, 2)
+	a := newSettledAccord(t, 2)
 	a.drain(1, a.Slot.Hour)
 	if d := a.order(0, a.announce(a.beyondShare(a.FreeJ(1)))); d.granted() || d.Order.Retryable() || d.waited > oneTrip || a.asks != 1 {
 		t.Errorf("after %v and %d asks, the order is %v", d.waited, a.asks, d.Order)
 	}
 }
 
-func TestAnOrderThatNeverComesLeavesNoEarmark(t *testing.T) {
-	a := newEarmarking(t, 7)
+func TestAnOrderThatNeverComesLeavesNothingPending(t *testing.T) {
+	a := newSettledAccord(t, 7)
 	a.announce(a.fromLender(1))
 	if a.run(time.Second); a.asks != 1 {
 		t.Errorf("it made %d asks", a.asks)

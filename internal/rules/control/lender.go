@@ -222,9 +222,6 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 		spare.Later = errors.Is(want.err, errLate) || errors.Is(want.err, ledger.ErrNotReady) || errors.Is(want.err, ledger.ErrHalted)
 		spare.Unwitnessed = errors.Is(want.err, ledger.ErrStalled) || errors.Is(want.err, ledger.ErrNoKey)
 		spare.Spent, spare.Refused = !spare.Later, !spare.Later && !spare.Unwitnessed
-		if holder := s.Ledger.StalledBy(want.slot); holder != escrow.Nobody {
-			spare.Holder = new(int32(holder))
-		}
 	}
 	// While a new key is being looked for, pending deeds only seem to be lost.
 	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite)

@@ -17,9 +17,6 @@ const (
 	pleadAgainWithin = 2 * time.Second
 	// StalledAfter, and two round trips, is how long a deed may be pending before the nation stops lending beside it. It outlasts an election at a witness.
 	StalledAfter = 5 * time.Second
-	// barredAfter takes its place for a deed that an earmark bars. That ends within two round trips unless its holder is in trouble, so
-	// until then the witness is asked again at once.
-	barredAfter = time.Second
 	// pleasAtOnce may be under way to one witness, so that a new deed doesn't wait for the last one's round trip.
 	pleasAtOnce    = 12
 	leastPleaDeeds = 8
@@ -47,7 +44,6 @@ type pendingDeed struct {
 	awaited    bool                  // by an order at its receiver, to which witnesses should deliver it
 	signatures map[int][]byte        // by witness, and checked
 	askAt      map[int]time.Duration // by witness: when to ask again
-	holders    map[int]int           // by witness: whose earmark bars it, by the last answer
 }
 
 // witnessCalls is the state of the pleas to one witness.
@@ -113,13 +109,9 @@ func (p *pleader) pleaded(s *step, e Pleaded) {
 		calls.timeouts = max(calls.timeouts-1, 0)
 	}
 	for i, d := range plea.deeds {
-		delete(d.holders, plea.Witness)
-		if e.Signatures[i] == nil && i < len(e.Holders) && e.Holders[i] >= 0 && int(e.Holders[i]) < len(s.Partners) {
-			d.holders[plea.Witness] = int(e.Holders[i])
-		}
-		if _, barred := d.holders[plea.Witness]; e.Signatures[i] != nil && plea.Panel.Agrees(p.panel) {
+		if e.Signatures[i] != nil && plea.Panel.Agrees(p.panel) {
 			d.signatures[plea.Witness] = e.Signatures[i]
-		} else if !barred || s.now > d.since+barredAfter {
+		} else {
 			d.askAt[plea.Witness] = s.now + min(max(s.now-d.since, pleadAgainAfter), pleadAgainWithin)
 		}
 	}
@@ -151,7 +143,7 @@ func (p *pleader) follow(s *step, ld *lender) {
 	for _, u := range l.Unsigned() {
 		d := known[u.Number]
 		if d == nil {
-			d = &pendingDeed{since: s.now, awaited: ld.awaited(u), signatures: map[int][]byte{}, askAt: map[int]time.Duration{}, holders: map[int]int{}}
+			d = &pendingDeed{since: s.now, awaited: ld.awaited(u), signatures: map[int][]byte{}, askAt: map[int]time.Duration{}}
 		}
 		d.Unsigned, p.deeds = u, append(p.deeds, d)
 	}
@@ -206,18 +198,6 @@ func (p *pleader) plead(s *step, witness int) {
 	}
 }
 
-// holder returns the nation whose earmark bars the deed at most witnesses, or Nobody.
-func (d *pendingDeed) holder(nations int) int32 {
-	if len(d.holders) == 0 {
-		return escrow.Nobody
-	}
-	named := make([]int, nations)
-	for _, holder := range d.holders {
-		named[holder]++
-	}
-	return int32(slices.Index(named, slices.Max(named)))
-}
-
 // publish commits the deeds whose turn has come, and says which have waited too long.
 func (p *pleader) publish(s *step) {
 	if p.publishing != 0 || !s.due(p.retryAt) {
@@ -230,14 +210,10 @@ func (p *pleader) publish(s *step) {
 	}
 	slices.Sort(roundTrips)
 	for _, d := range p.deeds {
-		stalledAfter, known := StalledAfter, d.Stalled
-		if len(d.holders) > 0 {
-			stalledAfter, known = barredAfter, s.Ledger.StalledBy(d.Slot) != escrow.Nobody
-		}
 		if len(d.signatures) >= c.Quorum() {
 			ready[d.Number] = d
-		} else if !known && s.due(d.since+stalledAfter+2*roundTrips[c.Quorum()-1]) {
-			publish.Stalled, publish.Holders = append(publish.Stalled, d.Number), append(publish.Holders, d.holder(len(c.Nations)))
+		} else if !d.Stalled && s.due(d.since+StalledAfter+2*roundTrips[c.Quorum()-1]) {
+			publish.Stalled = append(publish.Stalled, d.Number)
 		}
 	}
 	if len(ready) > 0 {

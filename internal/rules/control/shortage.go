@@ -177,7 +177,7 @@ func (p *pass) isFirm(from lending.Source, quote *lending.Quote) bool {
 // silent names the lenders that a hoped-for booking needs, and that the order can't count on. One that answers is
 // not named: its quote may hang on a third nation's deed, or on its own orders. The search is then just incomplete.
 func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledger.Missing {
-	unwitnessed, holders := w.unwitnessed, map[int]int{} // by lender
+	unwitnessed := w.unwitnessed
 	var awaitOurs lending.Nations
 	for from, quote := range p.broker.asks.quotedSince(w.came) {
 		if !slices.Contains(b.Slots(), from.Slot) {
@@ -187,22 +187,13 @@ func (p *pass) silent(w *waiter, hoped *lending.Market, b lending.Booking) *ledg
 			if quote.AwaitsOurs {
 				awaitOurs.Add(from.Lender)
 			}
-			if unwitnessed.Add(from.Lender); quote.Holder >= 0 && quote.Holder < len(p.Partners) {
-				holders[from.Lender] = quote.Holder
-			}
+			unwitnessed.Add(from.Lender)
 		}
 	}
 	missing, others := new(ledger.Missing), hoped.Witnessed().Others(b, p.lenders(w, askable).Minus(unwitnessed))
 	for nation, partner := range p.Partners {
-		holder, barred := holders[nation]
 		switch calls := &p.broker.asks.lenders[nation]; {
 		case !others.Has(nation):
-		case barred && holder == p.Ledger.Nation():
-			missing.Search = true
-		case barred && p.Partners[holder].State != health.Up:
-			missing.Holders, missing.Partners = append(missing.Holders, int32(holder)), append(missing.Partners, int32(holder))
-		case barred:
-			missing.Holders, missing.Search = append(missing.Holders, int32(holder)), true
 		case awaitOurs.Has(nation):
 			missing.Unwitnessed = append(missing.Unwitnessed, int32(p.Ledger.Nation()))
 		case unwitnessed.Has(nation), partner.Unwitnessed && partner.State == health.Up:

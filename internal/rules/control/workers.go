@@ -51,8 +51,8 @@ func (a Answer) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed25519
 }
 
 // Open checks a witness's countersignatures.
-func (p Plead) Open(signatures [][]byte, holders ...int32) Pleaded {
-	pleaded := Pleaded{p.ID, make([][]byte, len(p.Plea.Deeds)), holders}
+func (p Plead) Open(signatures [][]byte) Pleaded {
+	pleaded := Pleaded{p.ID, make([][]byte, len(p.Plea.Deeds))}
 	for i, signature := range signatures[:min(len(signatures), len(p.Plea.Deeds))] {
 		if len(signature) > 0 && p.Panel.Verifies(p.Witness, p.Plea.Deeds[i], signature) {
 			pleaded.Signatures[i] = signature
@@ -63,7 +63,7 @@ func (p Plead) Open(signatures [][]byte, holders ...int32) Pleaded {
 
 // Sign returns the command to commit. private finds the other half of a key.
 func (p Publish) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed25519.PrivateKey, error)) (*ledger.Command, error) {
-	publish := &ledger.Publish{Stalled: p.Stalled, Holders: p.Holders}
+	publish := &ledger.Publish{Stalled: p.Stalled}
 	for _, d := range p.Deeds {
 		key, err := private(d.Key)
 		if err != nil {

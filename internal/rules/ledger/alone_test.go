@@ -16,7 +16,7 @@ import (
 func TestAnOrderThatAwaitsALoanDoesNotBlockTheNationsOwnQuota(t *testing.T) {
 	for name, deedComes := range map[string]bool{"the deed comes": true, "it never does": false} {
 		t.Run(name, func(t *testing.T) {
-			w, hour := newEarmarkWorld(t)
+			w, hour := newLoanWorld(t)
 			start := w.dealtBlock(1, hour).Start
 			big := &ledger.Request{Id: "big", NotBefore: start, NotAfter: start + 5, DurationS: 5, StorageMb: w.charter.Share(0, 1).StorageMB + 1000}
 			loan := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, StorageMb: 1000})
@@ -49,13 +49,13 @@ func TestAnOrderThatAwaitsALoanDoesNotBlockTheNationsOwnQuota(t *testing.T) {
 }
 
 func TestNoOrderIsGrantedOnQuotaThatACutCanStillKeepAway(t *testing.T) {
-	w, hour := newEarmarkWorld(t)
+	w, hour := newLoanWorld(t)
 	window := w.dealtBlock(0, hour)
-	promised := &ledger.Promised{Under: w.newEpoch(1), Deeds: [][]byte{w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)})}}
+	w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)})
 	r := &ledger.Request{Id: "beyond", NotBefore: window.Start, NotAfter: window.End, DurationS: window.Len()}
 	turn := w.do(1, &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r}}}).Waits
 	grant := &ledger.Command{Does: &ledger.Command_Decide{Decide: &ledger.Decide{
-		Turn: turn, Start: window.Start, Within: &ledger.Sighting{Start: window.Start, End: window.End}, Promised: promised,
+		Turn: turn, Start: window.Start, Within: &ledger.Sighting{Start: window.Start, End: window.End},
 	}}}
 	if w.do(1, grant); w.findOrder(1, "beyond") != nil {
 		t.Fatal("an order beyond the nation's quota was answered before its deed counted")

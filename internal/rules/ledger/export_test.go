@@ -21,11 +21,6 @@ func HasRoomForALoan(l *Ledger, r *Request, start int64) bool {
 	return !l.crowded(ln, last, until) && l.provable(ln, last, until, escrow.Run{Start: start, End: start}, r.Budget(), l.leastDeedBytes(), new(effort))
 }
 
-// PutEarmarks writes a borrower's earmarks straight to a store, since no command begins one any more.
-func PutEarmarks(s store.Store, borrower int, all *Earmarked) {
-	s.Set(key(earmarkPrefix, uint64(borrower)), msg.Encode(all))
-}
-
 // PutOrder writes an open order straight to a store.
 func PutOrder(s store.Store, o *Order) { s.Set(key(livePrefix, o.Serial), msg.Encode(o)) }
 
@@ -46,4 +41,11 @@ func StripClosures(s *store.Memory, self int) {
 // PutTimetable writes a nation's timetable straight to a store, since hearing thousands takes long.
 func PutTimetable(s store.Store, nation int, t *msg.Timetable) {
 	s.Set(key(timetablePrefix, uint64(t.Hour), uint64(nation)), msg.Encode(t))
+}
+
+// PutVersion writes straight to a store which ledger's it is.
+func PutVersion(s store.Store, version uint32) {
+	totals := ReadTotals(s)
+	totals.Version = version
+	s.Set(totalsKey, msg.Encode(totals))
 }

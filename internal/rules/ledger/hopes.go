@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -144,7 +143,7 @@ func (l *Ledger) AwaitsClearing(slot escrow.Slot) bool {
 	return l.Uncleared(slot.Satellite, slot.Hour) && !l.hoping(hopeWitnesses).barred(&l.lanes[slot.Satellite], slot.Hour)
 }
 
-// awaitedWitnesses returns those that may yet clear an uncleared hour. They have not testified, keep an earmark, or may have named a deed
+// awaitedWitnesses returns those that may yet clear an uncleared hour. They have not testified, or may have named a deed
 // of the nation's own that is still pending. It returns nil if they are too few, so that the hour is lost for good.
 func (l *Ledger) awaitedWitnesses(ln *lane, hour int64) (awaited []int) {
 	if !l.mayBeGivenAway(ln, hour) {
@@ -158,9 +157,9 @@ func (l *Ledger) awaitedWitnesses(ln *lane, hour int64) (awaited []int) {
 			awaited = append(awaited, witness)
 		} else if hour < t.FromHour {
 			continue
-		} else if i, named := names(t, hour); !named {
+		} else if _, named := names(t, hour); !named {
 			clearing++
-		} else if pending || bytes.Equal(t.Newest[i].Digest, earmarked) {
+		} else if pending {
 			awaited = append(awaited, witness)
 		}
 	}

@@ -25,12 +25,10 @@ const (
 	usagePrefix          = 'U' // term, day, account: the bytes that were stored on that day
 	witnessedCountPrefix = 'N' // hour, satellite, giver, mandate: how many of its deeds are in the witness's record
 	shelvedPrefix        = 'H' // hour: the nation's own Timetable, published before the time was set back
-	stalledPrefix        = 'S' // number of an own deed that is stalled: one more than the nation whose earmark bars it, if any
+	stalledPrefix        = 'S' // number of an own deed that is stalled: nothing that is read
 	testimonyPrefix      = 'V' // satellite, witness: its Testimony, less the deeds that the nation has published
 	testifiedPrefix      = '.' // satellite, giver: the nation's own latest Testimony
 	witnessedPrefix      = 'W' // hour, satellite, giver, number: the number that the deed comes after, and its digest
-	earmarkPrefix        = '1' // borrower: Earmarked
-	epochPrefix          = '2' // nothing: the WordID that the nation's words begin from
 	retriedPrefix        = '$' // serial: the number of the refusal whose place that attempt took
 	actPrefix            = 'a' // number: Act
 	aboardPrefix         = 'b' // hour, satellite: DeedsHeld by the lane's boot

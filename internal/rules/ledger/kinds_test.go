@@ -25,7 +25,7 @@ var fates = map[string]string{
 	"heard again from partners, witnesses or stations": `ruling sequence.ruling sequence.assent fleet.vote nearMiss roster deed kept heard unseenDeed
 		sequence past late testimony doubted rival newVoice .records .last_deed .said_deed .all_read_flight .unacknowledged_revocations`,
 	"heard again from satellites": `lane aboard hearing`,
-	"assumed at its worst, as life.go explains": `witnessed witnessedCount testified earmark epoch unsigned stalled awaited asked gift lapsed
+	"assumed at its worst, as life.go explains": `witnessed witnessedCount testified unsigned stalled awaited asked gift lapsed
 		.says_had .says_closed .leeway_s`,
 	"worked out again by the leader": `floor replan spoilage unseen shelved .notice_s .unreachable .doubted .last_starts
 		.backlogged .behind .term .log_heard_at .keys .missing_keys .old_stations .own_replans`,

@@ -14,7 +14,7 @@ import (
 
 // As in TestOrdersThatShareALastContactFitItTogether, but the first order's loan is only promised when the second is granted.
 func TestAPromisedLoanKeepsItsRoomInTheLastContact(t *testing.T) {
-	w, _ := newEarmarkWorld(t)
+	w, _ := newLoanWorld(t)
 	hour, share := w.start/hourS+1, w.charter.Share(0, 0).EnergyJ
 	w.chain(1, 0, hour-1, 44, 10)
 	w.chain(1, 0, hour, 20, 1)

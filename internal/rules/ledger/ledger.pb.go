@@ -221,9 +221,7 @@ type Command struct {
 	//	*Command_Replans
 	//	*Command_Rechecks
 	//	*Command_Witness
-	//	*Command_Word
 	//	*Command_Recopy
-	//	*Command_NewEpoch
 	//	*Command_Fetched
 	//	*Command_Asked
 	//	*Command_Admit
@@ -610,28 +608,10 @@ func (x *Command) GetWitness() *Witness {
 	return nil
 }
 
-func (x *Command) GetWord() *msg.Word {
-	if x != nil {
-		if x, ok := x.Does.(*Command_Word); ok {
-			return x.Word
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetRecopy() bool {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Recopy); ok {
 			return x.Recopy
-		}
-	}
-	return false
-}
-
-func (x *Command) GetNewEpoch() bool {
-	if x != nil {
-		if x, ok := x.Does.(*Command_NewEpoch); ok {
-			return x.NewEpoch
 		}
 	}
 	return false
@@ -841,16 +821,8 @@ type Command_Witness struct {
 	Witness *Witness `protobuf:"bytes,44,opt,name=witness,proto3,oneof"`
 }
 
-type Command_Word struct {
-	Word *msg.Word `protobuf:"bytes,520,opt,name=word,proto3,oneof"` // whose signature and form the proposer has checked
-}
-
 type Command_Recopy struct {
 	Recopy bool `protobuf:"varint,1532,opt,name=recopy,proto3,oneof"` // a station lacks changes that the log has dropped
-}
-
-type Command_NewEpoch struct {
-	NewEpoch bool `protobuf:"varint,521,opt,name=new_epoch,json=newEpoch,proto3,oneof"` // for the nation's own words
 }
 
 type Command_Fetched struct {
@@ -949,11 +921,7 @@ func (*Command_Rechecks) isCommand_Does() {}
 
 func (*Command_Witness) isCommand_Does() {}
 
-func (*Command_Word) isCommand_Does() {}
-
 func (*Command_Recopy) isCommand_Does() {}
-
-func (*Command_NewEpoch) isCommand_Does() {}
 
 func (*Command_Fetched) isCommand_Does() {}
 
@@ -1466,7 +1434,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a internal/world/msg/earmark.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1482,7 +1450,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
 	" \x01(\x06R\x05nonce\x12\x13\n" +
-	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\x8f\x12\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\xda\x11\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12+\n" +
 	"\x05write\x18\xe0\b \x01(\v2\x14.boreal.ledger.WriteR\x05write\x12/\n" +
@@ -1524,17 +1492,15 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"loadOrbits\x12,\n" +
 	"\areplans\x18\xef\x04 \x01(\v2\x0f.boreal.ReplansH\x00R\areplans\x126\n" +
 	"\brechecks\x18\xf0\x04 \x01(\v2\x17.boreal.ledger.RechecksH\x00R\brechecks\x122\n" +
-	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x12#\n" +
-	"\x04word\x18\x88\x04 \x01(\v2\f.boreal.WordH\x00R\x04word\x12\x19\n" +
-	"\x06recopy\x18\xfc\v \x01(\bH\x00R\x06recopy\x12\x1e\n" +
-	"\tnew_epoch\x18\x89\x04 \x01(\bH\x00R\bnewEpoch\x122\n" +
+	"\awitness\x18, \x01(\v2\x16.boreal.ledger.WitnessH\x00R\awitness\x12\x19\n" +
+	"\x06recopy\x18\xfc\v \x01(\bH\x00R\x06recopy\x122\n" +
 	"\afetched\x18- \x01(\v2\x16.boreal.ledger.FetchedH\x00R\afetched\x12,\n" +
 	"\x05asked\x18\x15 \x01(\v2\x14.boreal.ledger.AskedH\x00R\x05asked\x12-\n" +
 	"\x05admit\x18\xb6\x02 \x01(\v2\x14.boreal.ledger.AdmitH\x00R\x05admit\x120\n" +
 	"\x06decide\x18\xb7\x02 \x01(\v2\x15.boreal.ledger.DecideH\x00R\x06decide\x123\n" +
 	"\arestate\x18\xb8\x02 \x01(\v2\x16.boreal.ledger.RestateH\x00R\arestate\x126\n" +
 	"\btogether\x18\x8c\x06 \x01(\v2\x17.boreal.ledger.TogetherH\x00R\btogetherB\x06\n" +
-	"\x04doesJ\x04\b\x0f\x10\x10\"]\n" +
+	"\x04doesJ\x06\b\x88\x04\x10\x89\x04J\x06\b\x89\x04\x10\x8a\x04J\x04\b\x0f\x10\x10\"]\n" +
 	"\x03Say\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12$\n" +
@@ -1630,18 +1596,17 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*msg.Replans)(nil),            // 30: boreal.Replans
 	(*Rechecks)(nil),               // 31: boreal.ledger.Rechecks
 	(*Witness)(nil),                // 32: boreal.ledger.Witness
-	(*msg.Word)(nil),               // 33: boreal.Word
-	(*Fetched)(nil),                // 34: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 35: boreal.ledger.Asked
-	(*Admit)(nil),                  // 36: boreal.ledger.Admit
-	(*Decide)(nil),                 // 37: boreal.ledger.Decide
-	(*Restate)(nil),                // 38: boreal.ledger.Restate
-	(*Together)(nil),               // 39: boreal.ledger.Together
-	(*PassOutcome)(nil),            // 40: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 41: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 42: boreal.Report
-	(*Pass)(nil),                   // 43: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 44: boreal.Chunk
+	(*Fetched)(nil),                // 33: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 34: boreal.ledger.Asked
+	(*Admit)(nil),                  // 35: boreal.ledger.Admit
+	(*Decide)(nil),                 // 36: boreal.ledger.Decide
+	(*Restate)(nil),                // 37: boreal.ledger.Restate
+	(*Together)(nil),               // 38: boreal.ledger.Together
+	(*PassOutcome)(nil),            // 39: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 40: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 41: boreal.Report
+	(*Pass)(nil),                   // 42: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 43: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1680,25 +1645,24 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	30, // 33: boreal.ledger.Command.replans:type_name -> boreal.Replans
 	31, // 34: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
 	32, // 35: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	33, // 36: boreal.ledger.Command.word:type_name -> boreal.Word
-	34, // 37: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	35, // 38: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	36, // 39: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	37, // 40: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	38, // 41: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	39, // 42: boreal.ledger.Command.together:type_name -> boreal.ledger.Together
-	16, // 43: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 44: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	40, // 45: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	41, // 46: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	42, // 47: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	43, // 48: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	44, // 49: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	33, // 36: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	34, // 37: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	35, // 38: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	36, // 39: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	37, // 40: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	38, // 41: boreal.ledger.Command.together:type_name -> boreal.ledger.Together
+	16, // 42: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 43: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	39, // 44: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	40, // 45: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	41, // 46: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	42, // 47: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	43, // 48: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1751,9 +1715,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_Replans)(nil),
 		(*Command_Rechecks)(nil),
 		(*Command_Witness)(nil),
-		(*Command_Word)(nil),
 		(*Command_Recopy)(nil),
-		(*Command_NewEpoch)(nil),
 		(*Command_Fetched)(nil),
 		(*Command_Asked)(nil),
 		(*Command_Admit)(nil),

@@ -1013,7 +1013,6 @@ type Missing struct {
 	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                                  // the leader lacks the key of its mandate
 	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                             // that have yet to report the nation's new life
 	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"`               // the log is so slow that the order's last cutoff is too close
-	Holders       []int32                `protobuf:"varint,500,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                   // nations whose earmarks keep a lender from lending. Those that are silent are in partners too
 	OldStations   []int32                `protobuf:"varint,1140,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`       // that must be upgraded to fly an added satellite. Their nations are in timetables
 	InSafeMode    []int32                `protobuf:"varint,1360,rep,packed,name=in_safe_mode,json=inSafeMode,proto3" json:"in_safe_mode,omitempty"`        // satellites that await other nations after a restart
 	ClosedAboard  []int32                `protobuf:"varint,1361,rep,packed,name=closed_aboard,json=closedAboard,proto3" json:"closed_aboard,omitempty"`    // satellites that may heed a blackout which is not in their pilot's list
@@ -1114,13 +1113,6 @@ func (x *Missing) GetSlowCommits() bool {
 		return x.SlowCommits
 	}
 	return false
-}
-
-func (x *Missing) GetHolders() []int32 {
-	if x != nil {
-		return x.Holders
-	}
-	return nil
 }
 
 func (x *Missing) GetOldStations() []int32 {
@@ -1442,11 +1434,96 @@ func (x *Pass) GetStart() int64 {
 	return 0
 }
 
+// Awaited is a promised deed on which ledger 42 granted an order. See promises.go.
+type Awaited struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lender        int32                  `protobuf:"varint,1,opt,name=lender,proto3" json:"lender,omitempty"`
+	Hour          int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
+	Mandate       uint32                 `protobuf:"varint,3,opt,name=mandate,proto3" json:"mandate,omitempty"`
+	Number        uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of its body
+	Receiver      int32                  `protobuf:"varint,6,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Awaited) Reset() {
+	*x = Awaited{}
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Awaited) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Awaited) ProtoMessage() {}
+
+func (x *Awaited) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_order_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Awaited.ProtoReflect.Descriptor instead.
+func (*Awaited) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_order_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Awaited) GetLender() int32 {
+	if x != nil {
+		return x.Lender
+	}
+	return 0
+}
+
+func (x *Awaited) GetHour() int64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Awaited) GetMandate() uint32 {
+	if x != nil {
+		return x.Mandate
+	}
+	return 0
+}
+
+func (x *Awaited) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Awaited) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Awaited) GetReceiver() int32 {
+	if x != nil {
+		return x.Receiver
+	}
+	return 0
+}
+
 var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a#internal/rules/ledger/earmark.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xed\x06\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xed\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1550,7 +1627,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x06Passed\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12*\n" +
-	"\x11first_lane_number\x18\x03 \x01(\x04R\x0ffirstLaneNumber\"\xe5\x03\n" +
+	"\x11first_lane_number\x18\x03 \x01(\x04R\x0ffirstLaneNumber\"\xd2\x03\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1564,8 +1641,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"satellites\x18\xfc\x02 \x03(\x05R\n" +
 	"satellites\x12\"\n" +
-	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\x12\x19\n" +
-	"\aholders\x18\xf4\x03 \x03(\x05R\aholders\x12\"\n" +
+	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\x12\"\n" +
 	"\fold_stations\x18\xf4\b \x03(\x05R\voldStations\x12!\n" +
 	"\fin_safe_mode\x18\xd0\n" +
 	" \x03(\x05R\n" +
@@ -1576,7 +1652,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	" \x03(\x05R\aunheard\x12.\n" +
 	"\n" +
 	"barred_for\x18\xd3\n" +
-	" \x01(\x0e2\x0e.boreal.ReasonR\tbarredFor\"<\n" +
+	" \x01(\x0e2\x0e.boreal.ReasonR\tbarredForJ\x06\b\xf4\x03\x10\xf5\x03\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\xc7\x01\n" +
@@ -1609,7 +1685,14 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x06PASSED\x10\x8c\x06\"6\n" +
 	"\x04Pass\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05startB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\x05start\x18\x02 \x01(\x03R\x05start\"\x9b\x01\n" +
+	"\aAwaited\x12\x16\n" +
+	"\x06lender\x18\x01 \x01(\x05R\x06lender\x12\x12\n" +
+	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12\x18\n" +
+	"\amandate\x18\x03 \x01(\rR\amandate\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x1a\n" +
+	"\breceiver\x18\x06 \x01(\x05R\breceiverB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_order_proto_rawDescOnce sync.Once
@@ -1624,7 +1707,7 @@ func file_internal_rules_ledger_order_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rules_ledger_order_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_rules_ledger_order_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_rules_ledger_order_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(Request_Acknowledge)(0), // 0: boreal.ledger.Request.Acknowledge
 	(Request_Source)(0),      // 1: boreal.ledger.Request.Source
@@ -1641,18 +1724,18 @@ var file_internal_rules_ledger_order_proto_goTypes = []any{
 	(*Advice)(nil),           // 12: boreal.ledger.Advice
 	(*Event)(nil),            // 13: boreal.ledger.Event
 	(*Pass)(nil),             // 14: boreal.ledger.Pass
-	(*msg.Point)(nil),        // 15: boreal.Point
-	(*campaign.Try)(nil),     // 16: boreal.campaign.Try
-	(msg.State)(0),           // 17: boreal.State
-	(msg.Reason)(0),          // 18: boreal.Reason
-	(*msg.Stretch)(nil),      // 19: boreal.Stretch
-	(*Awaited)(nil),          // 20: boreal.ledger.Awaited
+	(*Awaited)(nil),          // 15: boreal.ledger.Awaited
+	(*msg.Point)(nil),        // 16: boreal.Point
+	(*campaign.Try)(nil),     // 17: boreal.campaign.Try
+	(msg.State)(0),           // 18: boreal.State
+	(msg.Reason)(0),          // 19: boreal.Reason
+	(*msg.Stretch)(nil),      // 20: boreal.Stretch
 	(*msg.Data)(nil),         // 21: boreal.Data
 }
 var file_internal_rules_ledger_order_proto_depIdxs = []int32{
-	15, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
+	16, // 0: boreal.ledger.Request.target:type_name -> boreal.Point
 	0,  // 1: boreal.ledger.Request.acknowledge:type_name -> boreal.ledger.Request.Acknowledge
-	16, // 2: boreal.ledger.Request.scene:type_name -> boreal.campaign.Try
+	17, // 2: boreal.ledger.Request.scene:type_name -> boreal.campaign.Try
 	4,  // 3: boreal.ledger.Request.image:type_name -> boreal.ledger.Image
 	1,  // 4: boreal.ledger.Request.energy_source:type_name -> boreal.ledger.Request.Source
 	1,  // 5: boreal.ledger.Request.storage_source:type_name -> boreal.ledger.Request.Source
@@ -1660,24 +1743,24 @@ var file_internal_rules_ledger_order_proto_depIdxs = []int32{
 	7,  // 7: boreal.ledger.Submit.sightings:type_name -> boreal.ledger.Sighting
 	7,  // 8: boreal.ledger.Resight.sightings:type_name -> boreal.ledger.Sighting
 	3,  // 9: boreal.ledger.Order.request:type_name -> boreal.ledger.Request
-	17, // 10: boreal.ledger.Order.state:type_name -> boreal.State
-	18, // 11: boreal.ledger.Order.reason:type_name -> boreal.Reason
-	19, // 12: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
+	18, // 10: boreal.ledger.Order.state:type_name -> boreal.State
+	19, // 11: boreal.ledger.Order.reason:type_name -> boreal.Reason
+	20, // 12: boreal.ledger.Order.epochs:type_name -> boreal.Stretch
 	13, // 13: boreal.ledger.Order.history:type_name -> boreal.ledger.Event
-	18, // 14: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
+	19, // 14: boreal.ledger.Order.spoiled:type_name -> boreal.Reason
 	12, // 15: boreal.ledger.Order.advice:type_name -> boreal.ledger.Advice
 	7,  // 16: boreal.ledger.Order.sightings:type_name -> boreal.ledger.Sighting
-	20, // 17: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
+	15, // 17: boreal.ledger.Order.awaits:type_name -> boreal.ledger.Awaited
 	21, // 18: boreal.ledger.Order.data:type_name -> boreal.Data
 	11, // 19: boreal.ledger.Order.started:type_name -> boreal.ledger.Bounds
 	10, // 20: boreal.ledger.Order.missing:type_name -> boreal.ledger.Missing
 	10, // 21: boreal.ledger.Order.passed_over:type_name -> boreal.ledger.Missing
-	18, // 22: boreal.ledger.Order.lack:type_name -> boreal.Reason
+	19, // 22: boreal.ledger.Order.lack:type_name -> boreal.Reason
 	9,  // 23: boreal.ledger.Order.passed:type_name -> boreal.ledger.Passed
 	12, // 24: boreal.ledger.Order.delayed:type_name -> boreal.ledger.Advice
-	18, // 25: boreal.ledger.Missing.barred_for:type_name -> boreal.Reason
+	19, // 25: boreal.ledger.Missing.barred_for:type_name -> boreal.Reason
 	2,  // 26: boreal.ledger.Event.kind:type_name -> boreal.ledger.Event.Kind
-	17, // 27: boreal.ledger.Event.state:type_name -> boreal.State
+	18, // 27: boreal.ledger.Event.state:type_name -> boreal.State
 	14, // 28: boreal.ledger.Event.pass:type_name -> boreal.ledger.Pass
 	29, // [29:29] is the sub-list for method output_type
 	29, // [29:29] is the sub-list for method input_type
@@ -1691,7 +1774,6 @@ func file_internal_rules_ledger_order_proto_init() {
 	if File_internal_rules_ledger_order_proto != nil {
 		return
 	}
-	file_internal_rules_ledger_earmark_proto_init()
 	file_internal_rules_ledger_order_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_rules_ledger_order_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
@@ -1700,7 +1782,7 @@ func file_internal_rules_ledger_order_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_order_proto_rawDesc), len(file_internal_rules_ledger_order_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,7 +4,6 @@ package ledger
 
 import (
 	"accord.example/boreal/internal/rules/escrow"
-	"accord.example/boreal/internal/world/msg"
 )
 
 // An Outcome is what a batch did.
@@ -43,8 +42,6 @@ type Result struct {
 	Reply     bool         // for Downlink: the satellite is in safe mode, and waits for a segment
 	Aside     bool         // for Downlink: it is not from the lane's boot, so only its executions were believed
 	Witnessed []bool       // for Witness: which deeds may be countersigned
-	Epoch     *msg.WordID  // for NewEpoch: the one that began, if any
-	Yeses     *msg.Yeses   // for a Word of the nation's own
 	Campaign  *Campaign    // for StartCampaign and CancelCampaign
 	Applied   int          // for Fetched: how many deeds it let the book apply
 	More      bool         // for Tick: it left work undone

@@ -3,7 +3,6 @@ package ledger
 // A deed is pending from its debit until it is published, with a quorum's countersignatures. It is never refunded.
 
 import (
-	"encoding/binary"
 	"errors"
 	"iter"
 	"math"
@@ -101,20 +100,7 @@ func (l *Ledger) Stalled(slot escrow.Slot) bool {
 	return l.votedOut(slot.Satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.pendingIn(slot), l.isStalled)
 }
 
-func (l *Ledger) isStalled(d *escrow.Deed) bool {
-	_, is := l.stalled[d.ID.Number]
-	return is
-}
-
-// StalledBy returns the nation whose earmark has stalled a slot, or Nobody.
-func (l *Ledger) StalledBy(slot escrow.Slot) int {
-	for _, d := range l.pendingIn(slot) {
-		if holder, is := l.stalled[d.ID.Number]; is && holder != escrow.Nobody {
-			return holder
-		}
-	}
-	return escrow.Nobody
-}
+func (l *Ledger) isStalled(d *escrow.Deed) bool { return l.stalled[d.ID.Number] }
 
 // awaitsKey reports whether one of the nation's deeds in a slot can't be signed. Its later ones
 // there would come after that, and credit nobody.
@@ -153,21 +139,19 @@ func (l *Ledger) InTurn(countersigned func(number uint64) bool) (deeds []*escrow
 // publishDeeds attaches signatures to pending deeds, and publishes them. One that comes out of turn is
 // ignored, so the command is safe to repeat.
 func (l *Ledger) publishDeeds(p *Publish) {
-	signatures, holders := map[uint64]*Signature{}, map[uint64]int{}
+	signatures, stalls := map[uint64]*Signature{}, map[uint64]bool{}
 	for _, s := range p.Signatures {
 		if len(s.Signature) > 0 && len(s.Countersignatures) > 0 {
 			signatures[s.Deed] = s
 		}
 	}
-	for i, number := range p.Stalled {
-		if holders[number] = escrow.Nobody; i < len(p.Holders) {
-			holders[number] = int(p.Holders[i])
-		}
+	for _, number := range p.Stalled {
+		stalls[number] = true
 	}
 	for _, d := range l.unsigned {
-		if holder, stalls := holders[d.ID.Number]; stalls && (holder != escrow.Nobody || !l.isStalled(d)) {
-			l.stalled[d.ID.Number] = holder
-			l.store.Set(key(stalledPrefix, d.ID.Number), binary.AppendUvarint(nil, uint64(holder+1)))
+		if stalls[d.ID.Number] && !l.isStalled(d) {
+			l.stalled[d.ID.Number] = true
+			l.store.Set(key(stalledPrefix, d.ID.Number), []byte{0})
 		}
 	}
 	published := l.InTurn(func(number uint64) bool { return signatures[number] != nil })

@@ -11,15 +11,13 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// promises has the epoch of the nation's words, and an index of the open orders that await deeds.
+// promises is an index of the open orders that await deeds.
 type promises struct {
-	epoch    *msg.WordID
 	awaiting btree.Map[uint64, awaiting] // by serial
 }
 
@@ -30,11 +28,6 @@ type awaiting struct {
 
 func (a awaiting) slot(d *Awaited) escrow.Slot {
 	return escrow.Slot{Satellite: a.satellite, Hour: d.Hour}
-}
-
-func loadPromises(r store.Reader) *promises {
-	value, _ := r.Get(key(epochPrefix))
-	return &promises{epoch: decode(value, new(msg.WordID))}
 }
 
 func (p *promises) index(o *Order) {
@@ -48,24 +41,6 @@ func (p *promises) index(o *Order) {
 func (p *promises) awaits(serial uint64) bool {
 	_, does := p.awaiting.Get(serial)
 	return does
-}
-
-// newEpoch lets a leader's words outrank all earlier ones. It goes by the ledger's version, which doesn't go back with the disks.
-func (l *Ledger) newEpoch() *msg.WordID {
-	if l.halted() || !l.timed {
-		return nil
-	}
-	voice, _ := l.mandates.Voice(l.self)
-	l.promises.epoch = &msg.WordID{Voice: voice, Epoch: max(l.promises.epoch.Epoch+1, l.Revision())}
-	l.store.Set(key(epochPrefix), msg.Encode(l.promises.epoch))
-	return l.promises.epoch
-}
-
-// InEpoch reports whether words may be sent under an epoch. A halted ledger has none,
-// since it may lack orders whose earmarks must stand. A new voice ends one, since a thief of the old may have released any.
-func (l *Ledger) InEpoch(id *msg.WordID) bool {
-	voice, _ := l.mandates.Voice(l.self)
-	return id != nil && id.Epoch == l.promises.epoch.Epoch && id.Voice == voice && !l.halted()
 }
 
 // Awaited yields the deeds that open orders await and that don't count yet, once for each order. The caller must not change them.
@@ -88,6 +63,10 @@ func (l *Ledger) Overdrawn(slot escrow.Slot) charter.Budget {
 // awaitedBytes is the most that awaited deeds can add to the proof of a lane's orders in some span, with all that those deeds rest on.
 func (l *Ledger) awaitedBytes(ln *lane, span escrow.Run) (most int) {
 	const chainBytes = 4 << 10 // ledger 42 granted on no more than this of one lender's deeds in a slot
+	type source struct {
+		lender int
+		slot   escrow.Slot
+	}
 	var counted []source
 	for slot, d := range l.Awaited() {
 		if slot.Satellite != ln.satellite || span.Clip(escrow.Hour(slot.Hour)).Len() <= 0 {
@@ -141,5 +120,13 @@ func (l *Ledger) redeemPromises() {
 		if l.index(o); l.timed {
 			l.seal(ln, l.pressing(ln), pressingOrders)
 		}
+	}
+}
+
+// dropEarmarks is a migration. An earmark was a witness's undertaking to countersign a lender's deeds in one slot only to one
+// borrower, on which ledger 42 granted. An order that rested on one is safe without it, since it awaits its deeds.
+func dropEarmarks(l *Ledger) {
+	for _, prefix := range []byte{'1', '2'} { // a witness's earmarks, and the number under which a borrower released its own
+		l.store.DeleteRange(key(prefix), key(prefix+1))
 	}
 }

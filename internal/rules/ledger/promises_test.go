@@ -2,16 +2,13 @@ package ledger_test
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"testing"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
 )
-
-func (w *world) newEpoch(n int) *msg.WordID {
-	return w.do(n, &ledger.Command{Does: &ledger.Command_NewEpoch{NewEpoch: true}}).Epoch
-}
 
 // promise has a nation debit a gift, and returns the body of the pending deed.
 func (w *world) promise(lender int, give *ledger.Give) []byte {
@@ -57,7 +54,7 @@ func (w *world) grantRequestOn(n int, r *ledger.Request, deeds ...[]byte) *ledge
 func spanOf(run escrow.Run) []*msg.Span { return []*msg.Span{{Start: run.Start, End: run.End}} }
 
 func TestAnOrderOnAPromiseIsSealedOnlyOnceItsWholeChainCounts(t *testing.T) {
-	w, hour := newEarmarkWorld(t)
+	w, hour := newLoanWorld(t)
 	window := w.dealtBlock(0, hour)
 	before := w.promise(0, &ledger.Give{Receiver: 2, Hour: hour, EnergyJ: 1})
 	own := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)})
@@ -84,7 +81,7 @@ func TestAnOrderOnAPromiseIsSealedOnlyOnceItsWholeChainCounts(t *testing.T) {
 
 // The page gains other deeds before the promised one, and a second order's promise is never kept.
 func TestAnOrderOnAPromisedBudgetRunsWhateverElseBecomesOfItsHour(t *testing.T) {
-	w, hour := newEarmarkWorld(t)
+	w, hour := newLoanWorld(t)
 	first, shareJ := w.dealtBlock(1, hour), w.charter.Share(0, 1).EnergyJ
 	second := escrow.Run{Start: first.Start + 5, End: first.End}
 	first.End = second.Start
@@ -113,7 +110,7 @@ func TestAnOrderOnAPromisedBudgetRunsWhateverElseBecomesOfItsHour(t *testing.T) 
 }
 
 func TestARivalOfThePromisedDeedFreesNoOrder(t *testing.T) {
-	w, hour := newEarmarkWorld(t)
+	w, hour := newLoanWorld(t)
 	window := w.dealtBlock(0, hour)
 	w.grantOn(1, "promised", window, 0, w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)}))
 	rival := &ledger.Fetched{Deeds: []*msg.Signed{w.bestOf(loanOf(1, 1, hour))}}
@@ -126,18 +123,65 @@ func TestARivalOfThePromisedDeedFreesNoOrder(t *testing.T) {
 }
 
 func TestANewLifeStillAwaitsWhatItsFormerOrdersDid(t *testing.T) {
-	w, hour := newEarmarkWorld(t)
+	w, hour := newLoanWorld(t)
 	window, backup := w.dealtBlock(1, hour), w.nations[0].store.Clone()
 	promised := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: 1, Number: 1}, Hour: hour, Time: []*msg.Seconds{{OffsetS: uint32(window.Start % hourS), LengthS: 10, Epoch: 1}}}
 	w.grantOn(0, "promised", window, 0, msg.Encode(promised))
 	kept := w.copyOf(0)
-	if w.restoreMarked(0, backup); w.newEpoch(0) != nil {
-		t.Error("a halted ledger may send words, and so release earmarks")
-	}
+	w.restoreMarked(0, backup)
 	w.readBack(0, kept)
 	w.newLife(0)
 	for range w.nations[0].Awaited() {
 		return
 	}
-	t.Error("the new life would release the order's earmark")
+	t.Error("the new life would seal the order without its deed")
+}
+
+// newLoanWorld has nations that know each other's releases.
+func newLoanWorld(t *testing.T) (w *world, hour int64) {
+	w = newWorld(t)
+	w.spreadNews()
+	return w, w.start/hourS + 2
+}
+
+// loanOf is nation 0's deed with some number, which comes right after the one before.
+func loanOf(number uint64, receiver int32, hour int64) *msg.Deed {
+	d := &msg.Deed{Id: &msg.DeedID{Mandate: escrow.FirstMandate, Number: number}, Receiver: receiver, Hour: hour, EnergyJ: 1}
+	if number > 1 {
+		d.After = &msg.DeedID{Mandate: escrow.FirstMandate, Number: number - 1}
+	}
+	return d
+}
+
+// Nation 1 granted on nation 0's promise, behind nation 2's earmark. After the upgrade nation 0 gives the same seconds to nation 2.
+func TestAnOrderOnAnEarmarkNeverRunsOnWhatItsLenderGaveToAnother(t *testing.T) {
+	w, hour := newLoanWorld(t)
+	window, before := w.dealtBlock(0, hour), w.nations[0].store.Clone()
+	w.grantOn(1, "promised", window, 0, w.promise(0, &ledger.Give{Receiver: 1, Hour: hour, Time: spanOf(window)}))
+	earmarks := binary.BigEndian.AppendUint64([]byte{'1'}, 1)
+	w.nations[2].store.Set(earmarks, []byte("as ledger 42 wrote them"))
+	for _, n := range []int{1, 2} {
+		disk := w.nations[n].store
+		ledger.PutVersion(disk, 44)
+		ledger.Migrate(w.charter, n, disk)
+		w.restore(n, disk)
+	}
+	if _, kept := w.nations[2].store.Get(earmarks); kept {
+		t.Error("the witness still stores its earmarks")
+	}
+	w.restore(0, before)
+	w.must(w.give(0, &ledger.Give{Id: "rival", Receiver: 2, Hour: hour, Time: spanOf(window)}).Err)
+	w.spreadNews()
+	w.orderExactly(2, "rival", window, 0)
+	for _, now := range []int64{w.now, window.End + 1} {
+		w.wait(now)
+		w.pass(1)
+		w.pass(2)
+	}
+	if o := w.findOrder(1, "promised"); o.State != msg.State_EXPIRED || o.Reason != msg.Reason_LOAN_UNCONFIRMED {
+		t.Errorf("the order on the promise is %v %v", o.State, o.Reason)
+	}
+	if o := w.findOrder(2, "rival"); o.State != msg.State_EXECUTED {
+		t.Errorf("the order on the deed that counts is %v %v", o.State, o.Reason)
+	}
 }

@@ -210,7 +210,7 @@ func (l *Ledger) obstacle(queued *Order, p Placement, silent *Missing, spent *ef
 	if p.Reason == msg.Reason_NO_PASS && queued.lacksQuota() && !l.hasQuota(r, queued.Sightings, spent) {
 		return no, false
 	}
-	lenders := &Missing{Partners: silent.GetPartners(), Unwitnessed: silent.GetUnwitnessed(), Holders: silent.GetHolders(), Search: silent.GetSearch()}
+	lenders := &Missing{Partners: silent.GetPartners(), Unwitnessed: silent.GetUnwitnessed(), Search: silent.GetSearch()}
 	if p.lack = queued.Lack; !p.Short() {
 		lenders = nil
 	}

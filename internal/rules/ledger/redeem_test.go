@@ -7,7 +7,7 @@ import (
 )
 
 func TestWatchersAreToldWhenALoanIsConfirmed(t *testing.T) {
-	w, hour := newEarmarkWorld(t)
+	w, hour := newLoanWorld(t)
 	window := w.dealtBlock(0, hour+8)
 	deed := w.promise(0, &ledger.Give{Receiver: 1, Hour: hour + 8, Time: spanOf(window)})
 	if o := w.grantOn(1, "a", window, 1, deed); len(o.GetAwaits()) == 0 {

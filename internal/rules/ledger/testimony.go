@@ -11,9 +11,6 @@ package ledger
 // If those are all the nation's own, and reach back to what it has published, there is no room for a thief's.
 //
 // A witness in a new life has lost its record, and testifies only for the hours that its former life could not reach.
-//
-// The old key may also have promised a deed that no witness has recorded. So a slot whose earmark began under that key
-// is named with the digest of no deed, and the witness testifies again when the earmark ends.
 
 import (
 	"bytes"
@@ -35,9 +32,6 @@ const (
 	// testimoniesBytes is when a notice is full.
 	testimoniesBytes = 32 << 10
 )
-
-// earmarked stands in a testimony for the digest of a deed that may have been promised.
-var earmarked = make([]byte, sha256.Size)
 
 // testify publishes the nation's record of a giver's deeds, on the satellites where a ruling has ended a mandate of that giver's.
 func (l *Ledger) testify(giver int) {
@@ -65,13 +59,6 @@ func (l *Ledger) testify(giver int) {
 		last, lastNumber, run = r, keyNumber(k, 3), append(run, r.Digest)
 	}
 	sealRun(last, run)
-	for _, s := range l.Earmarks() {
-		if e := s.Earmark; int(e.Lender) == giver && l.outlivesMandate(s) {
-			hours := slices.DeleteFunc(newest[e.Satellite], func(r *msg.Recorded) bool { return r.Hour == e.Hour })
-			at, _ := names(&msg.Testimony{Newest: hours}, e.Hour)
-			newest[e.Satellite] = slices.Insert(hours, at, &msg.Recorded{Hour: e.Hour, Digest: earmarked})
-		}
-	}
 	said, saidBytes, from := new(msg.Testimonies), 0, l.life.WitnessFromHour(l.charter.HorizonS)
 	for satellite, hours := range newest {
 		t := &msg.Testimony{Giver: int32(giver), Satellite: int32(satellite), Floor: l.mandates.Floor(giver, satellite), Newest: hours, FromHour: from}
@@ -130,7 +117,6 @@ func (l *Ledger) takeTestimonies(witness int, said *msg.Testimonies) error {
 		}
 		ln := &l.lanes[t.Satellite]
 		if !l.supersedes(ln, t, ln.testimonies[witness]) {
-			l.strikeEarmarked(ln, witness, t)
 			continue
 		}
 		kept := &msg.Testimony{Floor: t.Floor, FromHour: t.FromHour}
@@ -145,28 +131,6 @@ func (l *Ledger) takeTestimonies(witness int, said *msg.Testimonies) error {
 		}
 	}
 	return nil
-}
-
-// strikeEarmarked takes a witness's later word on just the hours that it had called earmarked.
-func (l *Ledger) strikeEarmarked(ln *lane, witness int, later *msg.Testimony) {
-	kept, changed := ln.testimonies[witness], false
-	if kept == nil || later.Floor < kept.Floor {
-		return
-	}
-	kept.Newest = slices.DeleteFunc(kept.Newest, func(r *msg.Recorded) bool {
-		if !bytes.Equal(r.Digest, earmarked) || r.Hour < later.FromHour {
-			return false
-		}
-		changed = true
-		i, named := names(later, r.Hour)
-		if named {
-			r.Digest, r.Run = later.Newest[i].Digest, later.Newest[i].Run
-		}
-		return !named || l.isOwn(ln.satellite, r)
-	})
-	if changed {
-		l.keepTestimony(ln, witness, kept)
-	}
 }
 
 // supersedes reports whether a testimony says more than the one that is kept. The first at the highest floor stands, but

@@ -218,7 +218,6 @@ func (l *Ledger) turnHour(was int64) {
 	l.totals.KeptFromHour = max(l.totals.KeptFromHour, int64(kept))
 	l.forgetDeeds(kept)
 	campaign.Forget(l.store, int64(kept)*escrow.HourS)
-	l.earmarks.forget(l.store, int64(kept))
 	l.forgetArrivals(kept)
 	l.repeatArrivals(was)
 	l.forgetUsage()

@@ -216,8 +216,7 @@ func (x *Give) GetTrial() bool {
 type Publish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signatures    []*Signature           `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`
-	Stalled       []uint64               `protobuf:"varint,2,rep,packed,name=stalled,proto3" json:"stalled,omitempty"`     // deeds that have waited too long for their witnesses
-	Holders       []int32                `protobuf:"zigzag32,500,rep,packed,name=holders,proto3" json:"holders,omitempty"` // by stalled deed: the nation whose earmark bars it, or -1
+	Stalled       []uint64               `protobuf:"varint,2,rep,packed,name=stalled,proto3" json:"stalled,omitempty"` // deeds that have waited too long for their witnesses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,13 +261,6 @@ func (x *Publish) GetSignatures() []*Signature {
 func (x *Publish) GetStalled() []uint64 {
 	if x != nil {
 		return x.Stalled
-	}
-	return nil
-}
-
-func (x *Publish) GetHolders() []int32 {
-	if x != nil {
-		return x.Holders
 	}
 	return nil
 }
@@ -624,13 +616,12 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"keep_floor\x18\n" +
 	" \x01(\bR\tkeepFloor\x12)\n" +
 	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x14\n" +
-	"\x05trial\x18! \x01(\bR\x05trialJ\x04\b \x10!J\x04\b\"\x10#J\x04\b#\x10$\"x\n" +
+	"\x05trial\x18! \x01(\bR\x05trialJ\x04\b \x10!J\x04\b\"\x10#J\x04\b#\x10$\"e\n" +
 	"\aPublish\x128\n" +
 	"\n" +
 	"signatures\x18\x01 \x03(\v2\x18.boreal.ledger.SignatureR\n" +
 	"signatures\x12\x18\n" +
-	"\astalled\x18\x02 \x03(\x04R\astalled\x12\x19\n" +
-	"\aholders\x18\xf4\x03 \x03(\x11R\aholders\"k\n" +
+	"\astalled\x18\x02 \x03(\x04R\astalledJ\x06\b\xf4\x03\x10\xf5\x03\"k\n" +
 	"\tSignature\x12\x12\n" +
 	"\x04deed\x18\x01 \x01(\x04R\x04deed\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +

@@ -18,6 +18,7 @@ var migrations = map[uint32][]func(l *Ledger){
 	41: {doubtLaunches, beginCopy},
 	43: {dropPhantoms, copySettings, planRecopy},
 	44: {planRecopy},
+	45: {dropEarmarks},
 }
 
 const upgradePrefix = 'z' // "stage": Stage; "checksum": the last Checksum; nation: the wire version that it reads

@@ -381,7 +381,6 @@ type Decide struct {
 	// could not grant just that window, the order goes on waiting.
 	Start      int64     `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	Within     *Sighting `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
-	Promised   *Promised `protobuf:"bytes,520,opt,name=promised,proto3" json:"promised,omitempty"`                        // ignored: only ledger 42 granted on it
 	PassedOver *Missing  `protobuf:"bytes,1380,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"` // as in Order
 	// Without a start, the order is answered as by a Submit of these sightings.
 	Sightings []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
@@ -442,13 +441,6 @@ func (x *Decide) GetStart() int64 {
 func (x *Decide) GetWithin() *Sighting {
 	if x != nil {
 		return x.Within
-	}
-	return nil
-}
-
-func (x *Decide) GetPromised() *Promised {
-	if x != nil {
-		return x.Promised
 	}
 	return nil
 }
@@ -675,7 +667,7 @@ var File_internal_rules_ledger_waiting_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a#internal/rules/ledger/earmark.proto\x1a!internal/rules/ledger/order.proto\x1a\x1finternal/world/msg/uplink.proto\"\x95\x03\n" +
+	"#internal/rules/ledger/waiting.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/order.proto\x1a\x1finternal/world/msg/uplink.proto\"\x95\x03\n" +
 	"\x05Admit\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.boreal.ledger.RequestR\arequest\x125\n" +
 	"\tsightings\x18\x02 \x03(\v2\x17.boreal.ledger.SightingR\tsightings\x12\x18\n" +
@@ -705,12 +697,11 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.AdmitR\x06orders\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\x04R\x04turn\x121\n" +
 	"\awindows\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\awindows\x12\x16\n" +
-	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"\xeb\x03\n" +
+	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"\xbd\x03\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +
-	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x124\n" +
-	"\bpromised\x18\x88\x04 \x01(\v2\x17.boreal.ledger.PromisedR\bpromised\x128\n" +
+	"\x06within\x18\x03 \x01(\v2\x17.boreal.ledger.SightingR\x06within\x128\n" +
 	"\vpassed_over\x18\xe4\n" +
 	" \x01(\v2\x16.boreal.ledger.MissingR\n" +
 	"passedOver\x125\n" +
@@ -719,7 +710,7 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\tretryable\x18\x06 \x01(\bR\tretryable\x124\n" +
 	"\bdarkness\x18\xd8\x04 \x01(\v2\x17.boreal.ledger.DarknessR\bdarkness\x12#\n" +
 	"\x04lack\x18\xe4\x05 \x01(\x0e2\x0e.boreal.ReasonR\x04lack\x124\n" +
-	"\x06timing\x18\xac\f \x01(\v2\x1b.boreal.ledger.LeaderTimingR\x06timing\"V\n" +
+	"\x06timing\x18\xac\f \x01(\v2\x1b.boreal.ledger.LeaderTimingR\x06timingJ\x06\b\x88\x04\x10\x89\x04\"V\n" +
 	"\fLeaderTiming\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x1c\n" +
 	"\tinherited\x18\x02 \x01(\bR\tinherited\x12\x14\n" +
@@ -758,8 +749,7 @@ var file_internal_rules_ledger_waiting_proto_goTypes = []any{
 	(*Sighting)(nil),     // 9: boreal.ledger.Sighting
 	(*Bounds)(nil),       // 10: boreal.ledger.Bounds
 	(*Missing)(nil),      // 11: boreal.ledger.Missing
-	(*Promised)(nil),     // 12: boreal.ledger.Promised
-	(msg.Reason)(0),      // 13: boreal.Reason
+	(msg.Reason)(0),      // 12: boreal.Reason
 }
 var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	8,  // 0: boreal.ledger.Admit.request:type_name -> boreal.ledger.Request
@@ -775,20 +765,19 @@ var file_internal_rules_ledger_waiting_proto_depIdxs = []int32{
 	0,  // 10: boreal.ledger.Together.orders:type_name -> boreal.ledger.Admit
 	9,  // 11: boreal.ledger.Together.windows:type_name -> boreal.ledger.Sighting
 	9,  // 12: boreal.ledger.Decide.within:type_name -> boreal.ledger.Sighting
-	12, // 13: boreal.ledger.Decide.promised:type_name -> boreal.ledger.Promised
-	11, // 14: boreal.ledger.Decide.passed_over:type_name -> boreal.ledger.Missing
-	9,  // 15: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
-	11, // 16: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
-	6,  // 17: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
-	13, // 18: boreal.ledger.Decide.lack:type_name -> boreal.Reason
-	5,  // 19: boreal.ledger.Decide.timing:type_name -> boreal.ledger.LeaderTiming
-	11, // 20: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
-	13, // 21: boreal.ledger.Restate.lack:type_name -> boreal.Reason
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	11, // 13: boreal.ledger.Decide.passed_over:type_name -> boreal.ledger.Missing
+	9,  // 14: boreal.ledger.Decide.sightings:type_name -> boreal.ledger.Sighting
+	11, // 15: boreal.ledger.Decide.missing:type_name -> boreal.ledger.Missing
+	6,  // 16: boreal.ledger.Decide.darkness:type_name -> boreal.ledger.Darkness
+	12, // 17: boreal.ledger.Decide.lack:type_name -> boreal.Reason
+	5,  // 18: boreal.ledger.Decide.timing:type_name -> boreal.ledger.LeaderTiming
+	11, // 19: boreal.ledger.Restate.missing:type_name -> boreal.ledger.Missing
+	12, // 20: boreal.ledger.Restate.lack:type_name -> boreal.Reason
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_waiting_proto_init() }
@@ -796,7 +785,6 @@ func file_internal_rules_ledger_waiting_proto_init() {
 	if File_internal_rules_ledger_waiting_proto != nil {
 		return
 	}
-	file_internal_rules_ledger_earmark_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -461,18 +461,6 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.Promised != nil {
-		size, err := m.Promised.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x20
-		i--
-		dAtA[i] = 0xc2
-	}
 	if m.Retryable {
 		i--
 		if m.Retryable {
@@ -855,10 +843,6 @@ func (m *Decide) SizeVT() (n int) {
 	}
 	if m.Retryable {
 		n += 2
-	}
-	if m.Promised != nil {
-		l = m.Promised.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Darkness != nil {
 		l = m.Darkness.SizeVT()
@@ -2009,42 +1993,6 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retryable = bool(v != 0)
-		case 520:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Promised", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Promised == nil {
-				m.Promised = &Promised{}
-			}
-			if err := m.Promised.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Darkness", wireType)

@@ -152,7 +152,7 @@ func (l *Ledger) mayRecord(r store.Reader, w *Witness, d *Pleaded) bool {
 	mandate, _ := l.mandates.Current(giver, satellite)
 	signedPlea := func(key ed25519.PublicKey) bool { return bytes.Equal(key, w.Key) }
 	return w.Mandate == mandate && d.Mandate <= mandate && slices.ContainsFunc(l.mandates.Keys(giver, satellite, mandate), signedPlea) &&
-		l.signsIn(giver, escrow.Slot{Satellite: satellite, Hour: d.Hour}) && l.earmarks.holder(w.Giver, d) == escrow.Nobody && recordedKin(r, w, d) < escrow.MaxDeeds
+		l.signsIn(giver, escrow.Slot{Satellite: satellite, Hour: d.Hour}) && recordedKin(r, w, d) < escrow.MaxDeeds
 }
 
 // signsIn reports whether the nation would record any new deed of a giver's in a slot.

@@ -30,7 +30,7 @@ func (m *Market) Foretell(floors Floors, from Source) bool {
 		used := v.Mirror.Used(from.Lender, slot.Satellite, slot.Hour)
 		return escrow.Bundle{Time: v.Mirror.Claimed(from.Lender, slot.Satellite, slot.Hour), Budget: charter.Budget{EnergyJ: used.EnergyJ, StorageMB: used.StorageMB}}
 	})
-	q := &Quote{Holder: escrow.Nobody, spare: escrow.Bundle{Time: v.spareTime(from.Lender, from.Slot), Budget: headroom.Budget}}
+	q := &Quote{spare: escrow.Bundle{Time: v.spareTime(from.Lender, from.Slot), Budget: headroom.Budget}}
 	if !headroom.Allows(q.spare.Time) {
 		q.floor = &floor{Headroom: headroom}
 	}

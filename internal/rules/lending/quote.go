@@ -32,9 +32,8 @@ type Quote struct {
 	refused  bool // it would lend none of the slot, whatever it held
 	lastDeed uint64
 	credits  int
-	// Unwitnessed says that the lender's deeds there get no quorum, and Holder whose earmark is the cause, or escrow.Nobody.
+	// Unwitnessed says that the lender's deeds there get no quorum.
 	Unwitnessed bool
-	Holder      int
 	// AwaitsOurs says that the deed with no quorum is not the lender's, but one of the nation's to the lender.
 	AwaitsOurs bool
 	asGiven    *Quote // if this one has promised quota added
@@ -49,9 +48,7 @@ const mostLengths = 64
 // NewQuote reads a lender's word on an hour, which may be hostile or nil.
 func NewQuote(s *msg.Spare, hour int64) *Quote {
 	q := &Quote{later: s.GetLater() || s.GetUnwitnessed(), lastDeed: s.GetLastDeed(), credits: int(s.GetCredits())}
-	if q.Unwitnessed, q.Holder = s.GetUnwitnessed(), escrow.Nobody; q.Unwitnessed && s.Holder != nil {
-		q.Holder = int(*s.Holder)
-	}
+	q.Unwitnessed = s.GetUnwitnessed()
 	if s == nil || s.Refused {
 		q.refused, q.credits = true, math.MaxInt
 	}
@@ -116,7 +113,7 @@ func (v View) WithStalls(from Source, q *Quote) *Quote {
 		return q
 	}
 	stalled := *q
-	stalled.Unwitnessed, stalled.AwaitsOurs, stalled.Holder = true, true, l.StalledBy(from.Slot)
+	stalled.Unwitnessed, stalled.AwaitsOurs = true, true
 	return &stalled
 }
 

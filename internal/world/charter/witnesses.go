@@ -10,7 +10,7 @@ import (
 const (
 	// MostWitnesses keeps a deed's countersignatures small, however large the Accord.
 	MostWitnesses = 6
-	// MostWitnessed bounds the givers of one witness, and so the records and earmarks that it must keep.
+	// MostWitnessed bounds the givers of one witness, and so the records that it must keep.
 	MostWitnessed = 2 * MostWitnesses
 )
 

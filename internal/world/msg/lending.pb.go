@@ -158,7 +158,6 @@ type Spare struct {
 	Credits       uint32                 `protobuf:"varint,6,opt,name=credits,proto3" json:"credits,omitempty"`                               // how many deeds have brought the lender quota of that hour
 	Later         bool                   `protobuf:"varint,7,opt,name=later,proto3" json:"later,omitempty"`                                   // it may have more in a moment, so this is not its last word
 	Unwitnessed   bool                   `protobuf:"varint,8,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // too few witnesses countersign its deeds for that hour
-	Holder        *int32                 `protobuf:"varint,500,opt,name=holder,proto3,oneof" json:"holder,omitempty"`                         // if so, the nation whose earmark keeps them from it
 	Spent         bool                   `protobuf:"varint,9,opt,name=spent,proto3" json:"spent,omitempty"`                                   // it expects to need the rest itself, and gives none of it ahead of need
 	Refused       bool                   `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`                              // it would lend none of that hour, whatever quota came to it
 	FloorRoom     []int64                `protobuf:"varint,540,rep,packed,name=floor_room,json=floorRoom,proto3" json:"floor_room,omitempty"` // if its floor is near: see ledger.Headroom.Room
@@ -250,13 +249,6 @@ func (x *Spare) GetUnwitnessed() bool {
 		return x.Unwitnessed
 	}
 	return false
-}
-
-func (x *Spare) GetHolder() int32 {
-	if x != nil && x.Holder != nil {
-		return *x.Holder
-	}
-	return 0
 }
 
 func (x *Spare) GetSpent() bool {
@@ -353,7 +345,7 @@ const file_internal_world_msg_lending_proto_rawDesc = "" +
 	"\bpromised\x18\xf4\x03 \x03(\v2\x0e.boreal.SignedR\bpromised\"F\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12$\n" +
-	"\x05deeds\x18\x02 \x03(\v2\x0e.boreal.SignedR\x05deeds\"\xf0\x02\n" +
+	"\x05deeds\x18\x02 \x03(\v2\x0e.boreal.SignedR\x05deeds\"\xcf\x02\n" +
 	"\x05Spare\x12 \n" +
 	"\x04time\x18\x01 \x03(\v2\f.boreal.SpanR\x04time\x12\x19\n" +
 	"\benergy_j\x18\x02 \x01(\x03R\aenergyJ\x12\x1d\n" +
@@ -363,14 +355,12 @@ const file_internal_world_msg_lending_proto_rawDesc = "" +
 	"\tlast_deed\x18\x05 \x01(\x04R\blastDeed\x12\x18\n" +
 	"\acredits\x18\x06 \x01(\rR\acredits\x12\x14\n" +
 	"\x05later\x18\a \x01(\bR\x05later\x12 \n" +
-	"\vunwitnessed\x18\b \x01(\bR\vunwitnessed\x12\x1c\n" +
-	"\x06holder\x18\xf4\x03 \x01(\x05H\x00R\x06holder\x88\x01\x01\x12\x14\n" +
+	"\vunwitnessed\x18\b \x01(\bR\vunwitnessed\x12\x14\n" +
 	"\x05spent\x18\t \x01(\bR\x05spent\x12\x18\n" +
 	"\arefused\x18\n" +
 	" \x01(\bR\arefused\x12\x1e\n" +
 	"\n" +
-	"floor_room\x18\x9c\x04 \x03(\x03R\tfloorRoomB\t\n" +
-	"\a_holder\"b\n" +
+	"floor_room\x18\x9c\x04 \x03(\x03R\tfloorRoomJ\x06\b\xf4\x03\x10\xf5\x03\"b\n" +
 	"\x05Floor\x12 \n" +
 	"\x04kept\x18\x01 \x03(\v2\f.boreal.SpanR\x04kept\x12\x1d\n" +
 	"\n" +
@@ -419,7 +409,6 @@ func file_internal_world_msg_lending_proto_init() {
 		return
 	}
 	file_internal_world_msg_authority_proto_init()
-	file_internal_world_msg_lending_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -202,13 +202,6 @@ func (m *Spare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if m.Holder != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Holder))
-		i--
-		dAtA[i] = 0x1f
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.Refused {
 		i--
 		if m.Refused {
@@ -454,9 +447,6 @@ func (m *Spare) SizeVT() (n int) {
 	}
 	if m.Refused {
 		n += 2
-	}
-	if m.Holder != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Holder))
 	}
 	if len(m.FloorRoom) > 0 {
 		l = 0
@@ -1027,26 +1017,6 @@ func (m *Spare) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refused = bool(v != 0)
-		case 500:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
-			}
-			var v int32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Holder = &v
 		case 540:
 			if wireType == 0 {
 				var v int64

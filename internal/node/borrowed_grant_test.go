@@ -23,9 +23,6 @@ func TestACutRightAfterABorrowedGrantFindsItsDeedInTheBook(t *testing.T) {
 				if l.OrdersOnPromises() > 0 || nation == 0 && len(l.Book().Slots()) == 0 {
 					a.Errorf("nation %d has an order whose deed it lacks", nation)
 				}
-				for holder := range l.Earmarks() {
-					a.Errorf("nation %d keeps an earmark of nation %d's", nation, holder)
-				}
 			})
 		}
 	})

@@ -23,35 +23,23 @@ func (n *leader) asWitness(command *ledger.Command) {
 	n.ledger.Apply(n.Nations[n.index].Store, &ledger.Batch{Now: n.Now + n.aheadS, Commands: []*ledger.Command{command}})
 }
 
-func (n *leader) tell(a control.Tell, then func(time.Duration, control.Event)) {
-	witness := n.leaders[a.Word.Witness]
-	n.after(roundTrip/2, func() {
-		if !witness.silent && !n.silent {
-			witness.asWitness(&ledger.Command{Does: &ledger.Command_Word{Word: a.Word}})
-			then(roundTrip/2, a.Open(n.ledger.Mandates(), n.signed(witness.index, witness.ledger.Yeses(n.index))))
-		}
-	})
-}
-
-// countersign has a witness record a plea, and sign all of it that no earmark bars.
-func (n *leader) countersign(a control.Plead) (signatures [][]byte, holders []int32) {
-	witness := n.leaders[a.Witness]
-	if command, _, err := ledger.OpenPlea(n.Charter, n.ledger.Mandates(), n.signed(n.index, a.Plea)); err == nil {
-		witness.asWitness(&ledger.Command{Does: &ledger.Command_Witness{Witness: command}})
-		recorded, _ := witness.ledger.Witnessed(n.Nations[a.Witness].Store, command)
-		holders = witness.ledger.Holders(command, recorded)
+// countersign has a witness record a plea, and sign all of it but the deeds of shunned slots.
+func (n *leader) countersign(a control.Plead) [][]byte {
+	command, _, err := ledger.OpenPlea(n.Charter, n.ledger.Mandates(), n.signed(n.index, a.Plea))
+	if err == nil {
+		n.leaders[a.Witness].asWitness(&ledger.Command{Does: &ledger.Command_Witness{Witness: command}})
 	}
-	signatures = make([][]byte, len(a.Plea.Deeds))
+	signatures := make([][]byte, len(a.Plea.Deeds))
 	for i, body := range a.Plea.Deeds {
-		if holders == nil || holders[i] == escrow.Nobody {
+		if err != nil || !n.shunned[escrow.Slot{Satellite: int(command.Deeds[i].Satellite), Hour: command.Deeds[i].Hour}] {
 			signatures[i] = a.Panel.Countersign(n.Keys.Nations[a.Witness], body)
 		}
 	}
-	return signatures, holders
+	return signatures
 }
 
-// newEarmarking returns an accord whose leaders have committed their epochs.
-func newEarmarking(t *testing.T, nations int) *accord {
+// newSettledAccord returns an accord whose leaders have begun their terms.
+func newSettledAccord(t *testing.T, nations int) *accord {
 	a := newAccordOf(t, nations)
 	a.run(2 * roundTrip)
 	return a
@@ -62,21 +50,12 @@ func (a *accord) fromLender(block int) *ledger.Request {
 	return a.requestFor(a.freeTime(1)[block].Start, 5)
 }
 
-func (a *accord) earmarks() (standing int) {
-	for _, n := range a.leaders {
-		for range n.ledger.Earmarks() {
-			standing++
-		}
-	}
-	return standing
-}
-
 func (a *accord) expectAtRest() {
 	a.T.Helper()
 	a.run(time.Second)
 	for _, n := range a.leaders {
-		if n.ledger.OrdersOnPromises()+len(n.ledger.Pending())+a.earmarks() > 0 {
-			a.T.Fatalf("nation %d has %d orders on promises and %d pending deeds, with %d earmarks in all", n.index, n.ledger.OrdersOnPromises(), len(n.ledger.Pending()), a.earmarks())
+		if n.ledger.OrdersOnPromises()+len(n.ledger.Pending()) > 0 {
+			a.T.Fatalf("nation %d has %d orders on promises and %d pending deeds", n.index, n.ledger.OrdersOnPromises(), len(n.ledger.Pending()))
 		}
 	}
 }
@@ -96,9 +75,9 @@ func TestAnOrderIsGrantedAsSoonAsItsDeedCountsAndNoSooner(t *testing.T) {
 		"two witnesses are far":    {7, func(a *accord) { a.Partners[5].RoundTrip, a.Partners[6].RoundTrip = time.Second, time.Second }},
 		"the lender seems far off": {7, func(a *accord) { a.Partners[1].RoundTrip = time.Second }},
 	} {
-		a := newEarmarking(t, c.nations)
+		a := newSettledAccord(t, c.nations)
 		c.upset(a)
-		if d := a.order(0, a.fromLender(1)); !d.granted() || d.waited > delivered || len(a.leaders[0].ledger.Book().Deeds(0, a.Slot.Hour)) == 0 || a.earmarks() > 0 {
+		if d := a.order(0, a.fromLender(1)); !d.granted() || d.waited > delivered || len(a.leaders[0].ledger.Book().Deeds(0, a.Slot.Hour)) == 0 {
 			t.Errorf("%s: after %v, the order is %v", name, d.waited, d.Order)
 		}
 		a.expectAtRest()
@@ -106,7 +85,7 @@ func TestAnOrderIsGrantedAsSoonAsItsDeedCountsAndNoSooner(t *testing.T) {
 }
 
 func TestAHungryNationsOrdersInOneSlotEachTakeThreeCrossings(t *testing.T) {
-	a := newEarmarking(t, 7)
+	a := newSettledAccord(t, 7)
 	var desks []*desk
 	for _, block := range a.freeTime(1)[1:8] {
 		desks = append(desks, a.send(0, false, a.requestFor(block.Start, 5))...)
@@ -121,7 +100,7 @@ func TestAHungryNationsOrdersInOneSlotEachTakeThreeCrossings(t *testing.T) {
 }
 
 func TestALoanBehindAPendingDeedToAnotherTakesThreeCrossings(t *testing.T) {
-	a := newEarmarking(t, 7)
+	a := newSettledAccord(t, 7)
 	d := a.send(0, false, a.fromLender(1))[0]
 	a.run(roundTrip / 4)
 	a.leaders[1].commit(&ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{Id: "gift", Receiver: 2, Hour: a.Slot.Hour, EnergyJ: 1}}})
@@ -132,7 +111,7 @@ func TestALoanBehindAPendingDeedToAnotherTakesThreeCrossings(t *testing.T) {
 
 func TestTwoBorrowersInASlotDoNotWaitForEachOther(t *testing.T) {
 	for lag := 10 * time.Millisecond; lag < 2*roundTrip; lag += 20 * time.Millisecond {
-		a := newEarmarking(t, 7)
+		a := newSettledAccord(t, 7)
 		a.Away(6)
 		early, late := a.fromLender(1), a.fromLender(5)
 		first := a.send(0, false, early)[0]
@@ -156,43 +135,12 @@ func (n *leader) inherit(prefix byte, number uint64, record msg.Record) {
 	n.restart()
 }
 
-// inheritEarmarks has nation 1's witnesses keep some of its hours for a holder, whose leader may have sent its words already.
-func (a *accord) inheritEarmarks(holder int, hours ...int64) {
-	all := new(ledger.Earmarked)
-	for _, hour := range hours {
-		all.Earmarks = append(all.Earmarks, &ledger.Standing{Earmark: &msg.Earmark{Lender: 1, Hour: hour}, Mandate: 1})
-	}
-	for _, witness := range a.Charter.Witnesses(1) {
-		a.leaders[witness].inherit('1', uint64(holder), all)
-	}
-}
-
 // inheritAwaiting leaves nation 0 an order that takes its whole share of energy, and a loan of nation 1's that never comes.
 func (a *accord) inheritAwaiting(loanJ int64) {
 	o := a.order(0, a.beyondShare(0)).Order
 	o.Request.EnergyJ += loanJ
 	o.Awaits = []*ledger.Awaited{{Lender: 1, Hour: a.Slot.Hour, Mandate: 1, Number: 1, Digest: make([]byte, sha256.Size)}}
 	a.leaders[0].inherit('o', o.Serial, o)
-}
-
-func TestANewLeaderKeepsTheEarmarksOfGrantedOrdersAndReleasesTheRest(t *testing.T) {
-	a := newEarmarking(t, 7)
-	a.inheritAwaiting(1)
-	if a.inheritEarmarks(0, a.Slot.Hour-1, a.Slot.Hour); a.earmarks() != 12 {
-		t.Fatalf("%d earmarks stand", a.earmarks())
-	}
-	if a.run(time.Minute); a.earmarks() != 6 || a.signers(a.loanOfEnergy(1, 2, 1)) > 0 {
-		t.Errorf("%d earmarks stand, or not the order's", a.earmarks())
-	}
-}
-
-func TestAWitnessThatComesBackWithOldEarmarksIsToldAgain(t *testing.T) {
-	a := newEarmarking(t, 7)
-	a.cutOff(2)
-	a.run(3 * time.Second)
-	a.leaders[2].inherit('1', 0, &ledger.Earmarked{Earmarks: []*ledger.Standing{{Earmark: &msg.Earmark{Lender: 1, Hour: a.Slot.Hour}}}})
-	a.heal(2)
-	a.expectAtRest()
 }
 
 // energyFromLender is an order that lacks 1 J, which only nation 1 will lend.
@@ -224,7 +172,7 @@ func (a *accord) promising(deeds ...*msg.Deed) func(*msg.Ask) *msg.Answer {
 func (a *accord) signers(d *msg.Deed) (count int) {
 	for _, witness := range a.Charter.Witnesses(1) {
 		plead := control.Plead{Witness: witness, Plea: &msg.Plea{Giver: 1, Mandate: 1, Deeds: [][]byte{msg.Encode(d)}}, Panel: a.leaders[1].ledger.Mandates().Panel(1)}
-		if signatures, _ := a.leaders[1].countersign(plead); signatures[0] != nil {
+		if signatures := a.leaders[1].countersign(plead); signatures[0] != nil {
 			count++
 		}
 	}
@@ -232,8 +180,8 @@ func (a *accord) signers(d *msg.Deed) (count int) {
 }
 
 func TestNoOrderIsGrantedOnAPromiseWhoseRivalHasBeenCountersigned(t *testing.T) {
-	for _, hiddenBy := range []uint64{0, ledger.MaxPromised} {
-		a := newEarmarking(t, 7)
+	for _, hiddenBy := range []uint64{0, 16} {
+		a := newSettledAccord(t, 7)
 		a.signers(a.loanOfEnergy(1, 2, a.FreeJ(1)))
 		var chain []*msg.Deed
 		for number := range hiddenBy + 1 {
@@ -248,7 +196,7 @@ func TestNoOrderIsGrantedOnAPromiseWhoseRivalHasBeenCountersigned(t *testing.T) 
 }
 
 func TestNoLenderIsTakenAtItsWord(t *testing.T) {
-	a := newEarmarking(t, 7)
+	a := newSettledAccord(t, 7)
 	a.leaders[1].answers = a.promising(a.loanOfEnergy(1, 0, 100))
 	first := a.order(0, a.energyFromLender())
 	a.run(time.Second)
@@ -261,7 +209,7 @@ func TestNoLenderIsTakenAtItsWord(t *testing.T) {
 }
 
 func TestALoanOfEnergyDoesNotWaitForAnothersLoan(t *testing.T) {
-	a := newEarmarking(t, 7)
+	a := newSettledAccord(t, 7)
 	for i := 2; i < 7; i++ {
 		a.Submit(i, a.Request(5, 1)) // so nation 1 has most
 	}
@@ -273,7 +221,7 @@ func TestALoanOfEnergyDoesNotWaitForAnothersLoan(t *testing.T) {
 }
 
 func TestAnOrderBesideOneThatAwaitsALargeLoanInVainBorrowsInOneAsk(t *testing.T) {
-	a := newEarmarking(t, 7)
+	a := newSettledAccord(t, 7)
 	for i := 2; i < 7; i++ {
 		a.Submit(i, a.Request(5, 1)) // so nation 1 has most
 	}
@@ -285,7 +233,7 @@ func TestAnOrderBesideOneThatAwaitsALargeLoanInVainBorrowsInOneAsk(t *testing.T)
 }
 
 func TestAnOrderIsNotPlannedOnPromisedSecondsThatAnotherHasBeenGranted(t *testing.T) {
-	a := newEarmarking(t, 7)
+	a := newSettledAccord(t, 7)
 	first, second := a.fromLender(1), a.fromLender(1)
 	second.NotAfter += second.DurationS
 	a.order(0, first)
