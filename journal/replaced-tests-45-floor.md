@@ -13,3 +13,4 @@ No witness keeps an earmark any more, and no borrower sends words.
 | `TestNoRefusalIsFinalForSecondsWhoseLoanHasJustStalled` | Stalls its deed in that way too, and still asks 200 ms before the stall | The same test |
 | Checks that no earmark stands, in the simulator, `expectAtRest` and one test of `node` | Dropped | None can be stored |
 | `TestANewLifeStillAwaitsWhatItsFormerOrdersDid`, `TestNoOrderIsGrantedOnQuotaThatACutCanStillKeepAway` | Lost a check of words, and a field that was ignored | The rest is unchanged |
+| `TestNoOrderRunsLateInSeed60007056`, an expected failure | The seed plays another run without words, and passes. It is pinned in `TestSeedsThatShowedBugs` | **Nothing.** Bug 1240 is not fixed, and no test shows it now. It is listed with 1124, which has the same symptom |

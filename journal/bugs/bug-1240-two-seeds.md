@@ -8,3 +8,5 @@ The rules of `e99a9b08` were played on 18,000 ordinary seeds from 60000000 on, a
 | 1241 | 60007665 | `enough_happened`: of one grant with no fault in its way, none ran | The Accord has shares of 1, 1 and 100, two satellites and an uplink of 600 bit/s. Several orders reached a satellite after their windows. Either a grant counted on a contact that could not carry it, or the check overlooks a fault |
 
 These seeds mix in the desk's features, so ledger 44 can't play them. Whether it has either fault is not known.
+
+Since earmarks were deleted, leaders send no words, so seed 60007056 plays another run and passes. **That is no fix.** Replay it at 5fe0ea4c. The known issue is listed with 1124.
