@@ -23,6 +23,8 @@ type CampaignRequest struct {
 	Label     string    `json:"label,omitempty" doc:"Its orders get it"`
 	Priority  Priority  `json:"priority,omitempty" enum:"routine,urgent" doc:"Of its orders. Left out: routine"`
 	Image
+
+	MaxBorrowedS *int64 `json:"max_borrowed_s,omitempty" doc:"The most seconds of all its scenes that may be granted on borrowed quota. 0 forbids borrowing. Left out: no cap"`
 }
 
 // DefaultSceneKm is the side of a scene, unless its campaign says otherwise.

@@ -16,7 +16,7 @@ func (o Order) NextAttempt() Request {
 	r := Request{
 		ID: o.ID, Attempt: o.Attempt + 1, Target: o.Target, NotBefore: o.NotBefore, NotAfter: o.NotAfter,
 		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB, Acknowledge: o.Acknowledge, IfShort: o.IfShort, Note: o.Note, Label: o.Label, Image: o.Image,
-		Priority: o.Priority, Replaces: o.Replaces,
+		Priority: o.Priority, Replaces: o.Replaces, MaxBorrowedS: o.MaxBorrowedS,
 	}
 	if o.Target == nil || o.OnSatellite {
 		r.Satellite = o.Satellite

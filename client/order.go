@@ -29,6 +29,8 @@ type Request struct {
 	Replaces    []string    `json:"replaces,omitempty" doc:"The ids of up to 32 open orders, which are cancelled just if this one is granted, in the same commit. It can use what they free. A sealed one frees nothing, and may still run"`
 	Image
 
+	MaxBorrowedS *int64 `json:"max_borrowed_s,omitempty" doc:"The most seconds of work that may be granted on borrowed quota, to this order and all others that have its label and a cap. 0 forbids borrowing. Left out: no cap"`
+
 	// An EnergyJ or StorageMB of 0 is left out, and so takes its default, unless these say that it is meant.
 	ZeroEnergy, ZeroStorage bool `json:"-"`
 }
@@ -124,6 +126,8 @@ type Order struct {
 	Label       string      `json:"label,omitempty"`
 	Desk        string      `json:"desk,omitempty" doc:"The name of the token that sent it"`
 	Image
+
+	MaxBorrowedS *int64 `json:"max_borrowed_s,omitempty"`
 
 	Window     *Window   `json:"window,omitempty" doc:"Present if the order was ever granted"`
 	SlewS      int64     `json:"slew_s,omitzero" doc:"It also takes so many of the nation's seconds before its window, for the satellite to turn"`

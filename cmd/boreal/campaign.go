@@ -87,6 +87,9 @@ func (d *desk) showCampaign(c client.Campaign, err error) error {
 	s.row("time", showRounds(c.NotBefore, c.NotAfter, c.Rounds, c.EveryS))
 	s.row("scenes", showCoverage(c.Coverage))
 	s.row("granted", showCost(c.Cost))
+	if c.MaxBorrowedS != nil {
+		s.row("loans", showBorrowingCap(*c.MaxBorrowedS))
+	}
 	if c.Note != "" {
 		s.row("note", c.Note)
 	}

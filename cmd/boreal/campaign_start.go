@@ -45,6 +45,7 @@ func (f *campaignFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar((*string)(&f.request.Priority), "priority", "", "routine (the default), or urgent to let its orders go ahead in their lanes")
 	offerWords(cmd, "priority", "routine", "urgent")
 	addImageFlags(cmd, &f.request.Image)
+	addBorrowingFlag(cmd, &f.request.MaxBorrowedS, "for all its scenes")
 	cmd.MarkFlagsOneRequired("area", "box", "target")
 	cmd.MarkFlagsMutuallyExclusive("area", "box", "target")
 }

@@ -103,3 +103,22 @@ func commandGroup(use, short string, members ...*cobra.Command) *cobra.Command {
 	cmd.AddCommand(members...)
 	return cmd
 }
+
+// addBorrowingFlag lets a command cap borrowing. shared says among which orders.
+func addBorrowingFlag(cmd *cobra.Command, maxBorrowedS **int64, shared string) {
+	cmd.Flags().Func("max-borrowed", "the longest `time` of work on borrowed quota, "+shared+"; 0 forbids borrowing (default no cap)", func(text string) error {
+		span, err := time.ParseDuration(text)
+		if err != nil || span < 0 || span%time.Second != 0 {
+			return errors.New("want 0, or whole seconds such as 40s or 5m")
+		}
+		*maxBorrowedS = new(int64(span / time.Second))
+		return nil
+	})
+}
+
+func showBorrowingCap(maxBorrowedS int64) string {
+	if maxBorrowedS == 0 {
+		return "forbidden"
+	}
+	return fmt.Sprintf("for at most %d s in all", maxBorrowedS)
+}

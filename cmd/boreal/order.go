@@ -212,6 +212,9 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	if o.ReplacedBy != "" {
 		s.row("replaced", "by "+o.ReplacedBy)
 	}
+	if o.MaxBorrowedS != nil {
+		s.row("loans", showBorrowingCap(*o.MaxBorrowedS))
+	}
 	if o.Desk != "" {
 		s.row("sent by", o.Desk)
 	}

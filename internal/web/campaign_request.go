@@ -22,6 +22,7 @@ func checkCampaign(c *charter.Charter, in client.CampaignRequest) (*campaign.Sta
 	template, wrong := checkRequest(c, &client.Request{
 		ID: in.ID, Satellite: in.Satellite, Target: new(client.Point), NotBefore: in.NotBefore, NotAfter: in.NotAfter, Acknowledge: client.InTurn, Priority: in.Priority,
 		DurationS: cmp.Or(in.DurationS, client.DefaultDurationS), EnergyJ: in.EnergyJ, StorageMB: in.StorageMB, Note: in.Note, Label: in.Label, Image: in.Image,
+		MaxBorrowedS: in.MaxBorrowedS,
 	})
 	if wrong != nil {
 		return nil, nil, wrong

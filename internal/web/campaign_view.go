@@ -31,7 +31,7 @@ func (s *server) viewCampaign(c *campaign.Campaign, a *campaign.Area) client.Cam
 	view := client.Campaign{
 		CampaignRequest: client.CampaignRequest{
 			ID: r.Id, NotBefore: moment(plan.Start), NotAfter: moment(plan.End), EveryS: plan.EveryS, SceneKm: a.SceneKm,
-			DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb, Note: r.Note, Label: r.Label, Image: viewImage(r.Image),
+			DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMB: r.StorageMb, Note: r.Note, Label: r.Label, Image: viewImage(r.Image), MaxBorrowedS: r.MaxBorrowedS,
 		},
 		Nation: s.nation, State: campaignState(c), By: c.By, Created: moment(c.Created), Ended: moment(c.Ended),
 		AreaKm2: tenths(a.Km2), Scenes: int(plan.Scenes), Rounds: int(plan.Rounds), Round: int(plan.RoundAt(cmp.Or(c.Ended, s.node.Now()))),

@@ -31,7 +31,7 @@ func checkRequest(c *charter.Charter, r *client.Request) (*ledger.Request, *prob
 	request := &ledger.Request{
 		Id: r.ID, Attempt: r.Attempt, NotBefore: seconds(r.NotBefore), NotAfter: seconds(r.NotAfter),
 		DurationS: r.DurationS, Acknowledge: acknowledge, Queue: r.IfShort == client.Queue, Note: r.Note, Label: r.Label,
-		Urgent: r.Priority == client.Urgent, Replaces: r.Replaces,
+		Urgent: r.Priority == client.Urgent, Replaces: r.Replaces, MaxBorrowedS: r.MaxBorrowedS,
 	}
 	switch {
 	case !known:

@@ -70,7 +70,7 @@ func (v View) Forecast(mostSightings int, floors lending.Floors) ledger.Forecast
 	var untaken []order // most dry runs borrow nothing, and need no market
 	return func(view *ledger.Ledger, a *ledger.Admit, placed ledger.Placement) (_ ledger.Placement, borrows bool, silent *ledger.Missing) {
 		r, w := a.Request, &waiter{request: a.Request}
-		if placed.Reason == msg.Reason_NO_REASON && !r.Image.GetBestAngle() {
+		if placed.Reason == msg.Reason_NO_REASON && (!r.Image.GetBestAngle() || !view.MayBorrow(r)) {
 			demand := ledger.Demand{Placement: placed, DurationS: r.DurationS, Budget: r.Budget()}
 			untaken = append(untaken, order{Booking: lending.Booking{Demand: demand, Window: escrow.Run{Start: placed.Start, End: placed.Start + r.DurationS}}})
 			return placed, false, nil

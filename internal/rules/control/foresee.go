@@ -34,7 +34,7 @@ func (f *foresight) foresee(p *pass) {
 	b, coming := p.broker, f.coming[:min(len(f.coming), ordersAtATick)]
 	f.coming, f.asked = nil, slices.DeleteFunc(f.asked, func(old foreseen) bool { return p.now > old.at+retryEvery })
 	for _, r := range coming {
-		if len(b.todo) > 0 || p.Ledger.Ready() != nil || p.Ledger.Waitlist().HasID(r.Id) || f.index(r) >= 0 || r.Replaces != nil {
+		if len(b.todo) > 0 || p.Ledger.Ready() != nil || p.Ledger.Waitlist().HasID(r.Id) || f.index(r) >= 0 || r.Replaces != nil || r.MaxBorrowedS != nil {
 			continue
 		}
 		placed := p.Ledger.Place(r, nil)

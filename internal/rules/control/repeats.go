@@ -25,7 +25,7 @@ func (w *waiter) repeats() bool {
 // Likeness is the same for two requests that differ only in what they are called.
 func Likeness(r *ledger.Request) string {
 	nameless := r.From(0)
-	nameless.Id, nameless.Note, nameless.Label = "", "", ""
+	nameless.Id, nameless.Note, nameless.Label = "", "", r.CapGroup()
 	return string(msg.Encode(nameless))
 }
 

@@ -19,7 +19,7 @@ func (w *waiter) delayedAt(start int64) bool {
 // sooner returns an earlier window on a loan, for an order whose window on what the nation holds is delayed. The
 // order can do without the loan, so it waits for only one, from lenders that are likely to give it.
 func (p *pass) sooner(w *waiter, held lending.Booking, chances []ledger.Demand) lending.Booking {
-	if !w.delayedAt(held.Window.Start) {
+	if !w.delayedAt(held.Window.Start) || p.overCap(w) {
 		return held
 	}
 	chances = p.behindBookings(chances)

@@ -13,7 +13,7 @@ const surgeOrders, passesAhead = 8, 2
 // stockUp follows the booking of an order that needs a loan. In a surge it guesses at the next of the order's other chances.
 func (p *pass) stockUp(w *waiter, chances []ledger.Demand) {
 	b, left := p.broker, passesAhead
-	if !w.booking.Sighted || w.turn == 0 || p.awaitingLoans() < surgeOrders {
+	if !w.booking.Sighted || w.turn == 0 || w.request.MaxBorrowedS != nil || p.awaitingLoans() < surgeOrders {
 		return
 	}
 	for _, d := range p.behindBookings(chances) {

@@ -18,6 +18,9 @@ func (l *Ledger) DelayedFrom(r *Request, sightings []*Sighting) int64 {
 	if r.Holds() || !r.Urgent && r.Range(l.Now(), l.charter.HorizonS).Len() > unhurriedS {
 		return maxTime
 	}
+	if !l.MayBorrow(r) {
+		return maxTime
+	}
 	for ln, allowed := range l.candidates(r, sightings) {
 		if allowed.Start = max(allowed.Start, l.assuredFrom(ln)); allowed.Len() >= r.DurationS {
 			return allowed.Start + delayedS

@@ -121,7 +121,7 @@ func (run dryRun) decide(a *Admit) *Order {
 	p, borrows, silent := run.forecast(l.Ledger, a, l.Place(r, a.Sightings).withDarkness(a.Darkness))
 	if p.Reason != msg.Reason_NO_REASON {
 		o := l.refusalOf(r, a.Sightings, p, silent)
-		if r.Queue && (p.Short() || o.Missing != nil) && o.Satellite >= 0 {
+		if r.Queue && (p.queueable() || o.Missing != nil) && o.Satellite >= 0 {
 			o.State = msg.State_QUEUED
 		}
 		return o

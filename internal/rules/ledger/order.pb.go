@@ -209,10 +209,11 @@ type Request struct {
 	Image         *Image                 `protobuf:"bytes,600,opt,name=image,proto3" json:"image,omitempty"`                                // only with a target, and nil if it would say nothing
 	EnergySource  Request_Source         `protobuf:"varint,1120,opt,name=energy_source,json=energySource,proto3,enum=boreal.ledger.Request_Source" json:"energy_source,omitempty"`
 	StorageSource Request_Source         `protobuf:"varint,1121,opt,name=storage_source,json=storageSource,proto3,enum=boreal.ledger.Request_Source" json:"storage_source,omitempty"`
-	Urgent        bool                   `protobuf:"varint,780,opt,name=urgent,proto3" json:"urgent,omitempty"`                     // it may pass earlier orders of its lane
-	Replaces      []string               `protobuf:"bytes,781,rep,name=replaces,proto3" json:"replaces,omitempty"`                  // the ids of orders that end if it is granted, in the same commit
-	ByPolicy      bool                   `protobuf:"varint,782,opt,name=by_policy,json=byPolicy,proto3" json:"by_policy,omitempty"` // its desk left acknowledge out, and the nation's policy has filled that in
-	Batch         uint64                 `protobuf:"fixed64,783,opt,name=batch,proto3" json:"batch,omitempty"`                      // if it is in an all-or-nothing batch: a digest of that batch's ids
+	Urgent        bool                   `protobuf:"varint,780,opt,name=urgent,proto3" json:"urgent,omitempty"`                                         // it may pass earlier orders of its lane
+	Replaces      []string               `protobuf:"bytes,781,rep,name=replaces,proto3" json:"replaces,omitempty"`                                      // the ids of orders that end if it is granted, in the same commit
+	ByPolicy      bool                   `protobuf:"varint,782,opt,name=by_policy,json=byPolicy,proto3" json:"by_policy,omitempty"`                     // its desk left acknowledge out, and the nation's policy has filled that in
+	Batch         uint64                 `protobuf:"fixed64,783,opt,name=batch,proto3" json:"batch,omitempty"`                                          // if it is in an all-or-nothing batch: a digest of that batch's ids
+	MaxBorrowedS  *int64                 `protobuf:"varint,150,opt,name=max_borrowed_s,json=maxBorrowedS,proto3,oneof" json:"max_borrowed_s,omitempty"` // see borrowing_cap.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +398,13 @@ func (x *Request) GetByPolicy() bool {
 func (x *Request) GetBatch() uint64 {
 	if x != nil {
 		return x.Batch
+	}
+	return 0
+}
+
+func (x *Request) GetMaxBorrowedS() int64 {
+	if x != nil && x.MaxBorrowedS != nil {
+		return *x.MaxBorrowedS
 	}
 	return 0
 }
@@ -1523,7 +1531,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xed\x06\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xac\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1550,7 +1558,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x06urgent\x18\x8c\x06 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\breplaces\x18\x8d\x06 \x03(\tR\breplaces\x12\x1c\n" +
 	"\tby_policy\x18\x8e\x06 \x01(\bR\bbyPolicy\x12\x15\n" +
-	"\x05batch\x18\x8f\x06 \x01(\x06R\x05batch\"1\n" +
+	"\x05batch\x18\x8f\x06 \x01(\x06R\x05batch\x12*\n" +
+	"\x0emax_borrowed_s\x18\x96\x01 \x01(\x03H\x00R\fmaxBorrowedS\x88\x01\x01\"1\n" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\v\n" +
@@ -1559,7 +1568,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"UNRECORDED\x10\x00\x12\t\n" +
 	"\x05GIVEN\x10\x01\x12\v\n" +
-	"\aDEFAULT\x10\x02\"\xb9\x01\n" +
+	"\aDEFAULT\x10\x02B\x11\n" +
+	"\x0f_max_borrowed_s\"\xb9\x01\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06sensor\x18\x01 \x01(\x05R\x06sensor\x12#\n" +
 	"\vmin_sun_deg\x18\x02 \x01(\x01H\x00R\tminSunDeg\x88\x01\x01\x12.\n" +
@@ -1774,6 +1784,7 @@ func file_internal_rules_ledger_order_proto_init() {
 	if File_internal_rules_ledger_order_proto != nil {
 		return
 	}
+	file_internal_rules_ledger_order_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_rules_ledger_order_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_rules_ledger_order_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

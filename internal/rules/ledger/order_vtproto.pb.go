@@ -142,6 +142,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.MaxBorrowedS != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxBorrowedS))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.OnSatellite {
 		i--
 		if m.OnSatellite {
@@ -1459,6 +1466,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.OnSatellite {
 		n += 2
 	}
+	if m.MaxBorrowedS != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MaxBorrowedS))
+	}
 	if m.Image != nil {
 		l = m.Image.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2263,6 +2273,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnSatellite = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBorrowedS", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxBorrowedS = &v
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Image", wireType)

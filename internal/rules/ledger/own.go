@@ -17,12 +17,15 @@ const (
 	anyQuota quota = iota
 	ownQuota
 	askedQuota // its own, and what came from lenders that it has asked for that hour
+	shareQuota // what it holds of its charter share, even if that has been lent and has come back
 )
 
 func (l *Ledger) budgetOf(q quota, ln *lane, hour int64) charter.Budget {
 	free := l.freeBudget(ln, hour)
 	if q == anyQuota {
 		return free
+	} else if q == shareQuota {
+		return escrow.Least(free, escrow.Excess(l.charter.DealtBudget(ln.satellite, l.self, hour), ln.used(hour)))
 	}
 	slot := escrow.Slot{Satellite: ln.satellite, Hour: hour}
 	barred := l.book.Unspent(slot, l.self)
@@ -36,6 +39,9 @@ func (l *Ledger) budgetOf(q quota, ln *lane, hour int64) charter.Budget {
 func (l *Ledger) timeOf(q quota, ln *lane, hour int64, matter escrow.Run) escrow.Runs {
 	if q == anyQuota {
 		return l.freeTime(ln, hour)
+	} else if q == shareQuota {
+		free := l.freeTime(ln, hour).Within(matter)
+		return free.Minus(free.Minus(l.book.Dealt(escrow.Slot{Satellite: ln.satellite, Hour: hour}, l.self)))
 	}
 	slot := escrow.Slot{Satellite: ln.satellite, Hour: hour}
 	var lenders []int

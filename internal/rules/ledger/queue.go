@@ -234,7 +234,7 @@ func (l *Ledger) obstacle(queued *Order, p Placement, silent *Missing, spent *ef
 
 // lacksQuota reports whether a queued order was last said to wait for quota, or for those who could lend it.
 func (o *Order) lacksQuota() bool {
-	return isLack(o.Reason) || o.Reason == msg.Reason_PARTNER_UNREACHABLE || o.Reason == msg.Reason_WITNESSES_UNREACHABLE
+	return isLack(o.Reason) || o.Reason == msg.Reason_BORROWING_CAPPED || o.Reason == msg.Reason_PARTNER_UNREACHABLE || o.Reason == msg.Reason_WITNESSES_UNREACHABLE
 }
 
 // Queued yields the queued orders from a serial on, oldest first. Each is replaced and never changed, so the caller may keep it.

@@ -64,10 +64,10 @@ func (ln *lane) copy() *lane {
 func (ln *lane) without(freed []*Freed) *lane {
 	original := ln
 	for _, f := range freed {
-		b, booked := ln.bookings.Get(at(f.Start))
-		if int(f.Satellite) != ln.satellite || !booked || b.serial != f.Serial || !b.unsealed() {
+		if !ln.wouldFree(f) {
 			continue
 		}
+		b, _ := ln.bookings.Get(at(f.Start))
 		if ln == original {
 			ln = ln.copy()
 		}
@@ -75,6 +75,11 @@ func (ln *lane) without(freed []*Freed) *lane {
 		ln.supposed = append(ln.supposed, Supposition{Claim: ln.claim(b.Run), Hour: b.Start / escrow.HourS, Budget: b.budget})
 	}
 	return ln
+}
+
+func (ln *lane) wouldFree(f *Freed) bool {
+	b, booked := ln.bookings.Get(at(f.Start))
+	return int(f.Satellite) == ln.satellite && booked && b.serial == f.Serial && b.unsealed()
 }
 
 // suppose books a window in a lane's copy, and returns the order that its grant would make. That is nil if the window has been taken.
@@ -107,11 +112,15 @@ type rehearsal struct{ *Ledger }
 func (l *Ledger) rehearse(orders store.Reader) rehearsal {
 	view := *l
 	view.store, view.outcome, view.reading, view.lanes = nil, nil, orders, slices.Clone(l.lanes)
+	view.allowances = l.allowances.Rehearsal()
 	return rehearsal{&view}
 }
 
 func (h rehearsal) free(freed []*Freed) {
 	for i, f := range freed {
+		if group, seconds := h.allowances.Draw(f.Serial); h.lanes[f.Satellite].wouldFree(f) {
+			h.allowances.Suppose(group, -seconds)
+		}
 		h.lanes[f.Satellite] = *h.lanes[f.Satellite].without(freed[i : i+1])
 	}
 }
@@ -119,6 +128,7 @@ func (h rehearsal) free(freed []*Freed) {
 // take is grant without any record of it.
 func (h rehearsal) take(r *Request, p Placement) *Order {
 	h.free(h.freedBy(r))
+	h.supposeBorrowing(r, p)
 	ln := &h.lanes[p.Satellite]
 	if ln.supposed == nil {
 		*ln = *ln.copy()

@@ -57,6 +57,8 @@ func (r *Request) Check(c *charter.Charter) error {
 		return invalid("not_after", "give a time during the mission")
 	case r.NotAfter != 0 && r.NotAfter-r.NotBefore < r.DurationS:
 		return invalid("not_after", "it must be at least duration_s after not_before")
+	case r.GetMaxBorrowedS() < 0 || r.GetMaxBorrowedS() > math.MaxInt32:
+		return invalid("max_borrowed_s", "give 0 to %d seconds", math.MaxInt32)
 	case r.Acknowledge < Request_UNSTATED || r.Acknowledge > Request_IN_TURN:
 		return invalid("acknowledge", "give now or in_turn")
 	}

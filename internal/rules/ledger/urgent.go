@@ -124,6 +124,9 @@ func (l *Ledger) ifUrgent(r *Request, sightings []*Sighting, by int64) (on *lane
 			continue
 		}
 		urgent := &Request{Urgent: true, Target: r.Target, DurationS: r.DurationS, EnergyJ: r.EnergyJ, StorageMb: r.StorageMb}
+		if !l.MayBorrow(r) {
+			urgent.MaxBorrowedS = new(int64)
+		}
 		if p := l.earliestOn(ln, urgent, allowed, anyQuota, &spent); p.Reason == msg.Reason_NO_REASON {
 			on, start, by = ln, p.Start, p.Start-1
 		}

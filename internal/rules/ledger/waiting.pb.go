@@ -311,6 +311,7 @@ type Together struct {
 	Turn          uint64      `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`      // under which its desk is answered
 	Windows       []*Sighting `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"` // that its first orders could have. The next one is being decided
 	Rounds        uint32      `protobuf:"varint,4,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	BorrowedS     int64       `protobuf:"varint,150,opt,name=borrowed_s,json=borrowedS,proto3" json:"borrowed_s,omitempty"` // what the batch so far would add to the draws of the next order's CapGroup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +370,13 @@ func (x *Together) GetWindows() []*Sighting {
 func (x *Together) GetRounds() uint32 {
 	if x != nil {
 		return x.Rounds
+	}
+	return 0
+}
+
+func (x *Together) GetBorrowedS() int64 {
+	if x != nil {
+		return x.BorrowedS
 	}
 	return 0
 }
@@ -692,12 +700,14 @@ const file_internal_rules_ledger_waiting_proto_rawDesc = "" +
 	"\x05Freed\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x97\x01\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xb7\x01\n" +
 	"\bTogether\x12,\n" +
 	"\x06orders\x18\x01 \x03(\v2\x14.boreal.ledger.AdmitR\x06orders\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\x04R\x04turn\x121\n" +
 	"\awindows\x18\x03 \x03(\v2\x17.boreal.ledger.SightingR\awindows\x12\x16\n" +
-	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"\xbd\x03\n" +
+	"\x06rounds\x18\x04 \x01(\rR\x06rounds\x12\x1e\n" +
+	"\n" +
+	"borrowed_s\x18\x96\x01 \x01(\x03R\tborrowedS\"\xbd\x03\n" +
 	"\x06Decide\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12/\n" +

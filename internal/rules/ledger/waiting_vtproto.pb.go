@@ -351,6 +351,13 @@ func (m *Together) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BorrowedS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BorrowedS))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Rounds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rounds))
 		i--
@@ -810,6 +817,9 @@ func (m *Together) SizeVT() (n int) {
 	}
 	if m.Rounds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rounds))
+	}
+	if m.BorrowedS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BorrowedS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1774,6 +1784,25 @@ func (m *Together) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rounds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BorrowedS", wireType)
+			}
+			m.BorrowedS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BorrowedS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

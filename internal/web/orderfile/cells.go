@@ -30,7 +30,7 @@ var types = func() map[string]reflect.Type {
 
 var aliases = map[string]string{
 	"longitude": "lon", "long": "lon", "lng": "lon", "x": "lon", "latitude": "lat", "y": "lat", "notes": "note", "name": "note",
-	"duration": "duration_s", "energy": "energy_j", "storage": "storage_mb", "min_sun": "min_sun_deg", "max_off_nadir": "max_off_nadir_deg",
+	"duration": "duration_s", "max_borrowed": "max_borrowed_s", "energy": "energy_j", "storage": "storage_mb", "min_sun": "min_sun_deg", "max_off_nadir": "max_off_nadir_deg",
 }
 
 // word turns "Not before" and "Duration (s)" into the API's spelling.

@@ -87,6 +87,8 @@ func (row *Row) decode(defaults fields) error {
 		return fmt.Errorf("%s: %s", field, advice)
 	} else if err == nil && row.Order.DurationS == 0 { // once sent, it would pass for left out
 		return errors.New("duration_s: give at least 1, or leave it empty")
+	} else if limit := row.Order.MaxBorrowedS; err == nil && limit != nil && *limit > 0 && row.Order.Label == "" {
+		return errors.New("max_borrowed_s: give the file a label, since orders share a cap only with those that have the same")
 	}
 	return err
 }

@@ -58,6 +58,7 @@ const (
 	Reason_NEW_ORBIT      Reason = 622 // by fresh elements its target is out of view, or no contact is left before its window
 	// From the ledger, for an order that was granted on a promised deed.
 	Reason_LOAN_UNCONFIRMED Reason = 520 // that did not count before the window came
+	Reason_BORROWING_CAPPED Reason = 150 // from the ledger: the charter's share has no room for it, and its own cap rules out a loan
 	Reason_RETIRED          Reason = 640 // from the ledger: the partners have retired the satellite by then
 	// From the ledger, for a refusal that is due to another order.
 	Reason_NOT_REPLACEABLE Reason = 780 // one that it would replace is unknown, or can no longer be cancelled
@@ -111,6 +112,7 @@ var (
 		621:  "STATION_OUTAGE",
 		622:  "NEW_ORBIT",
 		520:  "LOAN_UNCONFIRMED",
+		150:  "BORROWING_CAPPED",
 		640:  "RETIRED",
 		780:  "NOT_REPLACEABLE",
 		781:  "BATCH_REFUSED",
@@ -158,6 +160,7 @@ var (
 		"STATION_OUTAGE":        621,
 		"NEW_ORBIT":             622,
 		"LOAN_UNCONFIRMED":      520,
+		"BORROWING_CAPPED":      150,
 		"RETIRED":               640,
 		"NOT_REPLACEABLE":       780,
 		"BATCH_REFUSED":         781,
@@ -1813,7 +1816,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\awatch_s\x18\x01 \x01(\x12R\x06watchS\x12\x1d\n" +
 	"\n" +
 	"earliest_s\x18\x02 \x01(\x12R\tearliestS\x12\x19\n" +
-	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\x99\x06\n" +
+	"\blasted_s\x18\x03 \x01(\x03R\alastedS*\xb0\x06\n" +
 	"\x06Reason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\v\n" +
 	"\aNO_TIME\x10\x01\x12\r\n" +
@@ -1845,7 +1848,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\bBLACKOUT\x10\xec\x04\x12\x13\n" +
 	"\x0eSTATION_OUTAGE\x10\xed\x04\x12\x0e\n" +
 	"\tNEW_ORBIT\x10\xee\x04\x12\x15\n" +
-	"\x10LOAN_UNCONFIRMED\x10\x88\x04\x12\f\n" +
+	"\x10LOAN_UNCONFIRMED\x10\x88\x04\x12\x15\n" +
+	"\x10BORROWING_CAPPED\x10\x96\x01\x12\f\n" +
 	"\aRETIRED\x10\x80\x05\x12\x14\n" +
 	"\x0fNOT_REPLACEABLE\x10\x8c\x06\x12\x12\n" +
 	"\rBATCH_REFUSED\x10\x8d\x06\x12\x0f\n" +

@@ -2,6 +2,7 @@
 
 import { getExport, list, pause, post, submit } from './api.js';
 import { field, form, h, select, show } from './dom.js';
+import { borrowingField, borrowingOf } from './imaging.js';
 import { mayTask } from './live.js';
 import { count, doubt, meter, plural, sentence, spaced } from './words.js';
 
@@ -19,7 +20,7 @@ export function openBulk(root, filter, openStates) {
     mayTask() && [
       button('send-file', 'Order from a file…', () => file.click()), file, field('with the label', h('input', { name: 'file_label', size: 12 })),
       select({ name: 'way', 'aria-label': 'How the file’s orders join their lanes' }, Object.keys(ways).map(way => [way, way])),
-      field('ignoring the columns', h('input', { name: 'ignore', size: 12 })), button('cancel-all', 'Cancel all that match', () => act(cancelAll)),
+      borrowingField(), field('ignoring the columns', h('input', { name: 'ignore', size: 12 })), button('cancel-all', 'Cancel all that match', () => act(cancelAll)),
     ],
     h('span.end'), button('csv', 'Export CSV', () => act(() => save('csv'))), button('geojson', 'Export GeoJSON', () => act(() => save('geojson'))));
   root.append(outcome, tools);
@@ -41,7 +42,7 @@ export function openBulk(root, filter, openStates) {
     } catch {
       throw new Error('that file is not Unicode text; save it as UTF-8');
     }
-    const { orders, problems } = await submit('order-files', { text, defaults: { label: file_label.value, ...ways[way.value] }, ignore: ignore.value.split(',') });
+    const { orders, problems } = await submit('order-files', { text, defaults: { label: file_label.value, ...ways[way.value], ...borrowingOf(tools) }, ignore: ignore.value.split(',') });
     if (problems.length) {
       return [h('p.wrong', `Nothing was ordered, because of ${plural(problems.length, 'bad row')}.`),
         problems.slice(0, problemsShown).map(({ where, detail }) => h('p', sentence(`${where}: ${detail}`)))];

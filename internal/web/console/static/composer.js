@@ -2,7 +2,7 @@
 
 import { freshID, poll, submit } from './api.js';
 import { fact, field, form, h, keep, keepForm, numberField, panel, select, show, timeField, timeOf } from './dom.js';
-import { imagingOf, imagingOptions } from './imaging.js';
+import { borrowingOf, imagingOf, imagingOptions } from './imaging.js';
 import { now, seconds, stamp, tick } from './live.js';
 import { AreaEditor, pointsOf, polygonsOf } from './map/area.js';
 import { finder } from './map/finder.js';
@@ -42,7 +42,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
     return {
       geometry: editor.geometry, not_before: notBefore, not_after: stamp(seconds(notBefore) + +inputs.span_s.value),
       every_s: +inputs.every_s.value || undefined, scene_km: +inputs.scene_km.value || undefined,
-      note: inputs.note.value, priority: inputs.priority.value || undefined, ...imagingOf(request),
+      note: inputs.note.value, priority: inputs.priority.value || undefined, ...imagingOf(request), ...borrowingOf(request),
     };
   }
 

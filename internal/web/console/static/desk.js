@@ -2,7 +2,7 @@
 
 import { first, list, poll } from './api.js';
 import { field, form, h, keepForm, numberField, panel, select, show, table, timeField, timeOf } from './dom.js';
-import { imagingOf, imagingOptions } from './imaging.js';
+import { borrowingOf, imagingOf, imagingOptions } from './imaging.js';
 import { address, mayTask, now, remember, seconds, stamp, tick } from './live.js';
 import { finder } from './map/finder.js';
 import { followOrder } from './order.js';
@@ -114,7 +114,7 @@ export function openDesk(root, parameters, signal, map) {
 
   const requestFor = (o, target) => ({
     satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(), replaces: inputs.replaces.value.match(/[^\s,]+/g) ?? undefined,
-    acknowledge: inputs.acknowledge.value || undefined, if_short: inputs.if_short.value, note: inputs.note.value, label: inputs.label.value,
+    acknowledge: inputs.acknowledge.value || undefined, if_short: inputs.if_short.value, note: inputs.note.value, label: inputs.label.value, ...borrowingOf(request),
   });
 
   function add(o, target) {

@@ -2,6 +2,11 @@
 
 import { field, h, numberField, select, show } from './dom.js';
 
+export const borrowingField = () => numberField('Borrow at most, s', 'max_borrowed_s', {
+  min: 0, max: 2e9, placeholder: 'any', title: 'Seconds of work on borrowed quota, for a whole campaign or all capped orders with one label. 0 forbids borrowing',
+});
+export const borrowingOf = ({ elements: { max_borrowed_s: { value } } }) => ({ max_borrowed_s: value === '' ? undefined : +value });
+
 // imagingOptions folds its fields, and any more, behind a line that says how they stand.
 export function imagingOptions(...more) {
   const line = h('span');
@@ -12,11 +17,11 @@ export function imagingOptions(...more) {
     numberField('Seconds', 'duration_s', { min: 1, max: 3600, value: 4, required: true }),
     numberField('Energy, J', 'energy_j', { min: 0, max: 2e9, placeholder: '200 a second' }),
     numberField('Storage, MB', 'storage_mb', { min: 0, max: 2e9, placeholder: '100 a second' }),
-    field('Prefer', select({ name: 'prefer' }, [['', 'earliest'], ['best_angle', 'best angle']])), more));
+    field('Prefer', select({ name: 'prefer' }, [['', 'earliest'], ['best_angle', 'best angle']])), borrowingField(), more));
   const describe = () => {
     const value = name => details.querySelector(`[name=${name}]`).value || details.querySelector(`[name=${name}]`).placeholder;
     show(line, [`${value('duration_s')} s`, value('sensor') || 'any sensor', value('sensor') !== 'radar' && `sun ≥ ${value('min_sun_deg')}°`,
-      `off nadir ≤ ${value('max_off_nadir_deg')}°`].filter(Boolean).join(' · '));
+      `off nadir ≤ ${value('max_off_nadir_deg')}°`, value('max_borrowed_s') !== 'any' && `borrows ≤ ${value('max_borrowed_s')} s`].filter(Boolean).join(' · '));
   };
   details.addEventListener('change', describe);
   details.addEventListener('invalid', () => { details.open = true; }, true);

@@ -83,10 +83,10 @@ export function followOrder(root, signal, onChange) {
 
   function tryAgain() {
     const { target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt = 0 } = order;
-    const { sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces } = order;
+    const { sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces, max_borrowed_s } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    write('the new try', 'orders', { ...request, label: order.label, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces }, now => now.attempt > attempt);
+    write('the new try', 'orders', { ...request, label: order.label, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces, max_borrowed_s }, now => now.attempt > attempt);
   }
 
   function draw() {

@@ -53,6 +53,7 @@ export function meter(part, whole, attributes = {}) {
 const labels = {
   not_before: '“From”', not_after: '“Until”', duration_s: '“Seconds”', energy_j: '“Energy”', storage_mb: '“Storage”', min_sun_deg: '“Least sun”',
   max_off_nadir_deg: '“Widest angle”', if_short: '“If short”', every_s: '“Repeat”', scene_km: '“Scene”', seal_key: '“Seal key”', in_turn: '“in turn”', best_angle: '“best angle”',
+  max_borrowed_s: '“Borrow at most”',
 };
 
 // plain puts what the node says to programs into the words of the forms. The console draws each order's id itself.
@@ -83,7 +84,7 @@ export const cost = ({ duration_s, energy_j, storage_mb }) => `${length(duration
 // limits says what an order or a campaign asked of its images.
 export const limits = asked => [
   asked.sensor, 'min_sun_deg' in asked && `sun at least ${asked.min_sun_deg}°`, asked.max_off_nadir_deg && `at most ${asked.max_off_nadir_deg}° off nadir`,
-  asked.prefer && spaced(asked.prefer),
+  asked.prefer && spaced(asked.prefer), 'max_borrowed_s' in asked && (asked.max_borrowed_s ? `borrows for at most ${length(asked.max_borrowed_s)} in all` : 'never borrows'),
 ].filter(Boolean).join(', ');
 
 // purpose says what a motion would do.
