@@ -16,6 +16,7 @@ import (
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/access"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -224,19 +225,19 @@ func TestNoDeedCountsWhileTheStationOfItsGiverOrItsWitnessLacksIt(t *testing.T) 
 // If the giver's disks went back, a witness would hold a place for a deed that the giver has forgotten.
 func TestNoPleaLeavesBeforeItsDebitIsSafe(t *testing.T) {
 	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
-		giver, witness := a.nodes[0][0], a.nodes[1][0]
+		giver, signer := a.nodes[0][0], a.nodes[1][0]
 		heal := a.loseStation(giver)
 		given, err := giver.Do(a.Context(), &ledger.Command{Does: &ledger.Command_Give{Give: &ledger.Give{
 			Receiver: 1, Hour: a.charter.Start.Unix()/escrow.HourS + 10, EnergyJ: 1000,
 		}}})
 		a.must(err)
 		d := given.Deed
-		rival := &ledger.Witness{Mandate: d.ID.Mandate, Key: a.charter.Nations[0].Key, Deeds: []*ledger.Pleaded{{
+		rival := &witness.Witness{Mandate: d.ID.Mandate, Key: a.charter.Nations[0].Key, Deeds: []*witness.Pleaded{{
 			Satellite: int32(d.Satellite), Hour: d.Hour, Mandate: d.ID.Mandate, After: d.After.Number, Number: d.ID.Number, Receiver: 1,
 		}}}
 		recorded := func() bool { // if the witness has no record, it would take another deed in that place
 			free := false
-			witness.look(func(l *ledger.Ledger) { _, free = l.Witnessed(disk.Reader(witness.machine.db), rival) })
+			signer.look(func(l *ledger.Ledger) { _, free = l.Witnessed(disk.Reader(signer.machine.db), rival) })
 			return !free
 		}
 		if time.Sleep(10 * time.Second); recorded() {

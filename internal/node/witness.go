@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -47,23 +48,23 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	witness, bodies, err := ledger.OpenPlea(n.Edition(), mandates, plea)
+	pleaded, bodies, err := witness.OpenPlea(n.Edition(), mandates, plea)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	if caller, _ := wire.Caller(ctx); caller.Nation != int(witness.Giver) {
+	if caller, _ := wire.Caller(ctx); caller.Nation != int(pleaded.Giver) {
 		return nil, status.Error(codes.PermissionDenied, "only its giver's replicas may bring a plea")
 	}
 	if err := s.spend(ctx, max(len(bodies)-paid, 0)); err != nil {
 		return nil, err
 	}
-	panel := mandates.Panel(int(witness.Giver))
+	panel := mandates.Panel(int(pleaded.Giver))
 	key, err := n.keys.findAny(panel.Keys(n.Nation()))
 	if err != nil { // a sibling may have it
 		return nil, status.Error(codes.Unavailable, "this replica lacks its nation's newest key")
 	}
 	var recorded []bool
-	if err := n.Confirm(ctx, func() (err error) { recorded, err = n.record(ctx, witness); return err }); err != nil {
+	if err := n.Confirm(ctx, func() (err error) { recorded, err = n.record(ctx, pleaded); return err }); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	answer := &wire.Countersignatures{Signatures: make([][]byte, len(bodies))}
@@ -77,10 +78,10 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 }
 
 // record commits what is new in a plea, and says which of its deeds are in the nation's record.
-func (n *Node) record(ctx context.Context, witness *ledger.Witness) (recorded []bool, err error) {
+func (n *Node) record(ctx context.Context, pleaded *witness.Witness) (recorded []bool, err error) {
 	news := false
 	err = n.Peek(func(l *ledger.Ledger) error {
-		recorded, news = l.Witnessed(disk.Reader(n.machine.db), witness) // the disk changes only with the ledger
+		recorded, news = l.Witnessed(disk.Reader(n.machine.db), pleaded) // the disk changes only with the ledger
 		return nil
 	})
 	if err != nil || !news {
@@ -89,7 +90,7 @@ func (n *Node) record(ctx context.Context, witness *ledger.Witness) (recorded []
 	if err := n.CheckCorroborated(); err != nil { // its record may lack a rival
 		return nil, err
 	}
-	result := n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Witness{Witness: witness}})
+	result := n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Witness{Witness: pleaded}})
 	return result.Witnessed, result.Err
 }
 

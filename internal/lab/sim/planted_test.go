@@ -74,7 +74,7 @@ var bugs = []bug{{
 	old: "case d.Hour < l.hour()-1:\n", new: "case d.Hour < l.hour()-1 || d.Receiver != l.self && d.ID.Number%5 == 0:\n",
 	foundBy: []string{"books_agree"},
 }, {
-	name: "a witness signs rivals", file: "ledger/witness.go",
+	name: "a witness signs rivals", file: "ledger/witness/record.go",
 	old: "!recorded && binary.BigEndian.Uint64(value) < d.Number", new: "false",
 	foundBy: []string{"one_chain"},
 }, {

@@ -11,16 +11,17 @@ import (
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
 // countersign answers a plea, once its record is committed.
 func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte)) {
-	witness, bodies, err := ledger.OpenPlea(n.ledger.Charter(), n.ledger.Mandates(), plea)
+	pleaded, bodies, err := witness.OpenPlea(n.ledger.Charter(), n.ledger.Mandates(), plea)
 	if err != nil {
 		return // it may not have heard of that mandate yet
 	}
-	panel := n.ledger.Mandates().Panel(int(witness.Giver))
+	panel := n.ledger.Mandates().Panel(int(pleaded.Giver))
 	held := slices.IndexFunc(panel.Keys(n.index), func(key ed25519.PublicKey) bool { return n.keys[string(key)] != nil })
 	if held < 0 {
 		return
@@ -36,8 +37,8 @@ func (n *nation) countersign(plea *msg.Signed, answer func(signatures [][]byte))
 		answer(signatures)
 		n.deliverCountersignatures(plea, signatures)
 	}
-	if recorded, more := n.ledger.Witnessed(n.disk, witness); more {
-		n.propose(&ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}, func(r ledger.Result) { sign(r.Witnessed) })
+	if recorded, more := n.ledger.Witnessed(n.disk, pleaded); more {
+		n.propose(&ledger.Command{Does: &ledger.Command_Witness{Witness: pleaded}}, func(r ledger.Result) { sign(r.Witnessed) })
 	} else {
 		sign(recorded)
 	}

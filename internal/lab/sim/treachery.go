@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -94,15 +95,15 @@ func (n *nation) pushRival(body []byte) {
 	}
 	for wait := time.Duration(0); wait < hour; wait = 2*wait + 100*time.Millisecond {
 		for _, i := range n.charter.Witnesses(n.index) {
-			witness := n.nations[i]
-			n.after(wait, witness.whileUp(func() {
-				command, _, err := ledger.OpenPlea(witness.ledger.Charter(), witness.ledger.Mandates(), plea)
+			partner := n.nations[i]
+			n.after(wait, partner.whileUp(func() {
+				command, _, err := witness.OpenPlea(partner.ledger.Charter(), partner.ledger.Mandates(), plea)
 				if err != nil || signatures[i] != nil {
 					return
 				}
-				witness.propose(&ledger.Command{Does: &ledger.Command_Witness{Witness: command}}, func(r ledger.Result) {
+				partner.propose(&ledger.Command{Does: &ledger.Command_Witness{Witness: command}}, func(r ledger.Result) {
 					if r.Witnessed[0] && signatures[i] == nil {
-						if signatures[i] = panel.Countersign(witness.anyKey(panel.Keys(i)), msg.Encode(rival)); len(signatures) == n.charter.Quorum() {
+						if signatures[i] = panel.Countersign(partner.anyKey(panel.Keys(i)), msg.Encode(rival)); len(signatures) == n.charter.Quorum() {
 							counts()
 						}
 					}

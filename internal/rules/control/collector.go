@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
-	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -60,7 +60,7 @@ func (c *collector) forget(before time.Duration) {
 }
 
 // Deliveries returns, by nation, what a witness sends to those that a plea names: its countersignatures of
-// the deeds to each, and of those before them in their slots. The plea must have passed ledger.OpenPlea, but may be hostile.
+// the deeds to each, and of those before them in their slots. The plea must have passed witness.OpenPlea, but may be hostile.
 func Deliveries(nations int, signed *msg.Signed, signatures [][]byte) []*msg.Delivery {
 	// mostCopies keeps a small plea from making a witness send much.
 	const mostCopies = 4
@@ -88,12 +88,12 @@ func Deliveries(nations int, signed *msg.Signed, signatures [][]byte) []*msg.Del
 }
 
 // OpenDelivery checks a witness's delivery against its giver's panel, and keeps the deeds before the first that is bad.
-func OpenDelivery(panel *escrow.Panel, witness int, delivery *msg.Delivery) Delivered {
-	delivered := Delivered{Witness: witness, Panel: panel}
-	for _, signed := range delivery.Deeds[:min(len(delivery.Deeds), ledger.MaxPleaDeeds)] {
+func OpenDelivery(panel *escrow.Panel, signer int, delivery *msg.Delivery) Delivered {
+	delivered := Delivered{Witness: signer, Panel: panel}
+	for _, signed := range delivery.Deeds[:min(len(delivery.Deeds), witness.MaxPleaDeeds)] {
 		deed := new(msg.Deed)
 		if len(signed.GetBody()) > escrow.MaxDeedBytes || msg.Decode(signed.GetBody(), deed) != nil || deed.GetId().GetGiver() != delivery.Giver ||
-			!panel.Verifies(witness, signed.GetBody(), signed.GetSignature()) {
+			!panel.Verifies(signer, signed.GetBody(), signed.GetSignature()) {
 			break
 		}
 		delivered.Deeds = append(delivered.Deeds, signed)

@@ -10,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -33,11 +34,11 @@ func TestALendersUnclearedHourIsNotCalledALackOfTime(t *testing.T) {
 	lost := &msg.Deed{Id: &msg.DeedID{Giver: 1, Mandate: escrow.FirstMandate, Number: 1}, Receiver: 2, Hour: a.Slot.Hour, EnergyJ: 1}
 	plea := a.signed(1, &msg.Plea{Giver: 1, Mandate: escrow.FirstMandate, Deeds: [][]byte{msg.Encode(lost)}})
 	for _, i := range []int{0, 2} {
-		witness, _, err := ledger.OpenPlea(a.Charter, a.Nations[i].Ledger.Mandates(), plea)
+		pleaded, _, err := witness.OpenPlea(a.Charter, a.Nations[i].Ledger.Mandates(), plea)
 		if err != nil {
 			t.Fatal(err)
 		}
-		a.Do(i, &ledger.Command{Does: &ledger.Command_Witness{Witness: witness}})
+		a.Do(i, &ledger.Command{Does: &ledger.Command_Witness{Witness: pleaded}})
 	}
 	a.tellRuling(&msg.Motion{Nation: 1, Mandate: 1}, 0, 1, 2)
 	a.tellRuling(&msg.Motion{Kind: msg.Motion_GRANT, Nation: 1, Mandate: 2, Key: a.Charter.Nations[1].Key}, 0, 1, 2)

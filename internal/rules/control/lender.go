@@ -8,6 +8,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -185,7 +186,7 @@ func (c *call) answer(s *step, b *broker) Answer {
 				}
 			}
 			for _, d := range s.Ledger.UnsignedIn(want.slot, spare.LastDeed) {
-				if promisedBytes += len(d.Body); c.Ask.GetEarly() && len(reply.Promised) < ledger.MaxFetchedDeeds && promisedBytes <= ledger.MaxPleaBytes {
+				if promisedBytes += len(d.Body); c.Ask.GetEarly() && len(reply.Promised) < ledger.MaxFetchedDeeds && promisedBytes <= witness.MaxPleaBytes {
 					reply.Promised, promisedTo[want.slot] = append(reply.Promised, d), d.Number
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -150,19 +151,19 @@ func (p *pleader) follow(s *step, ld *lender) {
 }
 
 // plead brings a witness the deeds for which it should be asked now, as far as they need the same key.
-func (p *pleader) plead(s *step, witness int) {
-	calls, quorum := &p.witnesses[witness], s.Ledger.Charter().Quorum()
+func (p *pleader) plead(s *step, signer int) {
+	calls, quorum := &p.witnesses[signer], s.Ledger.Charter().Quorum()
 	if calls.underWay == pleasAtOnce || calls.underWay > 0 && (calls.failing || calls.timeouts > 0) || !s.due(calls.retryAt) {
 		return
 	}
-	if s.Partners[witness].State != health.Up { // then its silence says nothing of the link's width
+	if s.Partners[signer].State != health.Up { // then its silence says nothing of the link's width
 		calls.timeouts = 0
 	}
 	plea := &sentPlea{at: s.now, Plead: Plead{
-		Witness: witness, Panel: p.panel, Timeout: health.CallTimeout(s.Partners[witness].RoundTrip) << min(calls.timeouts, 3),
+		Witness: signer, Panel: p.panel, Timeout: health.CallTimeout(s.Partners[signer].RoundTrip) << min(calls.timeouts, 3),
 	}}
 	due := func(d *pendingDeed) bool {
-		return len(d.signatures) < quorum && d.signatures[witness] == nil && s.due(d.askAt[witness])
+		return len(d.signatures) < quorum && d.signatures[signer] == nil && s.due(d.askAt[signer])
 	}
 	// A receiver can use its deed only with the earlier ones of its slot, so they are all brought together.
 	upTo := map[escrow.Slot]uint64{} // where any deed is due: the last that is awaited
@@ -180,8 +181,8 @@ func (p *pleader) plead(s *step, witness int) {
 		if plea.Plea == nil {
 			plea.Plea, plea.Key = &msg.Plea{Giver: int32(s.Ledger.Nation()), Mandate: d.Mandate}, d.PleaKey
 		}
-		if d.Mandate == plea.Plea.Mandate && bytes.Equal(d.PleaKey, plea.Key) && len(plea.deeds) < max(ledger.MaxPleaDeeds>>calls.timeouts, leastPleaDeeds) {
-			plea.deeds, plea.Plea.Deeds, d.askAt[witness] = append(plea.deeds, d), append(plea.Plea.Deeds, d.Body), s.now+10*time.Minute
+		if d.Mandate == plea.Plea.Mandate && bytes.Equal(d.PleaKey, plea.Key) && len(plea.deeds) < max(witness.MaxPleaDeeds>>calls.timeouts, leastPleaDeeds) {
+			plea.deeds, plea.Plea.Deeds, d.askAt[signer] = append(plea.deeds, d), append(plea.Plea.Deeds, d.Body), s.now+10*time.Minute
 			if d.awaited && !slices.Contains(plea.Plea.DeliverTo, int32(d.Receiver)) {
 				plea.Plea.DeliverTo = append(plea.Plea.DeliverTo, int32(d.Receiver))
 			}

@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -25,7 +26,7 @@ func (n *leader) asWitness(command *ledger.Command) {
 
 // countersign has a witness record a plea, and sign all of it but the deeds of shunned slots.
 func (n *leader) countersign(a control.Plead) [][]byte {
-	command, _, err := ledger.OpenPlea(n.Charter, n.ledger.Mandates(), n.signed(n.index, a.Plea))
+	command, _, err := witness.OpenPlea(n.Charter, n.ledger.Mandates(), n.signed(n.index, a.Plea))
 	if err == nil {
 		n.leaders[a.Witness].asWitness(&ledger.Command{Does: &ledger.Command_Witness{Witness: command}})
 	}

@@ -12,6 +12,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -107,7 +108,7 @@ func (l *Ledger) takeHeard(receiver int, heard *msg.Heard) error {
 		if a.Giver < 0 || int(a.Giver) >= len(l.charter.Nations) || a.Satellite < 0 || int(a.Satellite) >= len(l.lanes) {
 			return errors.New("it has heard from no nation of the charter, or of no satellite")
 		}
-		if a.Hour >= l.totals.KeptFromHour && a.Hour <= l.horizon()/escrow.HourS+witnessSlackHours {
+		if a.Hour >= l.totals.KeptFromHour && a.Hour <= l.horizon()/escrow.HourS+witness.SlackHours {
 			l.noteArrival(route{a.Hour, a.Satellite, int32(receiver), a.Giver}, a.Deed)
 		}
 	}

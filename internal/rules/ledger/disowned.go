@@ -28,12 +28,7 @@ func (l *Ledger) forgetWord(nation int) {
 	}
 	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return int(way.receiver) == nation })
 	l.dropArrivals(uint64(nation), uint64(max(l.hour()-1, 0)), math.MaxUint64)
-	for i := range l.lanes {
-		if ln := &l.lanes[i]; ln.testimonies[nation] != nil {
-			delete(ln.testimonies, nation)
-			l.store.Delete(key(testimonyPrefix, uint64(i), uint64(nation)))
-		}
-	}
+	l.testimonies.Forget(l.store, nation)
 }
 
 // lostItsRecord reports whether the last ruling on a partner was a new life, and none has said that its key was stolen.

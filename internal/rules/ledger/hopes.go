@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -151,16 +152,16 @@ func (l *Ledger) awaitedWitnesses(ln *lane, hour int64) (awaited []int) {
 	}
 	pending := slices.ContainsFunc(l.book.Deeds(ln.satellite, hour), func(d *escrow.Deed) bool { return d.ID.Giver == l.self && d.Pending() })
 	clearing := 0
-	for _, witness := range l.charter.Witnesses(l.self) {
-		t := ln.testimonies[witness]
+	for _, nation := range l.charter.Witnesses(l.self) {
+		t := l.testimonies.Heard(ln.satellite, nation)
 		if t.GetFloor() < ln.ReinstatedAs {
-			awaited = append(awaited, witness)
+			awaited = append(awaited, nation)
 		} else if hour < t.FromHour {
 			continue
-		} else if _, named := names(t, hour); !named {
+		} else if _, named := witness.Names(t, hour); !named {
 			clearing++
 		} else if pending {
-			awaited = append(awaited, witness)
+			awaited = append(awaited, nation)
 		}
 	}
 	if clearing+len(awaited) < l.charter.Quorum() {

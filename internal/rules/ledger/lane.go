@@ -21,21 +21,19 @@ type lane struct {
 	slewS        int64
 	commandBytes int // what a command is allowed on the uplink
 
-	bookings    *btree.BTreeG[booking]   // by start
-	end         int64                    // of the last acknowledged booking
-	ranTo       int64                    // the end of the last of those that may have run, which no order can pass
-	uses        map[int64]*use           // by hour
-	queued      []uint64                 // rising serials; some may have left the queue
-	contacts    []Contact                // every nation's, by start
-	aboard      map[int64]escrow.Aboard  // by hour: the deeds that the satellite's present boot says it has
-	enquiries   []booking                // the oldest, by start
-	testimonies map[int]*msg.Testimony   // by witness
-	testified   map[int32]*msg.Testimony // the nation's own, by giver
-	announced   escrow.Runs              // the blackouts in its pilot's log
-	closed      escrow.Runs              // those, and any others that the satellite may heed
-	unseen      []Contact                // those that its orbit rules out, by start
-	doubts      uint64                   // see Ledger.DoubtsOn
-	supposed    []Supposition            // only in a copy; see rehearsal.go
+	bookings  *btree.BTreeG[booking]  // by start
+	end       int64                   // of the last acknowledged booking
+	ranTo     int64                   // the end of the last of those that may have run, which no order can pass
+	uses      map[int64]*use          // by hour
+	queued    []uint64                // rising serials; some may have left the queue
+	contacts  []Contact               // every nation's, by start
+	aboard    map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
+	enquiries []booking               // the oldest, by start
+	announced escrow.Runs             // the blackouts in its pilot's log
+	closed    escrow.Runs             // those, and any others that the satellite may heed
+	unseen    []Contact               // those that its orbit rules out, by start
+	doubts    uint64                  // see Ledger.DoubtsOn
+	supposed  []Supposition           // only in a copy; see rehearsal.go
 
 	unconfirmed int // bookings that are not on board yet
 	// These bounds spare a tick from walking all the bookings. No booking starts before bookedFrom,
@@ -96,7 +94,6 @@ func newLanes(satellites []charter.Satellite) []lane {
 	for i := range lanes {
 		lanes[i] = lane{
 			LaneState: new(LaneState), satellite: i, uses: map[int64]*use{}, aboard: map[int64]escrow.Aboard{},
-			testimonies: map[int]*msg.Testimony{}, testified: map[int32]*msg.Testimony{},
 			slewS: satellites[i].SlewS, commandBytes: commandBytes(&satellites[i]),
 			bookedFrom: maxTime, heldFrom: maxTime, unsealedFrom: maxTime,
 			bookings: btree.NewBTreeGOptions(

@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/witness"
 )
 
 func lateKey(slot escrow.Slot) []byte {
@@ -21,7 +22,7 @@ func lateKey(slot escrow.Slot) []byte {
 // over. Old leaps may hold that time back by months, but witnesses countersign only for hours that are near.
 func (l *Ledger) keepLate(slot escrow.Slot) {
 	if _, kept := l.store.Get(lateKey(slot)); !kept {
-		overBy := min(slot.Hour*escrow.HourS, l.Settled()+l.charter.HorizonS+witnessSlackHours*escrow.HourS) + escrow.HourS
+		overBy := min(slot.Hour*escrow.HourS, l.Settled()+l.charter.HorizonS+witness.SlackHours*escrow.HourS) + escrow.HourS
 		l.store.Set(lateKey(slot), binary.BigEndian.AppendUint64(nil, uint64(overBy)))
 	}
 }

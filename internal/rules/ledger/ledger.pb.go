@@ -12,6 +12,7 @@ package ledger
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
 	access "accord.example/boreal/internal/rules/ledger/access"
+	witness "accord.example/boreal/internal/rules/ledger/witness"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -599,7 +600,7 @@ func (x *Command) GetRechecks() *Rechecks {
 	return nil
 }
 
-func (x *Command) GetWitness() *Witness {
+func (x *Command) GetWitness() *witness.Witness {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Witness); ok {
 			return x.Witness
@@ -818,7 +819,7 @@ type Command_Rechecks struct {
 }
 
 type Command_Witness struct {
-	Witness *Witness `protobuf:"bytes,44,opt,name=witness,proto3,oneof"`
+	Witness *witness.Witness `protobuf:"bytes,44,opt,name=witness,proto3,oneof"`
 }
 
 type Command_Recopy struct {
@@ -1434,7 +1435,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a+internal/rules/ledger/witness/witness.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1595,7 +1596,7 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*LoadOrbits)(nil),             // 29: boreal.ledger.LoadOrbits
 	(*msg.Replans)(nil),            // 30: boreal.Replans
 	(*Rechecks)(nil),               // 31: boreal.ledger.Rechecks
-	(*Witness)(nil),                // 32: boreal.ledger.Witness
+	(*witness.Witness)(nil),        // 32: boreal.ledger.Witness
 	(*Fetched)(nil),                // 33: boreal.ledger.Fetched
 	(*Asked)(nil),                  // 34: boreal.ledger.Asked
 	(*Admit)(nil),                  // 35: boreal.ledger.Admit

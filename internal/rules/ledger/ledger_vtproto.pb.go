@@ -7,6 +7,7 @@ package ledger
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
 	access "accord.example/boreal/internal/rules/ledger/access"
+	witness "accord.example/boreal/internal/rules/ledger/witness"
 	msg "accord.example/boreal/internal/world/msg"
 	binary "encoding/binary"
 	fmt "fmt"
@@ -3934,7 +3935,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Witness{}
+				v := &witness.Witness{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}

@@ -26,6 +26,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -111,7 +112,7 @@ func (life *LifeState) WitnessFromHour(horizonS int64) int64 {
 	if life.Mandate == 0 {
 		return 0
 	}
-	return (life.Began+horizonS)/escrow.HourS + witnessSlackHours + 1
+	return (life.Began+horizonS)/escrow.HourS + witness.SlackHours + 1
 }
 
 // MayLackOrders reports whether the ledger may have lost an order that it would still be keeping.

@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/access"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -215,7 +216,7 @@ func TestANewLifeIsNoWitnessForTheHoursThatItsFormerLifeCouldReach(t *testing.T)
 	w := newWorld(t)
 	signs := func(hour int64, body string) bool {
 		digest := sha256.Sum256([]byte(body))
-		plea := &ledger.Witness{Giver: 1, Mandate: 1, Key: w.charter.Nations[1].Key, Deeds: []*ledger.Pleaded{{Hour: hour, Mandate: 1, Number: 1, Digest: digest[:]}}}
+		plea := &witness.Witness{Giver: 1, Mandate: 1, Key: w.charter.Nations[1].Key, Deeds: []*witness.Pleaded{{Hour: hour, Mandate: 1, Number: 1, Digest: digest[:]}}}
 		return w.do(0, &ledger.Command{Does: &ledger.Command_Witness{Witness: plea}}).Witnessed[0]
 	}
 	backup, farthest := w.nations[0].store.Clone(), (w.start+w.charter.HorizonS)/hourS+24

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -41,7 +42,7 @@ func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
 				stalled[d.Slot()] = true
 			}
 			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()], d.Slot(), d.Receiver}
-			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour > l.horizon()/escrow.HourS+witnessSlackHours {
+			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour > l.horizon()/escrow.HourS+witness.SlackHours {
 				barred[d.Slot()], u = true, Unsigned{}
 			}
 			if !yield(d, u) {
@@ -61,14 +62,14 @@ func (l *Ledger) Unsigned() []Unsigned {
 		} else if u.Stalled {
 			stalled = append(stalled, u)
 		} else if u.Body != nil {
-			if fresh = append(fresh, u); len(fresh) == MaxPleaDeeds {
+			if fresh = append(fresh, u); len(fresh) == witness.MaxPleaDeeds {
 				break
 			}
 		}
 	}
 	unsigned, bytes := slices.Concat(fresh, stalled, past), 0
 	for i, u := range unsigned {
-		if bytes += len(u.Body); i == MaxPleaDeeds || bytes > MaxPleaBytes {
+		if bytes += len(u.Body); i == witness.MaxPleaDeeds || bytes > witness.MaxPleaBytes {
 			return unsigned[:i]
 		}
 	}
@@ -184,8 +185,9 @@ func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
 // forgetDeeds deletes all that is kept of the deeds of hours before the given one. One that is still pending is never
 // published: its hour is long past, and partners allow for a gap in the numbers.
 func (l *Ledger) forgetDeeds(beforeHour uint64) {
-	for _, prefix := range []byte{deedPrefix, keptPrefix, pastPrefix, awaitedPrefix, witnessedPrefix, witnessedCountPrefix} {
+	for _, prefix := range []byte{deedPrefix, keptPrefix, pastPrefix, awaitedPrefix} {
 		l.store.DeleteRange(key(prefix), key(prefix, beforeHour))
 	}
+	witness.Forget(l.store, beforeHour)
 	l.dropPending(func(d *escrow.Deed) bool { return uint64(d.Hour) < beforeHour })
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -14,6 +15,7 @@ func dropPhantoms(l *Ledger) {
 		return
 	}
 	fleet := uint64(len(edition.charter.Satellites))
+	witness.DropTestimoniesFrom(l.store, fleet)
 	var changes []func() // a store can't be changed during a scan
 	dropIfPhantom := func(satellite uint64, k []byte) {
 		if k := slices.Clone(k); satellite >= fleet {
@@ -21,7 +23,7 @@ func dropPhantoms(l *Ledger) {
 		}
 	}
 	for place, prefixes := range [][]byte{ // by which number of the key is the satellite
-		{lanePrefix, hearingPrefix, orbitPrefix, spoilagePrefix, unseenPrefix, recorderPrefix, enquiryPrefix, testimonyPrefix},
+		{lanePrefix, hearingPrefix, orbitPrefix, spoilagePrefix, unseenPrefix, recorderPrefix, enquiryPrefix},
 		{askedPrefix, aboardPrefix, deedPrefix, latePrefix, awaitedPrefix},
 		{replanPrefix},
 	} {

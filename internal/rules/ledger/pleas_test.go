@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -36,18 +37,18 @@ func (w *world) gather(giver int, plea *msg.Signed) (packed []byte, enough bool)
 
 // countersign is a witness's answer to a plea for one deed, or nil.
 func (w *world) countersign(n int, plea *msg.Signed) []byte {
-	witness, bodies, err := ledger.OpenPlea(w.nations[n].Charter(), w.nations[n].Mandates(), plea)
+	pleaded, bodies, err := witness.OpenPlea(w.nations[n].Charter(), w.nations[n].Mandates(), plea)
 	if err != nil {
 		return nil
 	}
-	recorded, news := w.nations[n].Witnessed(w.nations[n].store, witness)
+	recorded, news := w.nations[n].Witnessed(w.nations[n].store, pleaded)
 	if news || w.nations[n].Now() < w.now {
-		recorded = w.do(n, &ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}).Witnessed
+		recorded = w.do(n, &ledger.Command{Does: &ledger.Command_Witness{Witness: pleaded}}).Witnessed
 	}
 	if !recorded[0] {
 		return nil
 	}
-	panel := w.nations[n].Mandates().Panel(int(witness.Giver))
+	panel := w.nations[n].Mandates().Panel(int(pleaded.Giver))
 	return panel.Countersign(w.private(n, panel.Keys(n)[0]), bodies[0])
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -83,7 +84,7 @@ func (l *Ledger) awaitedBytes(ln *lane, span escrow.Run) (most int) {
 // honours reports whether the book honours the deed with some digest.
 func (l *Ledger) honours(slot escrow.Slot, id escrow.DeedID, digest []byte) bool {
 	d := l.book.Find(slot, id)
-	return d != nil && d.Standing == escrow.Honoured && bytes.Equal(digestOf(d), digest)
+	return d != nil && d.Standing == escrow.Honoured && bytes.Equal(witness.DigestOf(d), digest)
 }
 
 // ID names the deed.

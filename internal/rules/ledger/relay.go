@@ -7,26 +7,13 @@ package ledger
 import (
 	"slices"
 
-	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/world/msg"
 )
-
-// keepTestified keeps the nation's latest testimony on a giver and a satellite.
-func (l *Ledger) keepTestified(t *msg.Testimony) {
-	l.lanes[t.Satellite].testified[t.Giver] = t
-	l.store.Set(key(testifiedPrefix, uint64(t.Satellite), uint64(t.Giver)), msg.Encode(t))
-}
-
-func (l *Ledger) loadTestified(r store.Reader) {
-	for t := range records[msg.Testimony](scan(r, testifiedPrefix)) {
-		l.lanes[t.Satellite].testified[t.Giver] = t
-	}
-}
 
 // askedTestimonies returns those of the nation's that a report asks for.
 func (l *Ledger) askedTestimonies(report *msg.Report) (asked []*msg.Testimony) {
 	for giver := range int32(len(l.charter.Nations)) {
-		if t := l.lanes[report.Satellite].testified[giver]; t != nil && slices.Contains(report.TestifyFor, giver) && !l.halted() {
+		if t := l.testimonies.Given(report.Satellite, giver); t != nil && slices.Contains(report.TestifyFor, giver) && !l.halted() {
 			asked = append(asked, t)
 		}
 	}
@@ -50,7 +37,7 @@ func (l *Ledger) unheardWitnesses(ln *lane) (unheard []int32) {
 		return nil
 	}
 	for _, witness := range l.charter.Witnesses(l.self) {
-		if ln.testimonies[witness].GetFloor() < ln.ReinstatedAs {
+		if l.testimonies.Heard(ln.satellite, witness).GetFloor() < ln.ReinstatedAs {
 			unheard = append(unheard, int32(witness))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/ledger/keyspace"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -33,7 +34,7 @@ const (
 	// tokensRoomBytes is for the orders that were refused or cancelled, which no quota bounds.
 	tokensRoomBytes = 4 << 30
 	// keyBytes is what a record costs on top of its contents.
-	keyBytes = 32
+	keyBytes = keyspace.KeyBytes
 )
 
 // ErrNoRoom means that a partner or a token has used up what the ledger keeps on its behalf.

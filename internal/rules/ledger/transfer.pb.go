@@ -325,168 +325,6 @@ func (x *Signature) GetCountersignatures() []byte {
 	return nil
 }
 
-// Witness records the deeds of a partner's plea, whose signature the proposer has checked.
-type Witness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
-	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"` // that signed the plea
-	Deeds         []*Pleaded             `protobuf:"bytes,4,rep,name=deeds,proto3" json:"deeds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Witness) Reset() {
-	*x = Witness{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Witness) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Witness) ProtoMessage() {}
-
-func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Witness) GetGiver() int32 {
-	if x != nil {
-		return x.Giver
-	}
-	return 0
-}
-
-func (x *Witness) GetMandate() uint32 {
-	if x != nil {
-		return x.Mandate
-	}
-	return 0
-}
-
-func (x *Witness) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *Witness) GetDeeds() []*Pleaded {
-	if x != nil {
-		return x.Deeds
-	}
-	return nil
-}
-
-// Pleaded is all that a witness needs of a deed.
-type Pleaded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Hour          int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
-	Mandate       uint32                 `protobuf:"varint,3,opt,name=mandate,proto3" json:"mandate,omitempty"`
-	After         uint64                 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"` // 0 for its giver's first in that slot
-	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of its body
-	Receiver      int32                  `protobuf:"varint,520,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Pleaded) Reset() {
-	*x = Pleaded{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pleaded) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pleaded) ProtoMessage() {}
-
-func (x *Pleaded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pleaded.ProtoReflect.Descriptor instead.
-func (*Pleaded) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Pleaded) GetSatellite() int32 {
-	if x != nil {
-		return x.Satellite
-	}
-	return 0
-}
-
-func (x *Pleaded) GetHour() int64 {
-	if x != nil {
-		return x.Hour
-	}
-	return 0
-}
-
-func (x *Pleaded) GetMandate() uint32 {
-	if x != nil {
-		return x.Mandate
-	}
-	return 0
-}
-
-func (x *Pleaded) GetAfter() uint64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
-func (x *Pleaded) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Pleaded) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *Pleaded) GetReceiver() int32 {
-	if x != nil {
-		return x.Receiver
-	}
-	return 0
-}
-
 // Fetched brings deeds that others wait for, from a partner that need not be their giver.
 type Fetched struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +336,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +348,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[6]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +361,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{6}
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fetched) GetDeeds() []*msg.Signed {
@@ -551,7 +389,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +401,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[7]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +414,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{7}
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -625,20 +463,7 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"\tSignature\x12\x12\n" +
 	"\x04deed\x18\x01 \x01(\x04R\x04deed\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
-	"\x11countersignatures\x18\x03 \x01(\fR\x11countersignatures\"y\n" +
-	"\aWitness\x12\x14\n" +
-	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x18\n" +
-	"\amandate\x18\x02 \x01(\rR\amandate\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\x12,\n" +
-	"\x05deeds\x18\x04 \x03(\v2\x16.boreal.ledger.PleadedR\x05deeds\"\xb8\x01\n" +
-	"\aPleaded\x12\x1c\n" +
-	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
-	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12\x18\n" +
-	"\amandate\x18\x03 \x01(\rR\amandate\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1b\n" +
-	"\breceiver\x18\x88\x04 \x01(\x05R\breceiver\"I\n" +
+	"\x11countersignatures\x18\x03 \x01(\fR\x11countersignatures\"I\n" +
 	"\aFetched\x12$\n" +
 	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\x12\x18\n" +
 	"\achecked\x18\x02 \x01(\bR\achecked\"S\n" +
@@ -658,34 +483,31 @@ func file_internal_rules_ledger_transfer_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_transfer_proto_rawDescData
 }
 
-var file_internal_rules_ledger_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_rules_ledger_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_rules_ledger_transfer_proto_goTypes = []any{
 	(*Asked)(nil),      // 0: boreal.ledger.Asked
 	(*Give)(nil),       // 1: boreal.ledger.Give
 	(*Publish)(nil),    // 2: boreal.ledger.Publish
 	(*Signature)(nil),  // 3: boreal.ledger.Signature
-	(*Witness)(nil),    // 4: boreal.ledger.Witness
-	(*Pleaded)(nil),    // 5: boreal.ledger.Pleaded
-	(*Fetched)(nil),    // 6: boreal.ledger.Fetched
-	(*Gift)(nil),       // 7: boreal.ledger.Gift
-	(*msg.Want)(nil),   // 8: boreal.Want
-	(*msg.Span)(nil),   // 9: boreal.Span
-	(*msg.Signed)(nil), // 10: boreal.Signed
+	(*Fetched)(nil),    // 4: boreal.ledger.Fetched
+	(*Gift)(nil),       // 5: boreal.ledger.Gift
+	(*msg.Want)(nil),   // 6: boreal.Want
+	(*msg.Span)(nil),   // 7: boreal.Span
+	(*msg.Signed)(nil), // 8: boreal.Signed
 }
 var file_internal_rules_ledger_transfer_proto_depIdxs = []int32{
-	8,  // 0: boreal.ledger.Asked.wants:type_name -> boreal.Want
-	9,  // 1: boreal.ledger.Give.time:type_name -> boreal.Span
-	1,  // 2: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
-	3,  // 3: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	5,  // 4: boreal.ledger.Witness.deeds:type_name -> boreal.ledger.Pleaded
-	10, // 5: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
-	1,  // 6: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	10, // 7: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6, // 0: boreal.ledger.Asked.wants:type_name -> boreal.Want
+	7, // 1: boreal.ledger.Give.time:type_name -> boreal.Span
+	1, // 2: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
+	3, // 3: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
+	8, // 4: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
+	1, // 5: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	8, // 6: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_transfer_proto_init() }
@@ -699,7 +521,7 @@ func file_internal_rules_ledger_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_transfer_proto_rawDesc), len(file_internal_rules_ledger_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -43,12 +44,12 @@ func TestAWitnessSignsNoRivalEvenAfterARestart(t *testing.T) {
 func TestAWitnessSignsNoRivalThatIsInTheSamePlea(t *testing.T) {
 	w := newWorld(t)
 	plea := &msg.Plea{Giver: 2, Mandate: escrow.FirstMandate, Deeds: [][]byte{msg.Encode(w.spanning(0, 1, 1)), msg.Encode(w.spanning(0, 1, 2))}}
-	witness, _, err := ledger.OpenPlea(w.charter, w.nations[0].Mandates(), w.accord.Sign(w.keys.Nations[2], plea))
+	pleaded, _, err := witness.OpenPlea(w.charter, w.nations[0].Mandates(), w.accord.Sign(w.keys.Nations[2], plea))
 	w.must(err)
-	if signed := w.do(0, &ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}).Witnessed; !signed[0] || signed[1] {
+	if signed := w.do(0, &ledger.Command{Does: &ledger.Command_Witness{Witness: pleaded}}).Witnessed; !signed[0] || signed[1] {
 		t.Errorf("it signs %v", signed)
 	}
-	if _, news := w.nations[0].Witnessed(w.nations[0].store, witness); news {
+	if _, news := w.nations[0].Witnessed(w.nations[0].store, pleaded); news {
 		t.Error("the same plea again would cost a commit")
 	}
 }
@@ -114,9 +115,9 @@ func TestAWitnessSignsNothingForAnHourWhoseRecordItHasForgotten(t *testing.T) {
 
 func TestARestoredOrUntimedWitnessSignsNothing(t *testing.T) {
 	w := newWorld(t)
-	witness, _, err := ledger.OpenPlea(w.charter, w.nations[0].Mandates(), w.pleaFor(w.spanning(0, 1, 1)))
+	pleaded, _, err := witness.OpenPlea(w.charter, w.nations[0].Mandates(), w.pleaFor(w.spanning(0, 1, 1)))
 	w.must(err)
-	if w.commit(0, &ledger.Batch{Commands: []*ledger.Command{{Does: &ledger.Command_Witness{Witness: witness}}}})[0].Witnessed[0] {
+	if w.commit(0, &ledger.Batch{Commands: []*ledger.Command{{Does: &ledger.Command_Witness{Witness: pleaded}}}})[0].Witnessed[0] {
 		t.Error("it signs without the time")
 	}
 	w.signs(w.spanning(0, 1, 1))
@@ -168,9 +169,9 @@ func TestReplicasWitnessAlikeOnceTheirVoteHasLapsed(t *testing.T) {
 	w := newWorld(t)
 	w.voteFor(0, w.motion(msg.Motion_REVOKE, 2))
 	w.carry(w.motion(msg.Motion_GRANT, 0))
-	witness, _, err := ledger.OpenPlea(w.charter, w.nations[0].Mandates(), w.pleaFor(w.spanning(0, 1, 1)))
+	pleaded, _, err := witness.OpenPlea(w.charter, w.nations[0].Mandates(), w.pleaFor(w.spanning(0, 1, 1)))
 	w.must(err)
-	w.do(0, &ledger.Command{Does: &ledger.Command_Witness{Witness: witness}})
+	w.do(0, &ledger.Command{Does: &ledger.Command_Witness{Witness: pleaded}})
 	w.compareTwins()
 }
 
@@ -239,9 +240,9 @@ func TestAWitnessSignsOnlyOnAPleaUnderTheLiveMandate(t *testing.T) {
 	number, charterKey, newKey := uint64(0), w.charter.Nations[2].Key, w.motion(msg.Motion_GRANT, 2).Key
 	expect := func(when string, key []byte, pleaMandate, deedMandate uint32, want bool) {
 		number++
-		deed := &ledger.Pleaded{Hour: w.now / hourS, Mandate: deedMandate, After: number - 1, Number: number, Digest: make([]byte, 32)}
-		witness := &ledger.Witness{Giver: 2, Mandate: pleaMandate, Key: key, Deeds: []*ledger.Pleaded{deed}}
-		if got := w.do(0, &ledger.Command{Does: &ledger.Command_Witness{Witness: witness}}).Witnessed[0]; got != want {
+		deed := &witness.Pleaded{Hour: w.now / hourS, Mandate: deedMandate, After: number - 1, Number: number, Digest: make([]byte, 32)}
+		pleaded := &witness.Witness{Giver: 2, Mandate: pleaMandate, Key: key, Deeds: []*witness.Pleaded{deed}}
+		if got := w.do(0, &ledger.Command{Does: &ledger.Command_Witness{Witness: pleaded}}).Witnessed[0]; got != want {
 			t.Errorf("%s, it signs a deed of mandate %d on a plea under mandate %d: %t", when, deedMandate, pleaMandate, got)
 		}
 	}

@@ -13,6 +13,9 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
+// KeyBytes is what a record counts for on top of its contents, wherever room in the store is rationed.
+const KeyBytes = 32
+
 // Key returns a key of numbers. Such keys sort as their numbers do.
 func Key(prefix byte, numbers ...uint64) []byte {
 	k := append(make([]byte, 0, 1+8*len(numbers)), prefix)
