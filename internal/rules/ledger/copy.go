@@ -244,7 +244,9 @@ func (l *Ledger) takeRecords(piece *Records) {
 		}
 		l.totals.ScheduledTo = l.firstUnscheduled(l.totals.ScheduledTo)
 	}
-	l.totals.countLostEras(piece.Revision)
+	clock := l.totals.clock()
+	clock.CountLostEras(piece.Revision)
+	l.totals.setClock(clock)
 	l.life.LossBefore = max(l.life.LossBefore, piece.LossBefore)
 	l.noteSpared(piece.Spared...)
 	l.restoreFlight(piece)

@@ -10,20 +10,8 @@ import "accord.example/boreal/internal/world/msg"
 // clock on the ground can tell, so each boot reports its own. If it dies before it has, it may have run
 // any order that was sealed, and no later boot runs those.
 
-// foundingS allows for replicas that each begin to count as they start.
-const foundingS = 600
-
-// noteGap takes the time from which a batch's proposer has counted, before the ledger's time moves.
-func (l *Ledger) noteGap(countedFrom int64) {
-	t, was := l.totals, l.totals.CountedFrom
-	if countedFrom <= was {
-		return
-	}
-	t.AloneSinceGap = true
-	if t.CountedFrom = countedFrom; t.Now == 0 || t.Gap == 0 && t.Orders == 0 && countedFrom < was+foundingS {
-		return
-	}
-	t.Gap = max(t.Gap+1, uint64(countedFrom)) // a mere count would be used again by a restored ledger
+// noteGap follows a new gap, before the ledger's time moves.
+func (l *Ledger) noteGap() {
 	l.touchAll()
 	for i := range l.lanes {
 		// Its boot will be dated again, by a time that may be behind the one that earlier boots had.

@@ -44,7 +44,7 @@ func (l *Ledger) sweep(limit int) (swept int) {
 // Only its line in the audit trail stays.
 func (l *Ledger) forgetIfDue(o *Order) bool {
 	// Most orders end within a horizon of coming, but one that was queued or overdue may end at any time.
-	came, ended := l.noLaterThan(o.History[0].At), l.noLaterThan(o.History[len(o.History)-1].At)
+	came, ended := l.totals.clock().NoLaterThan(o.History[0].At), l.totals.clock().NoLaterThan(o.History[len(o.History)-1].At)
 	if max(came+l.charter.HorizonS, ended)+l.totals.Policy.RetentionS > l.Settled() {
 		return false
 	}
@@ -79,7 +79,9 @@ func (l *Ledger) forgetDays(keptFrom int64) {
 	for k := range l.store.Scan(key(retriedPrefix), key(retriedPrefix, l.totals.SweptThrough+1)) {
 		l.store.Delete(k)
 	}
-	young := func(act *Act) bool { return l.noLaterThan(act.At) >= min(keptFrom, l.Settled()-actRetentionS) }
+	young := func(act *Act) bool {
+		return l.totals.clock().NoLaterThan(act.At) >= min(keptFrom, l.Settled()-actRetentionS)
+	}
 	var lastOld uint64
 	for act := range records[Act](scan(l.store, actPrefix)) {
 		if young(act) {

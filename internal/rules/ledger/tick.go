@@ -221,7 +221,7 @@ func (l *Ledger) turnHour(was int64) {
 	l.forgetArrivals(kept)
 	l.repeatArrivals(was)
 	l.forgetUsage()
-	forgetNews(l.store, l.totals.leastRevision(&Batch{Era: l.Era(), Now: l.Settled() - dayS}))
+	forgetNews(l.store, l.totals.clock().LeastVersion(l.Era(), l.Settled()-dayS))
 	plannedFrom := min(kept, uint64(max(l.NextToSchedule()-ScheduleHours, 0)))
 	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, plannedFrom))
 	l.store.DeleteRange(key(replanPrefix), key(replanPrefix, plannedFrom))

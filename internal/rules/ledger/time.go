@@ -1,5 +1,11 @@
 package ledger
 
+// Package missiontime has the rules by which the ledger's time moves. This file applies them to the Totals, where that time is
+// stored, and corrects the orders, timetables and votes when an administrator sets it back.
+//
+// A satellite whose clock was ahead too may have run a sealed order early, on the ledger's word. No later boot is
+// given such an order; see untraceable.
+
 import (
 	"cmp"
 	"errors"
@@ -8,19 +14,9 @@ import (
 
 	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/missiontime"
 	"accord.example/boreal/internal/world/msg"
 )
-
-// The ledger's time is the latest that any batch has told it, and only an administrator can set it
-// back. Each setting begins a new era. Three rules make that safe:
-//   - A step of the time that no monotonic clock has measured may be an outage, or wrong clocks. For
-//     a month it counts towards no retention, so deeds and ids are still there if it is undone.
-//   - Batches and segments name their era, so a wrong time that is still on its way is ignored.
-//   - A satellite whose clock was ahead too may have run a sealed order early, on the ledger's word.
-//     No later boot is given such an order; see untraceable.
-
-// leapUndoneWithinS is how long an administrator has in which to undo a leap.
-const leapUndoneWithinS = 30 * dayS
 
 // ErrCannotSetTime means that the time can't be set as an administrator asks.
 var ErrCannotSetTime = errors.New("the time was not set")
@@ -32,27 +28,29 @@ func (l *Ledger) Now() int64 { return l.totals.Now }
 func (l *Ledger) Era() uint64 { return l.totals.Era }
 
 // Settled is the time by which records are forgotten: Now, less the leaps that may yet be undone.
-func (l *Ledger) Settled() int64 { return l.totals.Now - l.totals.LeaptS }
+func (l *Ledger) Settled() int64 { return l.totals.clock().Settled() }
 
-// noLaterThan returns the time from which a record's retention counts. A date that is still to come
-// was given by a time that has since been set back, and would hold up the sweep of all later records.
-func (l *Ledger) noLaterThan(dated int64) int64 {
-	if dated > l.Now() {
-		return l.totals.LeaptAt
+// clock returns a copy of the ledger's time. setClock stores a changed one.
+func (t *Totals) clock() missiontime.Clock {
+	return missiontime.Clock{
+		Now: t.Now, Era: t.Era, LostEras: t.LostEras, LeaptS: t.LeaptS, LeaptAt: t.LeaptAt,
+		CountedFrom: t.CountedFrom, Gap: t.Gap, AloneSinceGap: t.AloneSinceGap,
 	}
-	return dated
 }
 
-// advance moves the ledger's time forward, if now is later.
-func (l *Ledger) advance(now, countedFrom, bridgedS int64) {
-	t, was := l.totals, l.hour()
-	if leapS := countedFrom - max(t.Now, l.charter.Start.Unix()); leapS > 0 {
-		t.LeaptS, t.LeaptAt, t.AloneSinceGap = t.LeaptS+leapS, now, true
-	} else if now > t.LeaptAt+leapUndoneWithinS {
-		t.LeaptS = 0
+func (t *Totals) setClock(c missiontime.Clock) {
+	t.Now, t.Era, t.LostEras, t.LeaptS, t.LeaptAt = c.Now, c.Era, c.LostEras, c.LeaptS, c.LeaptAt
+	t.CountedFrom, t.Gap, t.AloneSinceGap = c.CountedFrom, c.Gap, c.AloneSinceGap
+}
+
+// advance moves the ledger's time forward, if the reading is later.
+func (l *Ledger) advance(r missiontime.Reading) {
+	clock, was := l.totals.clock(), l.hour()
+	gap := clock.Count(r, l.charter.Start.Unix(), l.totals.Orders > 0)
+	if l.totals.setClock(clock); gap {
+		l.noteGap()
 	}
-	l.noteGap(countedFrom - bridgedS)
-	t.Now = max(t.Now, now)
+	l.totals.Now = max(l.totals.Now, r.Now)
 	if l.hour() > was {
 		l.turnHour(was)
 	}
@@ -69,11 +67,12 @@ func (l *Ledger) setTime(s *SetTime, by string) error {
 		return fmt.Errorf("%w: the ledger has forgotten its deeds and orders up to %s", ErrCannotSetTime, stamp(l.totals.KeptFromHour*escrow.HourS))
 	}
 	l.noteSetting()
-	l.totals.Era, l.totals.CountedFrom = l.totals.Era+1, 0
-	if s.To < was {
+	clock := l.totals.clock()
+	back := clock.Set(s.To)
+	if l.totals.setClock(clock); back {
 		l.setBack(s.To, by)
 	}
-	l.advance(s.To, s.To, 0)
+	l.advance(missiontime.Reading{Now: s.To, CountedFrom: s.To})
 	l.touchAll()
 	l.timed, l.outcome.Now = false, l.Now() // the rest of the batch was dated in the old era
 	l.note(by, "time", "set from %s to %s: %s", stamp(was), stamp(s.To), s.Why)
@@ -112,7 +111,6 @@ func (l *Ledger) withholdEra(s *msg.Segment) {
 // setBack corrects the store for an earlier time, and then loads the ledger from it, as a start does.
 func (l *Ledger) setBack(to int64, by string) {
 	t := l.totals
-	t.Now, t.LeaptS, t.LeaptAt = to, max(to-l.Settled(), 0), to
 	t.SweepAfter = 0
 	l.life.setBack(l.store, to)
 	l.shelveTimetables()
@@ -233,21 +231,4 @@ func (ln *lane) lastSetBack() int64 {
 		}
 	}
 	return 0
-}
-
-// A ledger's version has the era, the time and a count, in that order, since the time may go back when the era changes.
-const versionCountBits, versionTimeBits, mostEras = 16, 35, 1 << 12
-
-func (t *Totals) leastRevision(batch *Batch) uint64 {
-	if batch.Era != t.Era {
-		return 0
-	}
-	return (min(t.Era+t.LostEras, mostEras)<<versionTimeBits | uint64(min(max(batch.Now, 0), 1<<versionTimeBits-1))) << versionCountBits
-}
-
-// countLostEras keeps the ledger's next versions above one from its copy.
-func (t *Totals) countLostEras(version uint64) {
-	if era := version >> (versionTimeBits + versionCountBits); era > t.Era+t.LostEras {
-		t.LostEras = era - t.Era
-	}
 }
