@@ -31,7 +31,7 @@ const (
 )
 
 // planned reports whether an order is part of a plan, as plannedS describes.
-func (s *seen) planned() bool { return !s.Short() && s.Range.End > s.at+plannedS }
+func (s *seen) planned() bool { return s.Planned }
 
 // expect returns the orders to expect on a satellite in the next withinS, and when. The forecast is
 // simply that the latest orders will come again, at the rate at which they have been coming.
