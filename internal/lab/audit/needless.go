@@ -28,6 +28,10 @@ type Needless struct {
 	NeedlessOrders   int            `json:"needless_orders"`
 	NeedlessReasons  map[string]int `json:"needless_reasons"`            // by the reason that was given
 	NeedlessExamples []string       `json:"needless_examples,omitempty"` // a few of each, with what would have served
+	// StrandedPart is of further orders, which lay behind their lane. Such quota was there for them, but the lane had passed it.
+	// Many of them may have had the same quota in view.
+	StrandedPart   float64 `json:"stranded"`
+	StrandedOrders int     `json:"stranded_orders"`
 	// UndatedDeeds counts those that their givers list without a date. Their quota is taken to
 	// be nobody's, so with any of these the figure is too low.
 	UndatedDeeds int `json:"undated_deeds,omitempty"`
@@ -45,14 +49,18 @@ type chance struct {
 
 // needless also marks the fates that it counts.
 func (h *holdings) needless(fates []Fate) Needless {
-	chances := make([]*chance, len(fates))
+	chances, stranded := make([]*chance, len(fates)), make([]bool, len(fates))
 	inParallel(len(fates), func(i int) {
 		if q := h.newWindowSearch(&fates[i]); q != nil {
-			chances[i] = q.search()
+			if chances[i] = q.search(); chances[i] == nil && q.metLane {
+				q.passesLane = true
+				stranded[i] = q.search() != nil
+			}
 		}
 	})
 	n, scored := Needless{NeedlessReasons: map[string]int{}}, 0
 	for i, c := range chances {
+		n.StrandedOrders += count(stranded[i])
 		if scored += count(fates[i].Scored); c == nil {
 			continue
 		}
@@ -67,6 +75,7 @@ func (h *holdings) needless(fates []Fate) Needless {
 		}
 	}
 	n.NeedlessPart = float64(n.NeedlessOrders) / float64(max(1, scored))
+	n.StrandedPart = float64(n.StrandedOrders) / float64(max(1, scored))
 	for _, d := range h.Deeds {
 		n.UndatedDeeds += count(d.ListedBy == d.Giver && d.Taken == 0)
 	}
@@ -91,6 +100,8 @@ type windowSearch struct {
 	nation int
 	sent   time.Duration
 	span   // for which its quota must have been free
+	// passesLane says that the search ignores the nation's lanes, and metLane that one has narrowed it.
+	passesLane, metLane bool
 }
 
 // newWindowSearch returns nil for an order that is not to be judged.
@@ -102,7 +113,10 @@ func (h *holdings) newWindowSearch(fate *Fate) *windowSearch {
 	if r := x.Request; h.lostLedger[fate.Nation] || fate.story.tied() || r.DurationS <= 0 || r.EnergyJ < 0 || r.StorageMB < 0 {
 		return nil
 	}
-	return &windowSearch{h, x.Request, fate.Nation, fate.story.sent, span{fate.story.sent - settled, x.Answered}}
+	return &windowSearch{
+		holdings: h, Request: x.Request, nation: fate.Nation, sent: fate.story.sent,
+		span: span{fate.story.sent - settled, x.Answered}, passesLane: x.Request.Priority == "urgent",
+	}
 }
 
 func (q *windowSearch) search() *chance {
@@ -125,8 +139,8 @@ func (q *windowSearch) search() *chance {
 // searchOn looks at the part of a range that the nation's lane and contacts allowed.
 func (q *windowSearch) searchOn(satellite int, within run) *chance {
 	for _, end := range q.laneEnds(satellite)[q.nation].during(q.span) {
-		if q.Priority != "urgent" {
-			within.start = max(within.start, end.value)
+		if !q.passesLane && end.value > within.start {
+			within.start, q.metLane = end.value, true
 		}
 	}
 	if within.end-within.start < q.DurationS || !q.suits(q.Request, satellite) || q.revoked(q.nation, satellite) || q.astray(q.nation, satellite, span{-never, q.to}) {

@@ -329,3 +329,20 @@ func TestNeedlessSaysWhatWouldHaveServed(t *testing.T) {
 		t.Errorf("got %+v", n)
 	}
 }
+
+func TestAnOrderIsStrandedIfItsLanePassedFreeQuota(t *testing.T) {
+	for name, c := range map[string]struct {
+		change             func(refusal)
+		needless, stranded int
+	}{
+		"no lane":                       {func(refusal) {}, 1, 0},
+		"a lane past free seconds":      {func(r refusal) { r.own(9000, sec) }, 0, 1},
+		"a lane past a partner's claim": {func(r refusal) { r.own(9000, sec); r.order(1, 0, r.start, sec) }, 0, 0},
+	} {
+		r := newRefusal(t, 8000)
+		c.change(r)
+		if n := r.audit(t).Figures.Needless; n.NeedlessOrders != c.needless || n.StrandedOrders != c.stranded {
+			t.Errorf("with %s, %d orders are needless and %d stranded", name, n.NeedlessOrders, n.StrandedOrders)
+		}
+	}
+}

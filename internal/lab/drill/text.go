@@ -59,6 +59,7 @@ func (r *Report) lines() []line {
 		{"ran", fmt.Sprintf("%.2f%% of the grants that were due; the median starts %.0f s after the reference's", 100*r.Ran, r.LaterS)},
 		{"refusals", byReason(r.Refusals)},
 		{"needless", fmt.Sprintf("%.2f%% of orders were turned down though quota was free: %s", 100*r.NeedlessPart, byReason(r.NeedlessReasons))},
+		{"stranded", fmt.Sprintf("%.2f%% more were turned down though quota was free behind their lane's end", 100*r.StrandedPart)},
 		{"waited", fmt.Sprintf("%.2f%% took a round trip or more; the p99 on quota already held was %s", 100*r.Waited, milliseconds(r.LocalP99Ms))},
 		{"expiries", byReason(r.Expiries)},
 		{"lending", fmt.Sprintf("%d asks for %d hot orders; %d deeds", r.Asks, r.HotOrders, r.Deeds)},

@@ -8,60 +8,36 @@ import "accord.example/boreal/internal/rules/escrow"
 
 const (
 	delayedS = 600
-	// An order that may run this far ahead is delayed only if it is urgent, or a nation that loads days of plans would borrow the whole fleet.
+	// An order with a longer range than this may be part of a plan.
 	unhurriedS = 12 * escrow.HourS
 )
+
+// planned reports whether a request is taken for part of a plan. It is then neither delayed nor expected again,
+// or a nation that loads days of plans would borrow the whole fleet.
+func (l *Ledger) planned(r *Request) bool {
+	if r.Urgent || r.Range(l.Now(), l.charter.HorizonS).Len() <= unhurriedS {
+		return false
+	}
+	return r.Target != nil || r.Holds() || !l.lanes[r.Satellite].Streak.pressed(l.traffic())
+}
+
+func (l *Ledger) traffic() traffic { return traffic{l.Now(), l.totals.Granted, len(l.lanes)} }
 
 // DelayedFrom returns the start from which a request counts as delayed. That is some minutes after the first that its
 // sightings and contacts allow, whatever the lanes and the quota.
 func (l *Ledger) DelayedFrom(r *Request, sightings []*Sighting) int64 {
-	if r.Holds() {
+	if r.Holds() || l.planned(r) {
 		return maxTime
 	}
 	if !l.MayBorrow(r) {
 		return maxTime
 	}
 	for ln, allowed := range l.candidates(r, sightings) {
-		if l.planned(r, ln) {
-			return maxTime
-		}
 		if allowed.Start = max(allowed.Start, l.assuredFrom(ln)); allowed.Len() >= r.DurationS {
 			return allowed.Start + delayedS
 		}
 	}
 	return maxTime
-}
-
-func (l *Ledger) traffic() traffic { return traffic{l.Now(), l.totals.Orders, uint64(len(l.lanes))} }
-
-func (l *Ledger) unhurried(r *Request) bool {
-	return !r.Urgent && r.Range(l.Now(), l.charter.HorizonS).Len() > unhurriedS
-}
-
-func (l *Ledger) planned(r *Request, ln *lane) bool {
-	return l.unhurried(r) && (r.Target != nil || r.Holds() || !ln.Pressure.high(l.traffic()))
-}
-
-func (l *Ledger) notePressure(r *Request, p Placement) {
-	if r.Target != nil || p.Satellite < 0 {
-		return
-	}
-	ln := &l.lanes[p.Satellite]
-	if ln.Pressure == nil {
-		ln.Pressure = new(Pressure)
-	}
-	switch {
-	case l.unhurried(r):
-		if r.Holds() {
-			return
-		}
-		ln.Pressure.noteLong(l.traffic())
-	case ln.Pressure.Credit < hurriedCredit && ln.end >= max(r.NotBefore, l.assuredFrom(ln))+delayedS:
-		ln.Pressure.Credit = hurriedCredit
-	default:
-		return
-	}
-	l.saveLane(ln)
 }
 
 // strands reports whether a window is delayed, and would move its lane past seconds that the order could have used.

@@ -18,7 +18,7 @@ func (p Placement) Shortfalls(r *Request) (shortfalls []Demand) {
 	parts := p.parts(r)
 	p.barren = nil
 	for _, p.Range = range parts {
-		shortfalls = append(shortfalls, Demand{Placement: p, DurationS: r.DurationS, Budget: r.Budget()})
+		shortfalls = append(shortfalls, Demand{p, r.DurationS, r.Budget()})
 	}
 	return shortfalls
 }

@@ -555,7 +555,7 @@ type LaneState struct {
 	SafeModeTo       int64                  `protobuf:"varint,1362,opt,name=safe_mode_to,json=safeModeTo,proto3" json:"safe_mode_to,omitempty"`                     // no window is granted before this; 0 unless the satellite was last known to be in safe mode
 	SafeModeDue      int64                  `protobuf:"varint,1363,opt,name=safe_mode_due,json=safeModeDue,proto3" json:"safe_mode_due,omitempty"`                  // when enough partners will have had a contact to end it
 	SafeModeUnsureTo int64                  `protobuf:"varint,1530,opt,name=safe_mode_unsure_to,json=safeModeUnsureTo,proto3" json:"safe_mode_unsure_to,omitempty"` // after a restart in safe mode, only a contact that starts later can tell of its end
-	Pressure         *Pressure              `protobuf:"bytes,170,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	Streak           *Streak                `protobuf:"bytes,170,opt,name=streak,proto3" json:"streak,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -772,39 +772,37 @@ func (x *LaneState) GetSafeModeUnsureTo() int64 {
 	return 0
 }
 
-func (x *LaneState) GetPressure() *Pressure {
+func (x *LaneState) GetStreak() *Streak {
 	if x != nil {
-		return x.Pressure
+		return x.Streak
 	}
 	return nil
 }
 
-// Pressure is what a lane has lately seen of its nation's demand. See pressure.go.
-type Pressure struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Credit int64                  `protobuf:"varint,1,opt,name=credit,proto3" json:"credit,omitempty"` // how many more orders with long ranges count as hurried
-	// The stream of orders that the lane is in: when it began, how many orders the nation had saved by then, and how many the lane has had since.
-	StreamSince   int64  `protobuf:"varint,2,opt,name=stream_since,json=streamSince,proto3" json:"stream_since,omitempty"`
-	StreamAfter   uint64 `protobuf:"varint,3,opt,name=stream_after,json=streamAfter,proto3" json:"stream_after,omitempty"`
-	StreamOrders  uint64 `protobuf:"varint,4,opt,name=stream_orders,json=streamOrders,proto3" json:"stream_orders,omitempty"`
+// A Streak is a spell in which one lane has had far more than its part of the nation's grants. See streak.go.
+type Streak struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	GrantedBefore uint64                 `protobuf:"varint,2,opt,name=granted_before,json=grantedBefore,proto3" json:"granted_before,omitempty"` // by the nation, on all lanes
+	Grants        uint64                 `protobuf:"varint,3,opt,name=grants,proto3" json:"grants,omitempty"`                                    // that have moved this lane since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pressure) Reset() {
-	*x = Pressure{}
+func (x *Streak) Reset() {
+	*x = Streak{}
 	mi := &file_internal_rules_ledger_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pressure) String() string {
+func (x *Streak) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pressure) ProtoMessage() {}
+func (*Streak) ProtoMessage() {}
 
-func (x *Pressure) ProtoReflect() protoreflect.Message {
+func (x *Streak) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_rules_ledger_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -816,35 +814,28 @@ func (x *Pressure) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pressure.ProtoReflect.Descriptor instead.
-func (*Pressure) Descriptor() ([]byte, []int) {
+// Deprecated: Use Streak.ProtoReflect.Descriptor instead.
+func (*Streak) Descriptor() ([]byte, []int) {
 	return file_internal_rules_ledger_state_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Pressure) GetCredit() int64 {
+func (x *Streak) GetSince() int64 {
 	if x != nil {
-		return x.Credit
+		return x.Since
 	}
 	return 0
 }
 
-func (x *Pressure) GetStreamSince() int64 {
+func (x *Streak) GetGrantedBefore() uint64 {
 	if x != nil {
-		return x.StreamSince
+		return x.GrantedBefore
 	}
 	return 0
 }
 
-func (x *Pressure) GetStreamAfter() uint64 {
+func (x *Streak) GetGrants() uint64 {
 	if x != nil {
-		return x.StreamAfter
-	}
-	return 0
-}
-
-func (x *Pressure) GetStreamOrders() uint64 {
-	if x != nil {
-		return x.StreamOrders
+		return x.Grants
 	}
 	return 0
 }
@@ -920,7 +911,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\rBeforeSetting\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x19\n" +
 	"\bboots_to\x18\x02 \x01(\x03R\abootsTo\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xf1\a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xeb\a\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -959,13 +950,12 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"safeModeTo\x12#\n" +
 	"\rsafe_mode_due\x18\xd3\n" +
 	" \x01(\x03R\vsafeModeDue\x12.\n" +
-	"\x13safe_mode_unsure_to\x18\xfa\v \x01(\x03R\x10safeModeUnsureTo\x124\n" +
-	"\bpressure\x18\xaa\x01 \x01(\v2\x17.boreal.ledger.PressureR\bpressureJ\x04\b3\x104J\x04\b4\x105\"\x8d\x01\n" +
-	"\bPressure\x12\x16\n" +
-	"\x06credit\x18\x01 \x01(\x03R\x06credit\x12!\n" +
-	"\fstream_since\x18\x02 \x01(\x03R\vstreamSince\x12!\n" +
-	"\fstream_after\x18\x03 \x01(\x04R\vstreamAfter\x12#\n" +
-	"\rstream_orders\x18\x04 \x01(\x04R\fstreamOrdersB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\x13safe_mode_unsure_to\x18\xfa\v \x01(\x03R\x10safeModeUnsureTo\x12.\n" +
+	"\x06streak\x18\xaa\x01 \x01(\v2\x15.boreal.ledger.StreakR\x06streakJ\x04\b3\x104J\x04\b4\x105\"]\n" +
+	"\x06Streak\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12%\n" +
+	"\x0egranted_before\x18\x02 \x01(\x04R\rgrantedBefore\x12\x16\n" +
+	"\x06grants\x18\x03 \x01(\x04R\x06grantsB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_state_proto_rawDescOnce sync.Once
@@ -984,7 +974,7 @@ var file_internal_rules_ledger_state_proto_goTypes = []any{
 	(*Totals)(nil),              // 0: boreal.ledger.Totals
 	(*BeforeSetting)(nil),       // 1: boreal.ledger.BeforeSetting
 	(*LaneState)(nil),           // 2: boreal.ledger.LaneState
-	(*Pressure)(nil),            // 3: boreal.ledger.Pressure
+	(*Streak)(nil),              // 3: boreal.ledger.Streak
 	(*Policy)(nil),              // 4: boreal.ledger.Policy
 	(*msg.BlackoutsAboard)(nil), // 5: boreal.BlackoutsAboard
 }
@@ -993,7 +983,7 @@ var file_internal_rules_ledger_state_proto_depIdxs = []int32{
 	1, // 1: boreal.ledger.Totals.before_setting:type_name -> boreal.ledger.BeforeSetting
 	5, // 2: boreal.ledger.LaneState.blackouts_aboard:type_name -> boreal.BlackoutsAboard
 	5, // 3: boreal.ledger.LaneState.newest_aboard:type_name -> boreal.BlackoutsAboard
-	3, // 4: boreal.ledger.LaneState.pressure:type_name -> boreal.ledger.Pressure
+	3, // 4: boreal.ledger.LaneState.streak:type_name -> boreal.ledger.Streak
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name

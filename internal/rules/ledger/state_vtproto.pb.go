@@ -735,8 +735,8 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Pressure != nil {
-		size, err := m.Pressure.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Streak != nil {
+		size, err := m.Streak.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -868,7 +868,7 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pressure) MarshalVT() (dAtA []byte, err error) {
+func (m *Streak) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -881,12 +881,12 @@ func (m *Pressure) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pressure) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Streak) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pressure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Streak) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -898,23 +898,18 @@ func (m *Pressure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StreamOrders != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamOrders))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.StreamAfter != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamAfter))
+	if m.Grants != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Grants))
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.StreamSince != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamSince))
+	if m.GrantedBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantedBefore))
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Credit != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Credit))
+	if m.Since != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1219,8 +1214,8 @@ func (m *LaneState) SizeVT() (n int) {
 	if m.LeewayS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeewayS))
 	}
-	if m.Pressure != nil {
-		l = m.Pressure.SizeVT()
+	if m.Streak != nil {
+		l = m.Streak.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FittedBy != 0 {
@@ -1257,23 +1252,20 @@ func (m *LaneState) SizeVT() (n int) {
 	return n
 }
 
-func (m *Pressure) SizeVT() (n int) {
+func (m *Streak) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Credit != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Credit))
+	if m.Since != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Since))
 	}
-	if m.StreamSince != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamSince))
+	if m.GrantedBefore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantedBefore))
 	}
-	if m.StreamAfter != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamAfter))
-	}
-	if m.StreamOrders != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamOrders))
+	if m.Grants != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Grants))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3473,7 +3465,7 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 170:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pressure", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Streak", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3500,10 +3492,10 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Pressure == nil {
-				m.Pressure = &Pressure{}
+			if m.Streak == nil {
+				m.Streak = &Streak{}
 			}
-			if err := m.Pressure.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Streak.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3711,7 +3703,7 @@ func (m *LaneState) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pressure) UnmarshalVT(dAtA []byte) error {
+func (m *Streak) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3734,17 +3726,17 @@ func (m *Pressure) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pressure: wiretype end group for non-group")
+			return fmt.Errorf("proto: Streak: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pressure: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Streak: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Credit", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
 			}
-			m.Credit = 0
+			m.Since = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3754,16 +3746,16 @@ func (m *Pressure) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Credit |= int64(b&0x7F) << shift
+				m.Since |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StreamSince", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantedBefore", wireType)
 			}
-			m.StreamSince = 0
+			m.GrantedBefore = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3773,16 +3765,16 @@ func (m *Pressure) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.StreamSince |= int64(b&0x7F) << shift
+				m.GrantedBefore |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StreamAfter", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Grants", wireType)
 			}
-			m.StreamAfter = 0
+			m.Grants = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3792,26 +3784,7 @@ func (m *Pressure) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.StreamAfter |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StreamOrders", wireType)
-			}
-			m.StreamOrders = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StreamOrders |= uint64(b&0x7F) << shift
+				m.Grants |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -135,7 +135,7 @@ func TestTheForecastHearsOfABurstOrASmallBatchButNotOfAPlan(t *testing.T) {
 		w, heard := newWorld(t), 0
 		var commands []*ledger.Command
 		for i := range c.orders {
-			commands = append(commands, admitting(&ledger.Request{Id: fmt.Sprint(i), DurationS: 1}, c.batch && i > 0))
+			commands = append(commands, admitting(&ledger.Request{Id: fmt.Sprint(i), DurationS: 1, NotAfter: w.now + 11*3600}, c.batch && i > 0))
 		}
 		w.onOutcome = func(_ int, outcome *ledger.Outcome) { heard += len(outcome.Demand) }
 		if w.apply(0, commands...); heard != c.heard {

@@ -15,10 +15,6 @@ const (
 	rateS      = 60
 	// Two orders are enough for a rate if they want this much of a satellite's hourly budget.
 	ratePercent = 6
-	// An order that may run this far ahead is part of a plan, and is not expected
-	// again unless it was short. A nation loading days of plans at once would
-	// otherwise borrow the whole fleet.
-	plannedS = 12 * escrow.HourS
 	// A range up to this long is a particular moment. A longer one is a deadline.
 	narrowS = 900
 	// Fewer than leastExpected orders are not worth a rehearsal.
@@ -29,9 +25,6 @@ const (
 	// mostExpected bounds the work of one forecast. It is some hours' capacity.
 	mostExpected = 1024
 )
-
-// planned reports whether an order is part of a plan, as plannedS describes.
-func (s *seen) planned() bool { return s.Planned }
 
 // expect returns the orders to expect on a satellite in the next withinS, and when. The forecast is
 // simply that the latest orders will come again, at the rate at which they have been coming.
@@ -53,7 +46,7 @@ func (m *Memory) expect(l *ledger.Ledger, satellite int, withinS int64) (expecte
 	for i := range count {
 		s := recent[len(recent)-1-i%len(recent)]
 		// An order for exact seconds nearly always waits for those, and its budget comes with them.
-		if s.Range.Len() == s.DurationS || s.planned() {
+		if s.Range.Len() == s.DurationS {
 			continue
 		}
 		at := l.Now() + int64(float64(i)/perS)

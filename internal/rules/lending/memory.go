@@ -113,17 +113,10 @@ func (m *Memory) said(now int64, from Source) lack {
 	return m.spent[from].lacks
 }
 
-// wanted reports whether any order since a time has needed a loan, and could have used a slot. One that is part of a plan
-// is not expected again, so it counts only for its window.
+// wanted reports whether any order since a time has needed a loan, and could have used a slot.
 func (m *Memory) wanted(slot escrow.Slot, since int64) bool {
 	for _, s := range m.recent[slot.Satellite] {
-		if !s.Short() && !s.OnDeeds {
-			continue
-		}
-		if s.planned() {
-			s.Range = escrow.Run{Start: s.Start, End: s.Start + s.DurationS}
-		}
-		if s.at >= since && s.Range.Clip(escrow.Hour(slot.Hour)).Len() > 0 {
+		if (s.Short() || s.OnDeeds) && s.at >= since && s.Range.Clip(escrow.Hour(slot.Hour)).Len() > 0 {
 			return true
 		}
 	}

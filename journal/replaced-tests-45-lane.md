@@ -1,0 +1,5 @@
+# Tests replaced with the streak
+
+| test | change | why it is as strict |
+|---|---|---|
+| `TestTheForecastHearsOfABurstOrASmallBatchButNotOfAPlan` | its orders have a range of 11 hours, and not the whole horizon | The forecast used to hear of orders with longer ranges, and then skip them. Now it doesn't hear of them, which `TestOnlyAStreakMakesOrdersWithLongRangesBorrow` checks. The rule about batches is checked as before |
