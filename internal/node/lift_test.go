@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -25,13 +26,13 @@ func TestNoRefusalIsFinalForABlackoutThatWasLiftedASecondAgo(t *testing.T) {
 			a.must(err)
 			return o.Reason == msg.Reason_BLACKOUT && !o.Retryable()
 		}
-		_, err := pilot.Do(a.Context(), &ledger.Command{Does: &ledger.Command_Close{Close: &ledger.Close{Subject: 1}}})
+		_, err := pilot.Do(a.Context(), &ledger.Command{Does: &ledger.Command_Close{Close: &flight.Close{Subject: 1}}})
 		a.must(err)
 		if time.Sleep(2 * time.Second); !isFinal() {
 			a.Fatal("the blackout bars no order")
 		}
 		a.fault(a.Cut(links.Around([]int{0}, 2), links.Silent))
-		_, err = pilot.Do(a.Context(), &ledger.Command{Does: &ledger.Command_Reopen{Reopen: &ledger.Reopen{Subject: 1}}})
+		_, err = pilot.Do(a.Context(), &ledger.Command{Does: &ledger.Command_Reopen{Reopen: &flight.Reopen{Subject: 1}}})
 		a.must(err)
 		if time.Sleep(time.Second); isFinal() {
 			a.Error("a second after the lift, the refusal is final")

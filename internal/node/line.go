@@ -22,6 +22,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -316,7 +317,7 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 			if sent[hour] {
 				continue
 			}
-			if timetable := (ledger.Archive{Reader: r}).Flown(n.Nation(), hour); timetable != nil {
+			if timetable := flight.Flown(r, n.Nation(), hour); timetable != nil {
 				timetable.Contacts = slices.DeleteFunc(timetable.Contacts, func(c *msg.Contact) bool { return !ln.flies(c) })
 				outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Timetable{Timetable: timetable}})
 				sent[hour] = true

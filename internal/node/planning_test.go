@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -125,6 +126,6 @@ func TestNoOrderIsRefusedForWantOfAPassThatAPartnerIsStillPlanning(t *testing.T)
 func refly(n *Node, apply func(*ledger.Command) ledger.Result) {
 	n.ration = newRation()
 	n.charter.Satellites = slices.Clone(n.charter.Satellites)
-	apply(&ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: new(ledger.Rechecks)}}) // any batch renews the sky
+	apply(&ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: new(flight.Rechecks)}}) // any batch renews the sky
 	n.machine.announce()
 }

@@ -8,6 +8,7 @@ import (
 	"accord.example/boreal/internal/rules/control/tracking"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/antenna"
 )
 
@@ -41,7 +42,7 @@ func (n *Node) scheduleHour(ctx context.Context, planner *antenna.Planner, hour 
 	var earlier []antenna.Contact
 	err := n.Browse(ctx, func(a ledger.Archive) error {
 		for before := hour - planner.MemoryHours(); before < hour; before++ {
-			earlier = append(earlier, antenna.Contacts(a.Planned(n.Nation(), before))...)
+			earlier = append(earlier, antenna.Contacts(flight.Planned(a.Reader, n.Nation(), before))...)
 		}
 		return nil
 	})
@@ -51,7 +52,7 @@ func (n *Node) scheduleHour(ctx context.Context, planner *antenna.Planner, hour 
 	refitted := false
 	n.look(func(l *ledger.Ledger) {
 		if refitted = l.FliesFresh(); refitted {
-			planner = planner.Flying(l.Sky())
+			planner = planner.Flying(l.Orbits().Sky())
 		}
 	})
 	timetable := antenna.Timetable(hour, planner.Hour(hour, earlier))

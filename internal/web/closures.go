@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -85,7 +86,7 @@ func (d closureDoor[T]) list(wanted func(subject int) bool) (page client.Page[T]
 }
 
 func (d closureDoor[T]) close(ctx context.Context, subject int32, c client.Closing) (client.Page[T], error) {
-	closing := &ledger.Close{Kind: d.kind, Subject: subject, Start: stated(c.Start), End: stated(c.End), Reason: c.Reason}
+	closing := &flight.Close{Kind: d.kind, Subject: subject, Start: stated(c.Start), End: stated(c.End), Reason: c.Reason}
 	if max(closing.Start, closing.End) > pilot.Forever {
 		return client.Page[T]{}, invalid.about("end", "give times before the year %d, or no end to close it until it is opened", moment(pilot.Forever).Year())
 	}
@@ -93,7 +94,7 @@ func (d closureDoor[T]) close(ctx context.Context, subject int32, c client.Closi
 }
 
 func (d closureDoor[T]) open(ctx context.Context, subject int32, o client.Opening) (client.Page[T], error) {
-	reopen := &ledger.Reopen{Kind: d.kind, Subject: subject, At: stated(o.At)}
+	reopen := &flight.Reopen{Kind: d.kind, Subject: subject, At: stated(o.At)}
 	if c := o.Only; c != nil {
 		reopen.Only = &msg.Closure{Start: stated(c.Start), End: cmp.Or(stated(c.End), pilot.Forever), Reason: c.Reason}
 	}

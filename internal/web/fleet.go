@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -46,7 +47,7 @@ func (s *server) listSatellites(ctx context.Context, _ *struct{}) (page client.P
 	}
 	return page, s.peek(func(l *ledger.Ledger) {
 		for i := range page.Items {
-			at, missed := l.LastHeard(i)
+			at, missed := l.Hearings().LastHeard(i)
 			page.Items[i].LastHeard, page.Items[i].MissedPasses, page.Items[i].Silent = moment(at), missed, l.Silent(i)
 		}
 	})
@@ -191,7 +192,7 @@ func (s *server) listPasses(ctx context.Context, q *passQuery) (page client.Page
 		for hour := max(from-escrow.HourS, int64(first[0]), s.charter.Start.Unix()) / escrow.HourS; hour*escrow.HourS < to; hour++ {
 			var contacts []*msg.Contact
 			for nation := range s.charter.Nations {
-				flown := archive.Flown(nation, hour)
+				flown := flight.Flown(archive.Reader, nation, hour)
 				if contacts = append(contacts, flown.GetContacts()...); flown == nil && hour >= max(from, now)/escrow.HourS && s.hasStation(nation, q.Station) {
 					lacking[s.charter.Nations[nation].Name] = true
 				}

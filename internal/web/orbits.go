@@ -8,6 +8,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -29,7 +30,7 @@ func (s *server) mountOrbits(r *router) {
 type fleetView struct {
 	*charter.Charter
 	now    int64
-	orbits []*ledger.OrbitInUse
+	orbits []*flight.OrbitInUse
 	pilots []int
 }
 
@@ -95,7 +96,7 @@ func (s *server) loadOrbits(ctx context.Context, in *struct{ Body client.OrbitFi
 		if left -= len(some); left > 0 {
 			part = node.WithMoreToWrite(ctx)
 		}
-		if _, err := s.do(part, &ledger.Command{Does: &ledger.Command_LoadOrbits{LoadOrbits: &ledger.LoadOrbits{Orbits: some, Force: in.Body.Force}}}); err != nil {
+		if _, err := s.do(part, &ledger.Command{Does: &ledger.Command_LoadOrbits{LoadOrbits: &flight.LoadOrbits{Orbits: some, Force: in.Body.Force}}}); err != nil {
 			return answer, err
 		}
 	}

@@ -103,7 +103,7 @@ func (n *nation) admitOf(r *ledger.Request, sightings []*ledger.Sighting) *ledge
 	n.sightings[r.Id] = seen
 	admit := &ledger.Admit{Request: r, Sightings: seen[:min(len(seen), ledger.FewSightings)]}
 	if n.physical() && r.Target != nil {
-		admit = control.Admit(n.ledger.Charter(), n.ledger.Sky(), r, n.mission())
+		admit = control.Admit(n.ledger.Charter(), n.ledger.Orbits().Sky(), r, n.mission())
 	}
 	return admit
 }

@@ -7,6 +7,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -99,7 +100,7 @@ func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
 		}
 		hear := &ledger.Hear{Nation: int32(f.Nation), Chunk: chunk}
 		if len(n.record.Notices) > 0 {
-			hear.Doubtful = ledger.Doubtful(n.ledger.Charter(), n.ledger.Sky(), n.ledger.FliesFresh(), chunk)
+			hear.Doubtful = flight.Doubtful(n.ledger.Charter(), n.ledger.Orbits().Sky(), n.ledger.FliesFresh(), chunk)
 		}
 		n.propose(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}, func(r ledger.Result) { check(r.Err) })
 	}), nil)

@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/rules/control/tracking"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/antenna"
 	"accord.example/boreal/internal/world/msg"
@@ -60,7 +61,7 @@ func (n *nation) close(what string, kind msg.Closures_Kind, subject int, length 
 	start := n.mission() + n.number(0, pick[int64](n.world, 0, escrow.HourS, n.charter.HorizonS))
 	end := start + max(int64(length.Seconds()*speed), pilot.MinClosureS)
 	n.announce(record.Notice{Kind: what, Subject: subject, Closed: [2]int64{start, end}},
-		&ledger.Command{Does: &ledger.Command_Close{Close: &ledger.Close{Kind: kind, Subject: int32(subject), Start: start, End: end}}})
+		&ledger.Command{Does: &ledger.Command_Close{Close: &flight.Close{Kind: kind, Subject: int32(subject), Start: start, End: end}}})
 	if !n.chance(0.25) {
 		return
 	}
@@ -70,7 +71,7 @@ func (n *nation) close(what string, kind msg.Closures_Kind, subject int, length 
 				notice.Lifted = n.now
 			}
 		}
-		n.propose(&ledger.Command{Does: &ledger.Command_Reopen{Reopen: &ledger.Reopen{Kind: kind, Subject: int32(subject)}}}, nil)
+		n.propose(&ledger.Command{Does: &ledger.Command_Reopen{Reopen: &flight.Reopen{Kind: kind, Subject: int32(subject)}}}, nil)
 	}))
 }
 
@@ -92,7 +93,7 @@ func (n *nation) announce(notice record.Notice, command *ledger.Command) {
 }
 
 func (n *nation) loadOrbit(satellite int, elements orbit.Elements, lie bool) {
-	load := &ledger.LoadOrbits{Orbits: []*msg.Orbit{{Satellite: int32(satellite), Elements: pilot.Pack(elements)}}}
+	load := &flight.LoadOrbits{Orbits: []*msg.Orbit{{Satellite: int32(satellite), Elements: pilot.Pack(elements)}}}
 	n.announce(record.Notice{Kind: record.Elements, Subject: satellite, Elements: &elements, False: lie}, &ledger.Command{Does: &ledger.Command_LoadOrbits{LoadOrbits: load}})
 }
 
@@ -154,7 +155,7 @@ func (n *nation) track() {
 // gainedBy returns the contacts of some replans that the nation has not planned now.
 func (n *nation) gainedBy(replans *msg.Replans) (gained []record.Contact) {
 	for _, r := range replans.GetReplans() {
-		had := n.archive().Planned(n.index, r.Hour)
+		had := flight.Planned(n.archive().Reader, n.index, r.Hour)
 		for _, c := range r.Contacts {
 			if !slices.ContainsFunc(had, func(was *msg.Contact) bool { return contactOf(was) == contactOf(c) }) {
 				gained = append(gained, contactOf(c))
@@ -174,7 +175,7 @@ func (n *nation) plannedContacts() (contacts []antenna.Contact) {
 		return n.contacts
 	}
 	for hour := n.record.Run.Began / escrow.HourS; hour < n.ledger.ScheduledTo(); hour++ {
-		contacts = append(contacts, antenna.Contacts(n.archive().Planned(n.index, hour))...)
+		contacts = append(contacts, antenna.Contacts(flight.Planned(n.archive().Reader, n.index, hour))...)
 	}
 	return contacts
 }

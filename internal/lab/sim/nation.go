@@ -214,7 +214,7 @@ func (n *nation) schedule() (due bool) {
 	now := n.clock() / escrow.HourS
 	for hour := max(n.ledger.ScheduledTo(), now); hour <= now+n.charter.HorizonS/escrow.HourS+3; hour++ {
 		n.contacts = slices.DeleteFunc(n.contacts, func(c antenna.Contact) bool { return c.Start/escrow.HourS >= hour })
-		contacts := antenna.NewPlanner(n.ledger.Charter(), n.index).Flying(n.ledger.Sky()).Hour(hour, n.contacts)
+		contacts := antenna.NewPlanner(n.ledger.Charter(), n.index).Flying(n.ledger.Orbits().Sky()).Hour(hour, n.contacts)
 		n.contacts = append(n.contacts, contacts...)
 		timetable := antenna.Timetable(hour, contacts)
 		due, timetable.Refitted = true, n.ledger.FliesFresh()

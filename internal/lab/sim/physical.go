@@ -35,7 +35,7 @@ func (w *world) makePhysical(r *ledger.Request, aimed bool) {
 // sight does a controller's Sight. On the reference fleet the sightings are made up: see drawRequest.
 func (n *nation) sight(s control.Sight) control.Sighted {
 	if n.physical() {
-		return s.Find(n.ledger.Charter(), n.ledger.Sky())
+		return s.Find(n.ledger.Charter(), n.ledger.Orbits().Sky())
 	}
 	all := n.sightings[s.Request.Id]
 	return control.Sighted{ID: s.ID, Sightings: all[:min(len(all), s.Limit)]}

@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -136,7 +137,7 @@ func TestTheFloorFollowsLanesAndBlackoutsAtOnce(t *testing.T) {
 			for satellite := 1; satellite < len(a.Charter.Satellites); satellite++ {
 				pilot := a.Charter.Pilot(satellite)
 				a.command(pilot, &ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}})
-				blackout := &ledger.Close{Kind: msg.Closures_BLACKOUTS, Subject: int32(satellite), Reason: "a fault"}
+				blackout := &flight.Close{Kind: msg.Closures_BLACKOUTS, Subject: int32(satellite), Reason: "a fault"}
 				if err := a.command(pilot, &ledger.Command{Does: &ledger.Command_Close{Close: blackout}}).Err; err != nil {
 					a.T.Fatal(err)
 				}

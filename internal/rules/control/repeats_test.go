@@ -41,7 +41,7 @@ func TestAnOrderWhoseEverySightingIsBehindItsLaneIsRefusedInOneCommit(t *testing
 	r, last := a.place(1, 0), a.Request(5, 0)
 	last.NotBefore, last.Acknowledge = a.sightings[0].End, ledger.Request_NOW
 	a.Submit(0, last)
-	admit := &ledger.Admit{Request: r, Sightings: a.sightings, Searched: &ledger.Bounds{Latest: a.Now + a.Charter.HorizonS}, Sky: a.Nations[0].Ledger.Sky().Digest()}
+	admit := &ledger.Admit{Request: r, Sightings: a.sightings, Searched: &ledger.Bounds{Latest: a.Now + a.Charter.HorizonS}, Sky: a.Nations[0].Ledger.Orbits().Sky().Digest()}
 	if result := a.Apply(0, &ledger.Command{Does: &ledger.Command_Admit{Admit: admit}}); result.Order.GetReason() != msg.Reason_BEHIND_LANE {
 		t.Errorf("it got %+v", result)
 	}

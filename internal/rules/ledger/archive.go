@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -111,10 +112,7 @@ func (a Archive) Deeds(from DeedPlace) iter.Seq2[DeedPlace, *msg.Signed] {
 
 // Timetable returns a nation's contacts that start in an hour, or nil.
 func (a Archive) Timetable(nation int, hour int64) *msg.Timetable {
-	if value, ok := a.Reader.Get(key(timetablePrefix, uint64(hour), uint64(nation))); ok {
-		return decode(value, new(msg.Timetable))
-	}
-	return nil
+	return flight.Timetable(a.Reader, nation, hour)
 }
 
 // Sealing returns what a station said that it sealed for a contact, or nil.

@@ -1,88 +1,24 @@
 package ledger
 
-// A pilot closes a satellite for a blackout, and a nation one of its stations for an outage. Either publishes the whole
-// list for that satellite or station in its authority log. Every nation's lists are kept, but a satellite's blackouts are only
-// those of pilot.Closers. So it doesn't matter whether a list or the ruling that changes the pilot comes first.
+// Package flight keeps every nation's lists of blackouts and outages. This file says which lists count, changes the nation's
+// own, takes in its partners', and tells the lanes what is closed.
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
-	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
-	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
 // ErrNotOurs means that only another nation can close or open a satellite or a station.
 var ErrNotOurs = errors.New("this nation can't close or open it")
 
-// closures has every nation's lists. Each is replaced and never changed.
-type closures struct {
-	lists   map[closureKey]*msg.Closures
-	outages [][]*msg.Closure // by station
-	// newOutages says that the batch has changed some, so orders may have lost their contacts.
-	newOutages bool
-}
-
-type closureKey struct {
-	kind            msg.Closures_Kind
-	subject, nation int
-}
-
-func blackoutsKey(satellite, nation int) closureKey {
-	return closureKey{msg.Closures_BLACKOUTS, satellite, nation}
-}
-
-func (k closureKey) bytes() []byte {
-	return key(closuresPrefix, uint64(k.kind), uint64(k.subject), uint64(k.nation))
-}
-
-func (k closureKey) name(c *charter.Charter) string {
-	if k.kind == msg.Closures_OUTAGES {
-		return c.Station(k.subject).Name
-	}
-	return c.Satellites[k.subject].Name
-}
-
 var closureWords = [...]string{msg.Closures_BLACKOUTS: "blackout", msg.Closures_OUTAGES: "outage"}
-
-func loadClosures(r store.Reader, stations int) *closures {
-	all := &closures{lists: map[closureKey]*msg.Closures{}, outages: make([][]*msg.Closure, stations)}
-	for k, value := range scan(r, closuresPrefix) {
-		all.index(int(keyNumber(k, 2)), decode(value, new(msg.Closures)))
-	}
-	all.newOutages = false
-	return all
-}
-
-func (all *closures) index(nation int, list *msg.Closures) closureKey {
-	k := closureKey{list.Kind, int(list.Subject), nation}
-	if all.lists[k] = list; k.kind == msg.Closures_OUTAGES {
-		all.outages[k.subject], all.newOutages = list.Closures, true
-	}
-	return k
-}
-
-// inUse returns the keys of the lists that are not empty, in order.
-func (all *closures) inUse() []closureKey {
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(all.lists)), func(k closureKey) bool { return len(all.lists[k].Closures) == 0 })
-	slices.SortFunc(keys, func(a, b closureKey) int { return cmp.Or(int(a.kind-b.kind), a.subject-b.subject, a.nation-b.nation) })
-	return keys
-}
-
-// after returns a copy of one list, without what is over by some time.
-func (all *closures) after(k closureKey, t int64) []*msg.Closure {
-	return slices.DeleteFunc(slices.Clone(all.lists[k].GetClosures()), func(c *msg.Closure) bool { return c.End <= t })
-}
-
-func (all *closures) callOff(c Contact) bool {
-	return all.outages[c.Station] != nil && pilot.CallsOff(all.outages[c.Station], c.Start, c.End)
-}
 
 // A Closure is a blackout or an outage that is in force, and who announced it.
 type Closure struct {
@@ -92,18 +28,18 @@ type Closure struct {
 
 // Closures returns those of one kind that count and are not over, by satellite or station and then by start.
 func (l *Ledger) Closures(kind msg.Closures_Kind) (found []Closure) {
-	for _, k := range l.closures.inUse() {
+	for _, k := range l.closures.InUse() {
 		for _, c := range l.inForce(k) {
-			if k.kind == kind && c.End > l.Now() && !l.ofRemovedStation(k) {
-				found = append(found, Closure{c, k.subject, k.nation})
+			if k.Kind == kind && c.End > l.Now() && !l.ofRemovedStation(k) {
+				found = append(found, Closure{c, k.Subject, k.Nation})
 			}
 		}
 	}
 	return found
 }
 
-func (l *Ledger) ofRemovedStation(k closureKey) bool {
-	return k.kind == msg.Closures_OUTAGES && l.charter.Station(k.subject).OutOfService
+func (l *Ledger) ofRemovedStation(k flight.ListKey) bool {
+	return k.Kind == msg.Closures_OUTAGES && l.charter.Station(k.Subject).OutOfService
 }
 
 // Pilot returns the nation that speaks for a satellite now.
@@ -112,54 +48,49 @@ func (l *Ledger) Pilot(satellite int) int { return pilot.Of(l.charter, l.mandate
 func (l *Ledger) closers(satellite int) []int { return pilot.Closers(l.charter, l.mandates, satellite) }
 
 // counts reports whether a list is in force.
-func (l *Ledger) counts(k closureKey) bool {
-	return k == l.speaker(k.kind, k.subject) ||
-		k.kind == msg.Closures_BLACKOUTS && l.closures.lists[k].GetLasting() && slices.Contains(l.closers(k.subject), k.nation)
+func (l *Ledger) counts(k flight.ListKey) bool {
+	return k == l.speaker(k.Kind, k.Subject) ||
+		k.Kind == msg.Closures_BLACKOUTS && l.closures.List(k).GetLasting() && slices.Contains(l.closers(k.Subject), k.Nation)
 }
 
 // Closed returns the seconds of all the blackouts that a satellite may heed. The caller must not change them.
 func (l *Ledger) Closed(satellite int) escrow.Runs { return l.lanes[satellite].closed }
 
 // speaker returns the key of the list that may grow for a satellite or a station.
-func (l *Ledger) speaker(kind msg.Closures_Kind, subject int) closureKey {
+func (l *Ledger) speaker(kind msg.Closures_Kind, subject int) flight.ListKey {
 	if kind == msg.Closures_OUTAGES {
-		return closureKey{kind, subject, l.charter.Station(subject).Nation}
+		return flight.ListKey{Kind: kind, Subject: subject, Nation: l.charter.Station(subject).Nation}
 	}
 	if subject < 0 || subject >= len(l.lanes) {
-		return closureKey{kind, subject, escrow.Nobody}
+		return flight.ListKey{Kind: kind, Subject: subject, Nation: escrow.Nobody}
 	}
-	return closureKey{kind, subject, l.Pilot(subject)}
+	return flight.ListKey{Kind: kind, Subject: subject, Nation: l.Pilot(subject)}
 }
 
 // ownList returns the key of a list that an administrator wants to change, if the nation may.
-func (l *Ledger) ownList(kind msg.Closures_Kind, subject int32) (closureKey, error) {
+func (l *Ledger) ownList(kind msg.Closures_Kind, subject int32) (flight.ListKey, error) {
 	k := l.speaker(kind, int(subject))
 	switch {
 	case l.ofRemovedStation(k):
 		return k, invalid("station", "there is no station %d in service", subject)
-	case k.nation == escrow.Nobody:
+	case k.Nation == escrow.Nobody:
 		return k, invalid("satellite", "there is no satellite %d; give 0 to %d", subject, len(l.lanes)-1)
-	case k.nation != l.self:
-		return k, fmt.Errorf("%s speaks for %s, so %w", l.charter.Nations[k.nation].Name, k.name(l.charter), ErrNotOurs)
+	case k.Nation != l.self:
+		return k, fmt.Errorf("%s speaks for %s, so %w", l.charter.Nations[k.Nation].Name, k.Name(l.charter), ErrNotOurs)
 	}
 	return k, l.mayPublishFlight()
 }
 
-// Matches reports whether a closure is the one that a command asks for, so that a retry adds nothing.
-func (c *Close) Matches(was *msg.Closure, now int64) bool {
-	return (was.Start == c.Start || c.Start == 0 && was.Start <= now) && was.End == cmp.Or(c.End, pilot.Forever) && was.Reason == c.Reason
-}
-
-func (l *Ledger) close(c *Close, by string) error {
+func (l *Ledger) close(c *flight.Close, by string) error {
 	k, err := l.ownList(c.Kind, c.Subject)
 	if err != nil {
 		return err
 	}
 	added := &msg.Closure{Start: cmp.Or(c.Start, l.Now()), End: cmp.Or(c.End, pilot.Forever), Reason: c.Reason}
-	if k.kind == msg.Closures_OUTAGES {
+	if k.Kind == msg.Closures_OUTAGES {
 		added.SparesBefore = l.soonest()
 	}
-	standing := l.closures.after(k, l.Settled())
+	standing := l.closures.After(k, l.Settled())
 	switch err := pilot.Check(added); {
 	case errors.Is(err, pilot.ErrReason):
 		return invalid("reason", "%v", err)
@@ -170,7 +101,7 @@ func (l *Ledger) close(c *Close, by string) error {
 	case err != nil:
 		return invalid("end", "%v", err)
 	case len(standing) == pilot.MaxClosures:
-		return invalid("start", "%s has %d %ss already; lift one first, such as that at %s", k.name(l.charter), pilot.MaxClosures, closureWords[k.kind], stamp(standing[0].Start))
+		return invalid("start", "%s has %d %ss already; lift one first, such as that at %s", k.Name(l.charter), pilot.MaxClosures, closureWords[k.Kind], stamp(standing[0].Start))
 	}
 	standing = append(standing, added)
 	slices.SortStableFunc(standing, func(a, b *msg.Closure) int { return cmp.Compare(a.Start, b.Start) })
@@ -179,48 +110,44 @@ func (l *Ledger) close(c *Close, by string) error {
 	if c.End != 0 {
 		until = stamp(c.End)
 	}
-	l.note(by, closureWords[k.kind], "closed %s from %s until %s: %q", k.name(l.charter), stamp(added.Start), until, c.Reason)
+	l.note(by, closureWords[k.Kind], "closed %s from %s until %s: %q", k.Name(l.charter), stamp(added.Start), until, c.Reason)
 	return nil
 }
 
-func (l *Ledger) reopen(r *Reopen, by string) error {
+func (l *Ledger) reopen(r *flight.Reopen, by string) error {
 	k, err := l.ownList(r.Kind, r.Subject)
-	if k.nation = l.self; errors.Is(err, ErrNotOurs) && len(l.closures.after(k, l.Settled())) > 0 { // it announced those while it was the pilot
+	if k.Nation = l.self; errors.Is(err, ErrNotOurs) && len(l.closures.After(k, l.Settled())) > 0 { // it announced those while it was the pilot
 		err = l.mayPublishFlight()
 	}
 	if err != nil {
 		return err
 	}
-	had := l.closures.after(k, l.Settled())
+	had := l.closures.After(k, l.Settled())
 	left := slices.DeleteFunc(slices.Clone(had), func(c *msg.Closure) bool {
 		named := r.Only == nil || c.Start == r.Only.Start && c.End == r.Only.End && c.Reason == r.Only.Reason
 		return named && (r.At == 0 || c.Start <= r.At && r.At < c.End)
 	})
 	if len(left) < len(had) {
 		l.changeClosures(k, left)
-		l.note(by, closureWords[k.kind], "lifted %d of the %d on %s", len(had)-len(left), len(had), k.name(l.charter))
+		l.note(by, closureWords[k.Kind], "lifted %d of the %d on %s", len(had)-len(left), len(had), k.Name(l.charter))
 	}
 	return nil
 }
 
-func (l *Ledger) ownKey(list *msg.Closures) closureKey {
-	return closureKey{list.Kind, int(list.Subject), l.self}
-}
-
 // changeClosures replaces one of the nation's own lists. It keeps a former life's, for restoreClosures.
-func (l *Ledger) changeClosures(k closureKey, to []*msg.Closure) {
-	if had := l.closures.lists[k]; had != nil && had.Life < l.life.Mandate {
+func (l *Ledger) changeClosures(k flight.ListKey, to []*msg.Closure) {
+	if had := l.closures.List(k); had != nil && had.Life < l.life.Mandate {
 		l.store.Set(formerKey(had), msg.Encode(had))
 	}
 	list := l.changedList(k, to)
-	list.Lasting = k.kind == msg.Closures_BLACKOUTS && l.counts(k)
+	list.Lasting = k.Kind == msg.Closures_BLACKOUTS && l.counts(k)
 	l.announceClosures(list)
 }
 
 // announceClosures puts one of the nation's own lists in force, tells the partners, and adds it to the copy.
 func (l *Ledger) announceClosures(list *msg.Closures) {
 	l.setClosures(l.self, list)
-	l.publish(&msg.Notice{About: &msg.Notice_Closures{Closures: bareClosures(list)}})
+	l.publish(&msg.Notice{About: &msg.Notice_Closures{Closures: flight.Bare(list)}})
 	l.copyClosures(list)
 }
 
@@ -230,7 +157,7 @@ func (l *Ledger) copyClosures(list *msg.Closures) {
 }
 
 func (l *Ledger) checkClosures(nation int, list *msg.Closures) error {
-	switch speaker := l.speaker(list.Kind, int(list.Subject)).nation; {
+	switch speaker := l.speaker(list.Kind, int(list.Subject)).Nation; {
 	case uint(list.Kind) >= uint(len(closureWords)) || speaker == escrow.Nobody:
 		return errors.New("closures of no satellite or station")
 	case list.Kind == msg.Closures_OUTAGES && speaker != nation:
@@ -247,30 +174,20 @@ func (l *Ledger) takeClosures(nation int, list *msg.Closures) error {
 	if err := l.checkClosures(nation, list); err != nil {
 		return err
 	}
-	kept := bareClosures(list)
-	if lifted := l.unliftedAboard(l.closures.lists[closureKey{list.Kind, int(list.Subject), nation}], kept); lifted != nil && l.lanes[list.Subject].mayLack(nation, kept) {
+	kept := flight.Bare(list)
+	if lifted := l.unliftedAboard(l.closures.List(flight.KeyOf(nation, list)), kept); lifted != nil && l.lanes[list.Subject].mayLack(nation, kept) {
 		kept.Lifted = lifted
 	}
 	l.setClosures(nation, kept)
 	return nil
 }
 
-// bareClosures returns as much of a list as partners use.
-func bareClosures(list *msg.Closures) *msg.Closures {
-	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Lasting: list.Lasting}
-	for _, c := range list.Closures {
-		bare.Closures = append(bare.Closures, &msg.Closure{Start: c.Start, End: c.End, Reason: c.Reason, SparesBefore: c.SparesBefore})
-	}
-	return bare
-}
-
 func (l *Ledger) setClosures(nation int, list *msg.Closures) {
-	k := l.closures.index(nation, list)
-	l.store.Set(k.bytes(), msg.Encode(list))
+	k := l.closures.Set(l.store, nation, list)
 	switch {
-	case k.kind == msg.Closures_BLACKOUTS:
-		if l.heedBlackouts(&l.lanes[k.subject]); nation == l.self {
-			l.touch(&l.lanes[k.subject])
+	case k.Kind == msg.Closures_BLACKOUTS:
+		if l.heedBlackouts(&l.lanes[k.Subject]); nation == l.self {
+			l.touch(&l.lanes[k.Subject])
 		}
 	default:
 		if l.contactsChanged(); nation == l.self {
@@ -301,7 +218,7 @@ func (l *Ledger) heedBlackouts(ln *lane) {
 
 // ownBlackouts returns what the nation's segments tell a satellite, or nil if it has never closed that.
 func (l *Ledger) ownBlackouts(satellite int) *msg.Closures {
-	own := l.closures.lists[blackoutsKey(satellite, l.self)]
+	own := l.closures.List(flight.BlackoutsKey(satellite, l.self))
 	if own == nil {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -20,10 +21,7 @@ func commandBytes(model *charter.Satellite) int {
 }
 
 // A Contact is a satellite's pass over a station that has an antenna for it.
-type Contact struct {
-	Station    int
-	Start, End int64
-}
+type Contact = flight.Contact
 
 // noteUnreachable notes which stations the leader can't reach.
 func (l *Ledger) noteUnreachable(unreachable []int32) {
@@ -231,7 +229,7 @@ func (l *Ledger) lastContact(ln *lane, start int64) (last Contact, until int64) 
 	}
 	hour := escrow.Hour(start / escrow.HourS)
 	end := max(last.End, hour.Start-ln.slewS)
-	return Contact{longest.Station, end - (longest.End - longest.Start), end}, hour.End
+	return Contact{Station: longest.Station, Start: end - (longest.End - longest.Start), End: end}, hour.End
 }
 
 // lastContactFrom is lastContact among the known contacts that start from a time on. If until is maxTime, it also returns their longest.

@@ -12,6 +12,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger/access"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -117,11 +118,9 @@ func (l *Ledger) MissingStations() []int32 {
 // beginCopy is the migration that gives the copy what is still of use from before there was one.
 func beginCopy(l *Ledger) {
 	var c copier
-	for k := range scan(l.store, timetablePrefix, uint64(l.hour())) {
-		if int(keyNumber(k, 1)) == l.self {
-			c.noteTimetable(int64(keyNumber(k, 0)))
-			c.flush(l.store, l.totals, nil)
-		}
+	for hour := range flight.Hours(l.store, l.self, l.hour()) {
+		c.noteTimetable(hour)
+		c.flush(l.store, l.totals, nil)
 	}
 	for signed := range records[msg.Signed](scan(l.store, votePrefix)) {
 		if int(decode(signed.Body, new(msg.Vote)).Voter) == l.self {

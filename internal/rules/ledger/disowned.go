@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -43,14 +44,8 @@ func (l *Ledger) lostItsRecord(nation int) bool {
 // doubtTimetables lets each of a partner's timetables be replaced once. They count until then: most are
 // true, and orders would be refused for want of their contacts.
 func (l *Ledger) doubtTimetables(nation int) {
-	var hours []uint64
-	for k := range scan(l.store, timetablePrefix, uint64(max(l.Settled()/escrow.HourS-1, 0))) {
-		if int(keyNumber(k, 1)) == nation {
-			hours = append(hours, keyNumber(k, 0))
-		}
-	}
-	for _, hour := range hours {
-		l.store.Set(key(doubtedPrefix, hour, uint64(nation)), []byte{})
+	for hour := range flight.Hours(l.store, nation, l.Settled()/escrow.HourS-1) {
+		l.store.Set(key(doubtedPrefix, uint64(hour), uint64(nation)), []byte{})
 	}
 }
 
@@ -62,7 +57,7 @@ func (l *Ledger) dropDoubted(nation int, hour int64) bool {
 	}
 	l.store.Delete(k)
 	for _, c := range l.archive().Timetable(nation, hour).GetContacts() {
-		ln, gone := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
+		ln, gone := &l.lanes[c.Satellite], Contact{Station: int(c.Station), Start: c.Start, End: c.End}
 		ln.contacts = slices.DeleteFunc(ln.contacts, func(other Contact) bool { return other == gone })
 		ln.rest = rest{}
 	}

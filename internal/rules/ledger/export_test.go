@@ -3,6 +3,7 @@ package ledger
 import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -29,18 +30,12 @@ var PutWire = saveWire
 
 // StripClosures leaves of each stored list what ledger 42 kept, which includes the version only of the nation's own.
 func StripClosures(s *store.Memory, self int) {
-	for k, value := range scan(s.Clone(), closuresPrefix) {
-		list := decode(value, new(msg.Closures))
-		if int(keyNumber(k, 2)) != self {
+	for nation, list := range flight.StoredClosures(s.Clone()) {
+		if nation != self {
 			list.Version = 0
 		}
-		s.Set(k, msg.Encode(&msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Closures: list.Closures}))
+		flight.PutClosures(s, nation, &msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Closures: list.Closures})
 	}
-}
-
-// PutTimetable writes a nation's timetable straight to a store, since hearing thousands takes long.
-func PutTimetable(s store.Store, nation int, t *msg.Timetable) {
-	s.Set(key(timetablePrefix, uint64(t.Hour), uint64(nation)), msg.Encode(t))
 }
 
 // PutVersion writes straight to a store which ledger's it is.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -97,8 +98,8 @@ func TestAfterAnHourOnlyANationWithAContactOutOfSightIsAwaited(t *testing.T) {
 
 	contacts := w.nations[0].Contacts(0)
 	c := contacts[slices.IndexFunc(contacts, func(c ledger.Contact) bool { return c.Station == 2 && c.Start >= w.start+2*hourS })]
-	recheck := &ledger.Recheck{Version: w.nations[0].OrbitVersion(0), Unseen: []*msg.Contact{{Station: 2, Start: c.Start, End: c.End}}}
-	w.do(0, &ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: &ledger.Rechecks{Rechecks: []*ledger.Recheck{recheck}}}})
+	recheck := &flight.Recheck{Version: w.nations[0].Orbits().Version(0), Unseen: []*msg.Contact{{Station: 2, Start: c.Start, End: c.End}}}
+	w.do(0, &ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: &flight.Rechecks{Rechecks: []*flight.Recheck{recheck}}}})
 	expect("while a partner has yet to replan", msg.Reason_TIMETABLE_PENDING, 2)
 	w.replan(2, 2, 0)
 	w.must(w.hear(0, 2, false))

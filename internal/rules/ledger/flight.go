@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -21,14 +22,14 @@ const flightWire = 12
 var ErrOldPartner = errors.New("blackouts, outages and fresh orbits wait until every nation has upgraded")
 
 func (l *Ledger) loadFlight(r store.Reader) {
-	l.closures, l.orbits, l.spoilage = loadClosures(r, l.charter.StationNumbers()), loadOrbits(r), loadSpoilage(r)
+	l.closures, l.orbits, l.spoilage = flight.LoadClosures(r, l.charter.StationNumbers()), flight.LoadElements(r), loadSpoilage(r)
 	for i := range l.lanes {
 		l.indexBlackouts(&l.lanes[i])
 	}
-	for k, value := range scan(r, unseenPrefix) {
-		l.lanes[keyNumber(k, 0)].unseen = contactsOf(decode(value, new(Recheck)).Unseen)
+	for satellite, contacts := range flight.Unseen(r) {
+		l.lanes[satellite].unseen = contacts
 	}
-	l.orbits.fly(l.charter, l.totals.AllReadFlight)
+	l.orbits.Fly(l.charter, l.totals.AllReadFlight)
 }
 
 // noteReaders remembers for good that every nation reads these notices, since a nation never goes back to an earlier release.
@@ -56,11 +57,10 @@ func (l *Ledger) mayPublishFlight() error {
 
 // settleFlight ends a batch. What concerns the whole fleet is done only here, however many notices a partner sends.
 func (l *Ledger) settleFlight() {
-	l.orbits.fly(l.charter, l.totals.AllReadFlight)
-	if !l.closures.newOutages {
+	l.orbits.Fly(l.charter, l.totals.AllReadFlight)
+	if !l.closures.TakeNewOutages() {
 		return
 	}
-	l.closures.newOutages = false
 	for i := range l.lanes {
 		if ln := &l.lanes[i]; ln.unconfirmed > 0 {
 			l.spoilage.suspect(l.store, ln, maxTime)
@@ -73,14 +73,14 @@ func (l *Ledger) republishFlight() {
 	if l.halted() {
 		return // they may have changed in entries that are lost
 	}
-	for _, k := range l.closures.inUse() {
-		if k.nation == l.self && len(l.closures.after(k, l.Settled())) > 0 {
-			l.announceClosures(l.closures.lists[k])
+	for _, k := range l.closures.InUse() {
+		if k.Nation == l.self && len(l.closures.After(k, l.Settled())) > 0 {
+			l.announceClosures(l.closures.List(k))
 		}
 	}
 	var orbits []*msg.Orbit
 	for satellite := range l.lanes {
-		if o := l.orbits.inUse[satellite]; o != nil && !o.Own && l.totals.AllReadFlight && l.Pilot(satellite) == l.self {
+		if o := l.orbits.Fresh(satellite); o != nil && !o.Own && l.totals.AllReadFlight && l.Pilot(satellite) == l.self {
 			orbits = append(orbits, l.noticeOf(o))
 		}
 	}
@@ -89,12 +89,14 @@ func (l *Ledger) republishFlight() {
 
 // forgetFlight drops a partner's closures and replans, before its log is read anew. Its orbits stay, since the charter's would be worse.
 func (l *Ledger) forgetFlight(nation int) {
-	for _, k := range l.closures.inUse() {
-		if k.nation == nation {
-			l.setClosures(nation, &msg.Closures{Kind: k.kind, Subject: int32(k.subject)})
+	for _, k := range l.closures.InUse() {
+		if k.Nation == nation {
+			l.setClosures(nation, &msg.Closures{Kind: k.Kind, Subject: int32(k.Subject)})
 		}
 	}
-	l.forgetReplans(nation)
+	if flight.ForgetReplans(l.store, nation, l.hour()-1) {
+		l.reloadContacts()
+	}
 }
 
 // restoreFlight takes what the ledger lacks of a piece of its copy. Replans need no copy, since the leader works them out again.
@@ -145,12 +147,12 @@ func (l *Ledger) FlightSummary() (s FlightSummary) {
 		if l.Now() >= l.charter.Satellites[i].ServesUntil() {
 			continue
 		}
-		ln, ageS := &l.lanes[i], l.Now()-l.Sky().Elements(i).Epoch.Unix()
+		ln, ageS := &l.lanes[i], l.Now()-l.orbits.Sky().Elements(i).Epoch.Unix()
 		if s.OldestOrbitS = max(s.OldestOrbitS, ageS); ageS > pilot.StaleS {
 			s.StaleOrbits++
 		}
 		for _, c := range ln.unseen {
-			if _, planned := slices.BinarySearchFunc(ln.contacts, c, Contact.compare); planned && c.Start > l.Now() {
+			if _, planned := slices.BinarySearchFunc(ln.contacts, c, Contact.Compare); planned && c.Start > l.Now() {
 				s.UnseenContacts++
 			}
 		}

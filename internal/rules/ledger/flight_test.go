@@ -9,6 +9,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
@@ -21,16 +22,16 @@ func (s *story) tellClosure(n int, a args) error {
 		kind = msg.Closures_OUTAGES
 	}
 	if a.Cmd == "open" {
-		return s.reopen(n, &ledger.Reopen{Kind: kind, Subject: subject, At: a.time("at")})
+		return s.reopen(n, &flight.Reopen{Kind: kind, Subject: subject, At: a.time("at")})
 	}
-	return s.close(n, &ledger.Close{Kind: kind, Subject: subject, Start: a.time("from"), End: a.time("until")})
+	return s.close(n, &flight.Close{Kind: kind, Subject: subject, Start: a.time("from"), End: a.time("until")})
 }
 
-func (w *world) close(n int, c *ledger.Close) error {
+func (w *world) close(n int, c *flight.Close) error {
 	return w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Close{Close: c}}).Err
 }
 
-func (w *world) reopen(n int, r *ledger.Reopen) error {
+func (w *world) reopen(n int, r *flight.Reopen) error {
 	return w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_Reopen{Reopen: r}}).Err
 }
 
@@ -55,13 +56,13 @@ func (w *world) elements(afterS int64) orbit.Elements {
 }
 
 func (w *world) loadOrbit(n int, afterS int64, force bool) {
-	load := &ledger.LoadOrbits{Orbits: []*msg.Orbit{{Elements: pilot.Pack(w.elements(afterS))}}, Force: force}
+	load := &flight.LoadOrbits{Orbits: []*msg.Orbit{{Elements: pilot.Pack(w.elements(afterS))}}, Force: force}
 	w.must(w.do(n, &ledger.Command{By: "desk", Does: &ledger.Command_LoadOrbits{LoadOrbits: load}}).Err)
 }
 
 func (w *world) wantOrbit(when string, n int, afterS int64) {
 	for _, l := range []*ledger.Ledger{w.nations[n].Ledger, w.load(n, w.nations[n].store)} {
-		if got := l.Sky().Elements(0).Epoch.Unix() - w.start; got != afterS {
+		if got := l.Orbits().Sky().Elements(0).Epoch.Unix() - w.start; got != afterS {
 			w.t.Fatalf("%s, nation %d flies the elements of second %d, not %d", when, n, got, afterS)
 		}
 	}
@@ -77,7 +78,7 @@ func (w *world) replan(n int, hour, offsetS int64) {
 func (w *world) wantContact(n int, hour, offsetS int64) {
 	for _, l := range []*ledger.Ledger{w.nations[n].Ledger, w.load(n, w.nations[n].store)} {
 		got := slices.DeleteFunc(slices.Clone(l.Contacts(0)), func(c ledger.Contact) bool { return c.Station != 0 || (c.Start-w.start)/hourS != hour })
-		listed := w.archive(n).Planned(0, w.start/hourS+hour)
+		listed := flight.Planned(w.archive(n).Reader, 0, w.start/hourS+hour)
 		if len(got) != 1 || got[0].Start%hourS != offsetS || len(listed) != 1 || listed[0].Start != got[0].Start {
 			w.t.Fatalf("nation %d counts on %v and lists %v, not on one contact at second %d", n, got, listed, offsetS)
 		}
@@ -135,8 +136,8 @@ func TestAReplanMovesAContactAndSpoilsOnlyTheOrderThatNeededIt(t *testing.T) {
 func TestAContactThatTheOrbitRulesOutIsAwaitedAndNotCountedOn(t *testing.T) {
 	w := acquainted(t)
 	first := w.nations[1].Contacts(0)[0]
-	recheck := &ledger.Recheck{Unseen: []*msg.Contact{{Station: int32(first.Station), Start: first.Start, End: first.End}}}
-	w.do(1, &ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: &ledger.Rechecks{Rechecks: []*ledger.Recheck{recheck}}}})
+	recheck := &flight.Recheck{Unseen: []*msg.Contact{{Station: int32(first.Station), Start: first.Start, End: first.End}}}
+	w.do(1, &ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: &flight.Rechecks{Rechecks: []*flight.Recheck{recheck}}}})
 	r := &ledger.Request{Id: "a", NotAfter: w.start + 1400, DurationS: 5}
 	if no := w.nations[1].Explain(r, nil, nil); no.Reason != msg.Reason_TIMETABLE_PENDING || !slices.Equal(no.Missing.Timetables, []int32{0}) {
 		t.Errorf("before the replan: %+v", no)
@@ -150,10 +151,10 @@ func TestAContactThatTheOrbitRulesOutIsAwaitedAndNotCountedOn(t *testing.T) {
 
 func TestANationThatReturnsAfterNineDaysHasAllThatIsInForce(t *testing.T) {
 	w := acquainted(t)
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_OUTAGES}))
+	w.must(w.close(0, &flight.Close{Kind: msg.Closures_OUTAGES}))
 	w.must(w.hear(1, 0, false))
-	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_OUTAGES}))
-	w.must(w.close(0, &ledger.Close{Reason: "an anomaly"}))
+	w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_OUTAGES}))
+	w.must(w.close(0, &flight.Close{Reason: "an anomaly"}))
 	w.loadOrbit(0, 60, false)
 	for range 9 * 4 {
 		w.wait(w.now + 6*hourS)
@@ -173,12 +174,12 @@ func TestANewLifeKeepsWhatItsFormerOneAnnounced(t *testing.T) {
 	for _, from := range []string{"nothing", "old disks"} {
 		t.Run(from, func(t *testing.T) {
 			w := acquainted(t)
-			w.must(w.close(0, &ledger.Close{Kind: msg.Closures_OUTAGES}))
+			w.must(w.close(0, &flight.Close{Kind: msg.Closures_OUTAGES}))
 			w.loadOrbit(0, 30, false)
 			old := map[string]*store.Memory{"nothing": store.NewMemory(), "old disks": w.nations[0].store.Clone()}[from]
 			w.wait(w.start + 100)
-			w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_OUTAGES}))
-			w.must(w.close(0, new(ledger.Close)))
+			w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_OUTAGES}))
+			w.must(w.close(0, new(flight.Close)))
 			w.loadOrbit(0, 60, false)
 			w.replan(0, 3, 1400)
 			w.must(w.hear(1, 0, false))
@@ -207,9 +208,9 @@ func TestAReplayedSegmentNeitherLiftsNorRestoresABlackout(t *testing.T) {
 		var segments []*msg.Signed
 		for _, closing := range []bool{true, false, closedLast} {
 			if closing {
-				w.must(w.close(0, new(ledger.Close)))
+				w.must(w.close(0, new(flight.Close)))
 			} else {
-				w.must(w.reopen(0, new(ledger.Reopen)))
+				w.must(w.reopen(0, new(flight.Reopen)))
 			}
 			segments = append(segments, w.sign(0, w.nations[0].Draft(0, w.contact())))
 		}
@@ -302,9 +303,9 @@ func TestOneTickSpoilsOnlySoManyOrders(t *testing.T) {
 		spoiled, most = spoiled+len(outcome.Changed), max(most, len(outcome.Changed))
 	}
 	for range 3 {
-		w.must(w.close(0, new(ledger.Close)))
+		w.must(w.close(0, new(flight.Close)))
 		w.tick(0)
-		w.must(w.reopen(0, new(ledger.Reopen)))
+		w.must(w.reopen(0, new(flight.Reopen)))
 		w.tick(0)
 	}
 	if spoiled != orders || most > 256 {

@@ -7,6 +7,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -21,11 +22,11 @@ func TestASilentSatelliteGivesNoRoomTowardsTheFloor(t *testing.T) {
 		t.Fatal(err)
 	}
 	timetable := &msg.Timetable{Hour: f.now / hourS}
-	var missed []*ledger.PassOutcome
+	var missed []*flight.PassOutcome
 	for i, satellite := range []int32{1, 1, 1, 0, 0, 0, 1} {
 		start := f.now + 300 + 400*int64(i)
 		timetable.Contacts = append(timetable.Contacts, &msg.Contact{Satellite: satellite, Start: start, End: start + 300})
-		missed = append(missed, &ledger.PassOutcome{Satellite: satellite, Start: start})
+		missed = append(missed, &flight.PassOutcome{Satellite: satellite, Start: start})
 	}
 	f.do(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})
 	if err := f.lend(0, &ledger.Give{Trial: true}); err != nil {

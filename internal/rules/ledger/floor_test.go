@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/release"
@@ -258,7 +259,7 @@ func TestAContactThatIsCalledOffGivesNoRoomTowardsTheFloor(t *testing.T) {
 	if err := f.lend(0, &ledger.Give{Trial: true}); err != nil {
 		t.Fatalf("with two imagers in reach, it keeps some of one: %v", err)
 	}
-	f.do(&ledger.Command{Does: &ledger.Command_Close{Close: &ledger.Close{Kind: msg.Closures_OUTAGES, Subject: 2}}})
+	f.do(&ledger.Command{Does: &ledger.Command_Close{Close: &flight.Close{Kind: msg.Closures_OUTAGES, Subject: 2}}})
 	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, ledger.ErrFloor) {
 		t.Errorf("it would lend all of the only imager that it can reach: %v", err)
 	}

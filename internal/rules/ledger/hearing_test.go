@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -12,12 +13,12 @@ func TestASatelliteIsSilentOnlyByTheWordOfOwnStationsOrOfTwoPartners(t *testing.
 	w := newWorld(t)
 	w.must(w.hear(0, 1, false))
 	w.must(w.hear(0, 2, false))
-	tell := func(pass *ledger.PassOutcome) {
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: []*ledger.PassOutcome{pass}}}})
+	tell := func(pass *flight.PassOutcome) {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: []*flight.PassOutcome{pass}}}})
 	}
-	tell(&ledger.PassOutcome{Satellite: 7})
-	tell(&ledger.PassOutcome{Start: w.now + 1})
-	if at, missed := w.nations[0].LastHeard(0); at != 0 || missed != 0 {
+	tell(&flight.PassOutcome{Satellite: 7})
+	tell(&flight.PassOutcome{Start: w.now + 1})
+	if at, missed := w.nations[0].Hearings().LastHeard(0); at != 0 || missed != 0 {
 		t.Errorf("contacts that were made up count: heard at %d, and %d missed", at, missed)
 	}
 	var heardAt int64
@@ -33,9 +34,9 @@ func TestASatelliteIsSilentOnlyByTheWordOfOwnStationsOrOfTwoPartners(t *testing.
 		if w.now = c.End; step.answered {
 			heardAt = w.now
 		}
-		tell(&ledger.PassOutcome{Station: int32(c.Station), Start: c.Start, Answered: step.answered})
+		tell(&flight.PassOutcome{Station: int32(c.Station), Start: c.Start, Answered: step.answered})
 		for _, l := range []*ledger.Ledger{w.nations[0].Ledger, w.load(0, w.nations[0].store)} {
-			if at, _ := l.LastHeard(0); at != heardAt || l.Silent(0) != step.silent {
+			if at, _ := l.Hearings().LastHeard(0); at != heardAt || l.Silent(0) != step.silent {
 				t.Errorf("after step %d it was heard at %d and silent is %v, want %d and %v", i, at, l.Silent(0), heardAt, step.silent)
 			}
 		}
@@ -45,7 +46,7 @@ func TestASatelliteIsSilentOnlyByTheWordOfOwnStationsOrOfTwoPartners(t *testing.
 func TestARetiredSatelliteIsNotSilent(t *testing.T) {
 	w := fourUpgraded(t)
 	for _, c := range slices.Clone(w.nations[0].Contacts(0)[:4]) {
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: []*ledger.PassOutcome{{Station: int32(c.Station), Start: c.Start}}}}})
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: []*flight.PassOutcome{{Station: int32(c.Station), Start: c.Start}}}}})
 	}
 	was := w.nations[0].Silent(0)
 	w.changeFleet(&msg.FleetChange{Number: 1, Retire: []int32{0}, RetireAt: w.now + hourS}, 0, 1, 2, 3)

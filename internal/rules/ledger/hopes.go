@@ -64,7 +64,7 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 		if c.Start < l.soonest() || ln.opens(c) >= starts.End || !l.carries(nation, ln) || l.calledOff(c, h) {
 			continue
 		}
-		if l.closures.callOff(c) {
+		if l.closures.CallOff(c) {
 			m.Unheard, m.BarredFor = including(m.Unheard, nation), msg.Reason_STATION_OUTAGE
 		}
 		if h.has(hopeStations) && !l.reaches(c) {

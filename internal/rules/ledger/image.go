@@ -126,5 +126,5 @@ func (p Placement) withDarkness(dark *Darkness) Placement {
 // replica that searched went by its own clock, and may have lacked the newest orbits, so the ledger checks both.
 func (l *Ledger) hasAllSightings(a *Admit) bool {
 	allowed := a.Request.Range(l.Now(), l.charter.HorizonS)
-	return a.Searched != nil && a.Searched.Earliest <= allowed.Start && allowed.End <= a.Searched.Latest && a.Sky == l.Sky().Digest()
+	return a.Searched != nil && a.Searched.Earliest <= allowed.Start && allowed.End <= a.Searched.Latest && a.Sky == l.orbits.Sky().Digest()
 }

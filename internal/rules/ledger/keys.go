@@ -15,7 +15,6 @@ import (
 const (
 	askedPrefix       = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix        = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
-	hearingPrefix     = 'I' // satellite: Hearing
 	doubtedPrefix     = 'G' // hour, nation: nothing; its timetable may be a thief's
 	rivalPrefix       = 'R' // hour, nation: its second Timetable for that hour, which was refused
 	newVoicePrefix    = 'K' // nation: nothing; its new key has not yet signed our copy of its log
@@ -51,15 +50,10 @@ const (
 	unconfirmedPrefix = '+' // filed number: nothing, for an order that a halted ledger can't vouch for
 	unprovenPrefix    = ',' // revision, position in the log of changes: Records that a restore has set aside
 	lifePrefix        = 'X' // nothing: LifeState
-	closuresPrefix    = 'E' // kind, satellite or station, nation: Closures
 	formerPrefix      = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them
-	orbitPrefix       = 'J' // satellite: OrbitInUse
-	replanPrefix      = 'M' // hour, nation, satellite: Replan
 	spoilagePrefix    = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
-	unseenPrefix      = '#' // satellite: a Recheck, with only its unseen contacts
 	newsPrefix        = '%' // version: the orders that its batch changed. Alone: nothing; some of those are forgotten
 	sealingPrefix     = 's' // start, satellite, station: Sealing
-	timetablePrefix   = 't' // hour, nation: Timetable
 	awaitedPrefix     = '0' // hour, satellite: nothing; a deed was set aside there while one of the nation's own was pending
 	unsignedPrefix    = 'u' // number: the key of an own deed that is not published yet
 	votePrefix        = 'v' // motion, voter: Signed vote

@@ -12,6 +12,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -98,13 +99,13 @@ var settings = map[string]struct {
 		func(l *ledger.Ledger) any { return l.Policy().GetInTurn() },
 	},
 	"blackouts": {
-		func(w *world, step int64) { w.must(w.close(0, &ledger.Close{Reason: fmt.Sprint(step)})) },
+		func(w *world, step int64) { w.must(w.close(0, &flight.Close{Reason: fmt.Sprint(step)})) },
 		func(l *ledger.Ledger) any { return l.Closures(msg.Closures_BLACKOUTS) },
 	},
 	"a lifted outage": {
 		func(w *world, step int64) {
-			if w.must(w.close(0, &ledger.Close{Kind: msg.Closures_OUTAGES})); step == 2 {
-				w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_OUTAGES}))
+			if w.must(w.close(0, &flight.Close{Kind: msg.Closures_OUTAGES})); step == 2 {
+				w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_OUTAGES}))
 			}
 		},
 		func(l *ledger.Ledger) any { return l.Closures(msg.Closures_OUTAGES) },

@@ -12,6 +12,7 @@ package ledger
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
 	access "accord.example/boreal/internal/rules/ledger/access"
+	flight "accord.example/boreal/internal/rules/ledger/flight"
 	witness "accord.example/boreal/internal/rules/ledger/witness"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -555,7 +556,7 @@ func (x *Command) GetTendCampaign() uint64 {
 	return 0
 }
 
-func (x *Command) GetClose() *Close {
+func (x *Command) GetClose() *flight.Close {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Close); ok {
 			return x.Close
@@ -564,7 +565,7 @@ func (x *Command) GetClose() *Close {
 	return nil
 }
 
-func (x *Command) GetReopen() *Reopen {
+func (x *Command) GetReopen() *flight.Reopen {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Reopen); ok {
 			return x.Reopen
@@ -573,7 +574,7 @@ func (x *Command) GetReopen() *Reopen {
 	return nil
 }
 
-func (x *Command) GetLoadOrbits() *LoadOrbits {
+func (x *Command) GetLoadOrbits() *flight.LoadOrbits {
 	if x != nil {
 		if x, ok := x.Does.(*Command_LoadOrbits); ok {
 			return x.LoadOrbits
@@ -591,7 +592,7 @@ func (x *Command) GetReplans() *msg.Replans {
 	return nil
 }
 
-func (x *Command) GetRechecks() *Rechecks {
+func (x *Command) GetRechecks() *flight.Rechecks {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Rechecks); ok {
 			return x.Rechecks
@@ -799,15 +800,15 @@ type Command_TendCampaign struct {
 }
 
 type Command_Close struct {
-	Close *Close `protobuf:"bytes,620,opt,name=close,proto3,oneof"`
+	Close *flight.Close `protobuf:"bytes,620,opt,name=close,proto3,oneof"`
 }
 
 type Command_Reopen struct {
-	Reopen *Reopen `protobuf:"bytes,621,opt,name=reopen,proto3,oneof"`
+	Reopen *flight.Reopen `protobuf:"bytes,621,opt,name=reopen,proto3,oneof"`
 }
 
 type Command_LoadOrbits struct {
-	LoadOrbits *LoadOrbits `protobuf:"bytes,622,opt,name=load_orbits,json=loadOrbits,proto3,oneof"`
+	LoadOrbits *flight.LoadOrbits `protobuf:"bytes,622,opt,name=load_orbits,json=loadOrbits,proto3,oneof"`
 }
 
 type Command_Replans struct {
@@ -815,7 +816,7 @@ type Command_Replans struct {
 }
 
 type Command_Rechecks struct {
-	Rechecks *Rechecks `protobuf:"bytes,624,opt,name=rechecks,proto3,oneof"`
+	Rechecks *flight.Rechecks `protobuf:"bytes,624,opt,name=rechecks,proto3,oneof"`
 }
 
 type Command_Witness struct {
@@ -1066,7 +1067,7 @@ type Tick struct {
 	Probed      bool                   `protobuf:"varint,2,opt,name=probed,proto3" json:"probed,omitempty"`                          // whether unreachable is known
 	Unreachable []int32                `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Sealings    []*Sealing             `protobuf:"bytes,4,rep,name=sealings,proto3" json:"sealings,omitempty"` // since the last tick
-	Passes      []*PassOutcome         `protobuf:"bytes,400,rep,name=passes,proto3" json:"passes,omitempty"`   // likewise
+	Passes      []*flight.PassOutcome  `protobuf:"bytes,400,rep,name=passes,proto3" json:"passes,omitempty"`   // likewise
 	Keys        [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`         // the later mandates' public keys whose private halves the leader has
 	// Those of the unreachable that may be back in a moment, or that a sibling may reach.
 	Doubted []int32 `protobuf:"varint,18,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`
@@ -1148,7 +1149,7 @@ func (x *Tick) GetSealings() []*Sealing {
 	return nil
 }
 
-func (x *Tick) GetPasses() []*PassOutcome {
+func (x *Tick) GetPasses() []*flight.PassOutcome {
 	if x != nil {
 		return x.Passes
 	}
@@ -1435,7 +1436,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a#internal/rules/ledger/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a+internal/rules/ledger/witness/witness.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a*internal/rules/ledger/flight/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a+internal/rules/ledger/witness/witness.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1591,11 +1592,11 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Recover)(nil),                // 24: boreal.ledger.Recover
 	(*Resight)(nil),                // 25: boreal.ledger.Resight
 	(*campaign.Start)(nil),         // 26: boreal.campaign.Start
-	(*Close)(nil),                  // 27: boreal.ledger.Close
-	(*Reopen)(nil),                 // 28: boreal.ledger.Reopen
-	(*LoadOrbits)(nil),             // 29: boreal.ledger.LoadOrbits
+	(*flight.Close)(nil),           // 27: boreal.ledger.Close
+	(*flight.Reopen)(nil),          // 28: boreal.ledger.Reopen
+	(*flight.LoadOrbits)(nil),      // 29: boreal.ledger.LoadOrbits
 	(*msg.Replans)(nil),            // 30: boreal.Replans
-	(*Rechecks)(nil),               // 31: boreal.ledger.Rechecks
+	(*flight.Rechecks)(nil),        // 31: boreal.ledger.Rechecks
 	(*witness.Witness)(nil),        // 32: boreal.ledger.Witness
 	(*Fetched)(nil),                // 33: boreal.ledger.Fetched
 	(*Asked)(nil),                  // 34: boreal.ledger.Asked
@@ -1603,7 +1604,7 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*Decide)(nil),                 // 36: boreal.ledger.Decide
 	(*Restate)(nil),                // 37: boreal.ledger.Restate
 	(*Together)(nil),               // 38: boreal.ledger.Together
-	(*PassOutcome)(nil),            // 39: boreal.ledger.PassOutcome
+	(*flight.PassOutcome)(nil),     // 39: boreal.ledger.PassOutcome
 	(*CopyProgress)(nil),           // 40: boreal.ledger.CopyProgress
 	(*msg.Report)(nil),             // 41: boreal.Report
 	(*Pass)(nil),                   // 42: boreal.ledger.Pass
@@ -1672,8 +1673,6 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		return
 	}
 	file_internal_rules_ledger_admin_proto_init()
-	file_internal_rules_ledger_flight_proto_init()
-	file_internal_rules_ledger_hearing_proto_init()
 	file_internal_rules_ledger_life_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	file_internal_rules_ledger_transfer_proto_init()

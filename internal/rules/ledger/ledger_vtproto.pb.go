@@ -7,6 +7,7 @@ package ledger
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
 	access "accord.example/boreal/internal/rules/ledger/access"
+	flight "accord.example/boreal/internal/rules/ledger/flight"
 	witness "accord.example/boreal/internal/rules/ledger/witness"
 	msg "accord.example/boreal/internal/world/msg"
 	binary "encoding/binary"
@@ -4427,7 +4428,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Close{}
+				v := &flight.Close{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -4468,7 +4469,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Reopen{}
+				v := &flight.Reopen{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -4509,7 +4510,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &LoadOrbits{}
+				v := &flight.LoadOrbits{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -4591,7 +4592,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Rechecks{}
+				v := &flight.Rechecks{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -5713,7 +5714,7 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Passes = append(m.Passes, &PassOutcome{})
+			m.Passes = append(m.Passes, &flight.PassOutcome{})
 			if err := m.Passes[len(m.Passes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

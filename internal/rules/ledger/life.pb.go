@@ -11,6 +11,7 @@ package ledger
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
 	access "accord.example/boreal/internal/rules/ledger/access"
+	flight "accord.example/boreal/internal/rules/ledger/flight"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -39,7 +40,7 @@ type Changes struct {
 	Votes         []*msg.Signed          `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
 	Revoked       []*access.Token        `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
-	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
+	Orbits        []*flight.OrbitInUse   `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
@@ -150,7 +151,7 @@ func (x *Changes) GetClosures() []*msg.Closures {
 	return nil
 }
 
-func (x *Changes) GetOrbits() []*OrbitInUse {
+func (x *Changes) GetOrbits() []*flight.OrbitInUse {
 	if x != nil {
 		return x.Orbits
 	}
@@ -210,7 +211,7 @@ type Records struct {
 	Votes         []*msg.Signed          `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
 	Revoked       []*access.Token        `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	Closures      []*msg.Closures        `protobuf:"bytes,620,rep,name=closures,proto3" json:"closures,omitempty"`
-	Orbits        []*OrbitInUse          `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
+	Orbits        []*flight.OrbitInUse   `protobuf:"bytes,621,rep,name=orbits,proto3" json:"orbits,omitempty"`
 	Fleet         []*msg.Assents         `protobuf:"bytes,640,rep,name=fleet,proto3" json:"fleet,omitempty"` // rulings, before any record that needs them
 	Policy        *Policy                `protobuf:"bytes,1160,opt,name=policy,proto3" json:"policy,omitempty"`
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
@@ -307,7 +308,7 @@ func (x *Records) GetClosures() []*msg.Closures {
 	return nil
 }
 
-func (x *Records) GetOrbits() []*OrbitInUse {
+func (x *Records) GetOrbits() []*flight.OrbitInUse {
 	if x != nil {
 		return x.Orbits
 	}
@@ -1018,7 +1019,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a\"internal/rules/ledger/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xfb\x04\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xfb\x04\n" +
 	"\aChanges\x12\x17\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\bR\x06roster\x122\n" +
@@ -1148,25 +1149,25 @@ func file_internal_rules_ledger_life_proto_rawDescGZIP() []byte {
 
 var file_internal_rules_ledger_life_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_rules_ledger_life_proto_goTypes = []any{
-	(*Changes)(nil),         // 0: boreal.ledger.Changes
-	(*Records)(nil),         // 1: boreal.ledger.Records
-	(*BootstrapRule)(nil),   // 2: boreal.ledger.BootstrapRule
-	(*CopyProgress)(nil),    // 3: boreal.ledger.CopyProgress
-	(*Recover)(nil),         // 4: boreal.ledger.Recover
-	(*LifeState)(nil),       // 5: boreal.ledger.LifeState
-	(*FormerVoice)(nil),     // 6: boreal.ledger.FormerVoice
-	(*Recopy)(nil),          // 7: boreal.ledger.Recopy
-	(*EndedWrite)(nil),      // 8: boreal.ledger.EndedWrite
-	(*msg.Signed)(nil),      // 9: boreal.Signed
-	(*access.Token)(nil),    // 10: boreal.ledger.Token
-	(*msg.Closures)(nil),    // 11: boreal.Closures
-	(*OrbitInUse)(nil),      // 12: boreal.ledger.OrbitInUse
-	(*msg.Assents)(nil),     // 13: boreal.Assents
-	(*Policy)(nil),          // 14: boreal.ledger.Policy
-	(*msg.RosterChain)(nil), // 15: boreal.RosterChain
-	(*Order)(nil),           // 16: boreal.ledger.Order
-	(*campaign.Copy)(nil),   // 17: boreal.campaign.Copy
-	(*msg.Timetable)(nil),   // 18: boreal.Timetable
+	(*Changes)(nil),           // 0: boreal.ledger.Changes
+	(*Records)(nil),           // 1: boreal.ledger.Records
+	(*BootstrapRule)(nil),     // 2: boreal.ledger.BootstrapRule
+	(*CopyProgress)(nil),      // 3: boreal.ledger.CopyProgress
+	(*Recover)(nil),           // 4: boreal.ledger.Recover
+	(*LifeState)(nil),         // 5: boreal.ledger.LifeState
+	(*FormerVoice)(nil),       // 6: boreal.ledger.FormerVoice
+	(*Recopy)(nil),            // 7: boreal.ledger.Recopy
+	(*EndedWrite)(nil),        // 8: boreal.ledger.EndedWrite
+	(*msg.Signed)(nil),        // 9: boreal.Signed
+	(*access.Token)(nil),      // 10: boreal.ledger.Token
+	(*msg.Closures)(nil),      // 11: boreal.Closures
+	(*flight.OrbitInUse)(nil), // 12: boreal.ledger.OrbitInUse
+	(*msg.Assents)(nil),       // 13: boreal.Assents
+	(*Policy)(nil),            // 14: boreal.ledger.Policy
+	(*msg.RosterChain)(nil),   // 15: boreal.RosterChain
+	(*Order)(nil),             // 16: boreal.ledger.Order
+	(*campaign.Copy)(nil),     // 17: boreal.campaign.Copy
+	(*msg.Timetable)(nil),     // 18: boreal.Timetable
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	8,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
@@ -1209,7 +1210,6 @@ func file_internal_rules_ledger_life_proto_init() {
 		return
 	}
 	file_internal_rules_ledger_admin_proto_init()
-	file_internal_rules_ledger_flight_proto_init()
 	file_internal_rules_ledger_order_proto_init()
 	file_internal_rules_ledger_life_proto_msgTypes[4].OneofWrappers = []any{
 		(*Recover_Records)(nil),

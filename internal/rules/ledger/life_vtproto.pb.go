@@ -7,6 +7,7 @@ package ledger
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
 	access "accord.example/boreal/internal/rules/ledger/access"
+	flight "accord.example/boreal/internal/rules/ledger/flight"
 	msg "accord.example/boreal/internal/world/msg"
 	binary "encoding/binary"
 	fmt "fmt"
@@ -2020,7 +2021,7 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Orbits = append(m.Orbits, &OrbitInUse{})
+			m.Orbits = append(m.Orbits, &flight.OrbitInUse{})
 			if err := m.Orbits[len(m.Orbits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2616,7 +2617,7 @@ func (m *Records) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Orbits = append(m.Orbits, &OrbitInUse{})
+			m.Orbits = append(m.Orbits, &flight.OrbitInUse{})
 			if err := m.Orbits[len(m.Orbits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

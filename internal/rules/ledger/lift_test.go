@@ -6,6 +6,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
@@ -14,9 +15,9 @@ import (
 // Nation 0 is the pilot, and has no contact after it lifts the blackout. Nation 2 may refuse the order, or see that it runs.
 func TestNoWindowIsGrantedThatALiftedBlackoutStillClosesOnBoard(t *testing.T) {
 	w := acquainted(t)
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + hourS}))
+	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + hourS}))
 	w.pass(0)
-	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_BLACKOUTS}))
 	w.must(w.hear(2, 0, false))
 	w.submit(2, &ledger.Request{Id: "a", NotBefore: w.start + 2*hourS, DurationS: 1})
 	w.pass(2)
@@ -50,13 +51,13 @@ func (w *world) expectExecution(n int, o *ledger.Order) {
 // closedAboard returns a world whose satellite is closed from the second hour on.
 func closedAboard(t *testing.T) *world {
 	w := acquainted(t)
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + hourS}))
+	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + hourS}))
 	w.pass(0)
 	return w
 }
 
 func (w *world) liftBlackouts() {
-	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_BLACKOUTS}))
 	w.must(w.hear(2, 0, false))
 }
 
@@ -77,7 +78,7 @@ func TestAnOrderInALiftedBlackoutWaitsForTheSatellitesWord(t *testing.T) {
 // A station still has the pilot's segment from before the lift.
 func TestAReportFromBeforeABlackoutConfirmsNoLift(t *testing.T) {
 	w := acquainted(t)
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + hourS}))
+	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + hourS}))
 	w.liftBlackouts()
 	w.tryHour(2, 0, false)
 	w.pass(2)
@@ -118,7 +119,7 @@ func TestABlackoutThatTheSatelliteHasReportedOutlivesItsDisk(t *testing.T) {
 	if o := w.archive(2).Order(earlier.Serial); o.State != msg.State_EXPIRED || o.Reason != msg.Reason_BLACKOUT {
 		t.Errorf("the order in the blackout ends %v %v", o.State, o.Reason)
 	}
-	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_BLACKOUTS}))
 	w.passes(0, 2)
 	w.expectExecution(2, w.tryHour(2, 5, false))
 }
@@ -127,7 +128,7 @@ func TestABlackoutThatTheSatelliteHasReportedOutlivesItsDisk(t *testing.T) {
 func (w *world) liftMany(firstHour, hours int64) {
 	for hour := firstHour; hour < firstHour+hours; hour++ {
 		start := w.start + hour*hourS
-		w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS, Start: start, End: start + pilot.MinClosureS}))
+		w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS, Start: start, End: start + pilot.MinClosureS}))
 		w.liftBlackouts()
 	}
 }

@@ -7,6 +7,7 @@ package ledger
 import (
 	"slices"
 
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -36,11 +37,11 @@ func (l *Ledger) successor(of ...*msg.Closures) *msg.Closures {
 }
 
 // changedList returns this life's next version of one of the nation's lists. Each life's lineage starts from version 0.
-func (l *Ledger) changedList(k closureKey, to []*msg.Closure) *msg.Closures {
-	had := l.closures.lists[k]
+func (l *Ledger) changedList(k flight.ListKey, to []*msg.Closure) *msg.Closures {
+	had := l.closures.List(k)
 	from := had
 	if had == nil || had.Life != l.life.Mandate {
-		from = &msg.Closures{Kind: k.kind, Subject: int32(k.subject), Life: l.life.Mandate}
+		from = &msg.Closures{Kind: k.Kind, Subject: int32(k.Subject), Life: l.life.Mandate}
 	}
 	next := l.successor(from)
 	for _, c := range to {

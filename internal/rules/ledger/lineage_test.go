@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -34,11 +35,11 @@ func TestBothBranchesSettingsCount(t *testing.T) {
 			for range random.IntN(5) {
 				if had := w.nations[0].Closed(0); len(had) > 0 && random.IntN(3) == 0 {
 					at := had[random.IntN(len(had))].Start
-					w.must(w.reopen(0, &ledger.Reopen{At: at}))
+					w.must(w.reopen(0, &flight.Reopen{At: at}))
 					delete(standing, at)
 				} else {
 					start += hourS
-					w.must(w.close(0, &ledger.Close{Start: start, End: start + 600}))
+					w.must(w.close(0, &flight.Close{Start: start, End: start + 600}))
 					standing[start] = true
 				}
 			}
@@ -79,7 +80,7 @@ func TestBothBranchesClosuresCountThoughLedger42MadeThem(t *testing.T) {
 	}
 	w := acquainted(t)
 	closeAt := func(start int64) func() {
-		return func() { w.must(w.close(0, &ledger.Close{Start: start, End: start + 600})) }
+		return func() { w.must(w.close(0, &flight.Close{Start: start, End: start + 600})) }
 	}
 	both := w.inBranches(closeAt(w.start+hourS), closeAt(w.start+2*hourS))
 	if w.takePieces(0, both.asOfLedger42()); len(w.nations[0].Closed(0)) < 2 {

@@ -5,6 +5,7 @@ import (
 
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -39,9 +40,9 @@ func TestABackupRevivesNoLiftThatALaterLifeBeganWithout(t *testing.T) {
 	}
 	w := acquainted(t)
 	old := w.nations[0].store.Clone()
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 	copied := w.copyOf(0)
-	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS})) // which no station takes
+	w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_BLACKOUTS})) // which no station takes
 	backup := w.nations[0].store.Clone()
 	w.restore(0, old)
 	w.readBack(0, copied)

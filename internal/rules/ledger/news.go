@@ -6,6 +6,7 @@ package ledger
 import (
 	"slices"
 
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -74,7 +75,7 @@ func (l *Ledger) unheardReinstatement() *Missing {
 
 // calledOff reports whether a search must pass over a contact because of an outage.
 func (l *Ledger) calledOff(c Contact, h hopes) bool {
-	return l.closures.callOff(c) && !h.has(hopeOutages) && !(h.has(hopeNews) && l.behind(l.charter.Stations[c.Station].Nation))
+	return l.closures.CallOff(c) && !h.has(hopeOutages) && !(h.has(hopeNews) && l.behind(l.charter.Stations[c.Station].Nation))
 }
 
 // unheardClosers returns the partners that have blackouts on a satellite, and may have lifted them.
@@ -83,7 +84,7 @@ func (l *Ledger) unheardClosers(ln *lane) (partners []int32) {
 		return nil
 	}
 	for _, nation := range l.closers(ln.satellite) {
-		if l.behind(nation) && len(l.closures.after(blackoutsKey(ln.satellite, nation), l.Now())) > 0 {
+		if l.behind(nation) && len(l.closures.After(flight.BlackoutsKey(ln.satellite, nation), l.Now())) > 0 {
 			partners = including(partners, nation)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -20,7 +21,7 @@ func TestNoOrderIsSpoiledByABlackoutThatABacklogGoesOnToLift(t *testing.T) {
 		w := acquainted(t)
 		w.fallBehind(2, 0, 1)
 		o := w.tryHour(2, 9, false)
-		w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+		w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 		w.must(w.hear(2, 0, false))
 		w.tick(2)
 		waitS := int64(5)
@@ -43,12 +44,12 @@ func TestNoOrderIsSpoiledByABlackoutThatABacklogGoesOnToLift(t *testing.T) {
 func TestNoRefusalIsFinalForWhatMayHaveBeenLiftedUnheard(t *testing.T) {
 	for reason, c := range map[msg.Reason]struct{ impose, lift func(*world) }{
 		msg.Reason_BLACKOUT: {
-			func(w *world) { w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS})) },
+			func(w *world) { w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS})) },
 			func(w *world) { w.liftBlackouts(); w.passes(0, 2) },
 		},
 		msg.Reason_STATION_OUTAGE: {
-			func(w *world) { w.must(w.close(0, &ledger.Close{Kind: msg.Closures_OUTAGES})) },
-			func(w *world) { w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_OUTAGES})) },
+			func(w *world) { w.must(w.close(0, &flight.Close{Kind: msg.Closures_OUTAGES})) },
+			func(w *world) { w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_OUTAGES})) },
 		},
 		msg.Reason_REVOKED: {
 			func(w *world) { w.carry(w.motion(msg.Motion_REVOKE, 2)) },
@@ -103,7 +104,7 @@ func TestNoRefusalForAPlaceIsFinalIfOneSightingsRevocationMayHaveBeenLifted(t *t
 
 func TestNoRefusalForABlackoutIsFinalBeforeANewLeadersFirstTick(t *testing.T) {
 	w := acquainted(t)
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 	w.spreadNews()
 	request := &ledger.Request{Id: "first", NotAfter: w.start + 25*60, DurationS: 1}
 	admit := &ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: request}}}
@@ -118,7 +119,7 @@ func TestAReinstatedPilotEndsNoBlackoutOfItsStandIn(t *testing.T) {
 	w.tryHour(2, 2, false)
 	w.pass(2)
 	spared := w.tryHour(2, 9, false)
-	w.must(w.close(1, &ledger.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + 2*hourS, End: w.start + 6*hourS}))
+	w.must(w.close(1, &flight.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + 2*hourS, End: w.start + 6*hourS}))
 	w.pass(1)
 	w.liftBlackouts() // its own, though it is revoked
 	w.voteFor(0, w.motion(msg.Motion_GRANT, 0))
@@ -138,10 +139,10 @@ func TestAReinstatedPilotEndsNoBlackoutOfItsStandIn(t *testing.T) {
 	if o := w.archive(2).Order(spared.Serial); o.State.Ended() || o.Spoiled != 0 {
 		t.Errorf("the order in the blackout that was lifted is %v", o)
 	}
-	if w.close(1, &ledger.Close{Kind: msg.Closures_BLACKOUTS}) == nil {
+	if w.close(1, &flight.Close{Kind: msg.Closures_BLACKOUTS}) == nil {
 		t.Error("the stand-in can still close the satellite")
 	}
-	w.must(w.reopen(1, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.reopen(1, &flight.Reopen{Kind: msg.Closures_BLACKOUTS}))
 	w.spreadNews()
 	w.passes(1, 2)
 	w.expectExecution(2, w.tryHour(2, 5, false))
@@ -149,7 +150,7 @@ func TestAReinstatedPilotEndsNoBlackoutOfItsStandIn(t *testing.T) {
 
 func TestNoRefusalForABlackoutIsFinalJustAfterAShortStop(t *testing.T) {
 	w := acquainted(t)
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 	w.spreadNews()
 	admitAfter := func(id string, gapS int64) *ledger.Order {
 		w.now += gapS

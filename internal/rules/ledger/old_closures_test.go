@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -35,7 +36,7 @@ func TestNoReportSpoilsAnOrderForABlackoutThatLedger42HeardLifted(t *testing.T) 
 func TestAStandInsBlackoutOfLedger42EndsWithTheReinstatement(t *testing.T) {
 	w := acquainted(t)
 	w.carry(w.motion(msg.Motion_REVOKE, 0))
-	w.must(w.close(1, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.close(1, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 	w.pass(1)
 	w.carry(w.motion(msg.Motion_GRANT, 0))
 	w.spreadNews()
@@ -56,7 +57,7 @@ func TestLiftingADeadBlackoutOfLedger42ClosesNothing(t *testing.T) {
 	}
 	w.keepBlackoutsAsWire12()
 	w.passes(0, 1, 2, 0, 1, 2)
-	w.must(w.reopen(1, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.reopen(1, &flight.Reopen{Kind: msg.Closures_BLACKOUTS}))
 	w.spreadNews()
 	w.passes(1, 2)
 	w.expectExecution(2, w.tryHour(2, 2, false))

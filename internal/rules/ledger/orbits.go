@@ -1,22 +1,18 @@
 package ledger
 
-// A nation plans by the charter's elements until an administrator loads fresher ones, or the satellite's pilot publishes
-// some. The ledger only keeps them, and compares their epochs. What follows from them takes floating point, on which
-// replicas might differ, so the leader works that out (package tracking), and commits it as replans and rechecks.
+// Package flight keeps the elements by which the nation plans. This file decides which new elements replace those, publishes a
+// pilot's, and takes in what the leader has worked out from them.
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
 
-	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
-	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/imaging"
 	"accord.example/boreal/internal/world/msg"
-	"accord.example/boreal/internal/world/orbit"
 )
 
 const (
@@ -26,64 +22,19 @@ const (
 	lateSightingNotices = 10
 )
 
-// orbits has the elements that are not the charter's, and the sky that flies them.
-type orbits struct {
-	inUse   map[int]*OrbitInUse // by satellite; each is replaced and never changed
-	sky     *orbit.Sky
-	fleet   []charter.Satellite // that the sky was made for
-	unflown []int               // satellites whose elements the sky lacks
-
-	// These tell the leader what to recheck. They are not saved, since a new leader rechecks everything.
-	refitted bool   // some nation has planned by other elements than the charter's
-	doubts   uint64 // the ledger's version when any lane's doubts last changed
-}
-
-func loadOrbits(r store.Reader) *orbits {
-	all := &orbits{inUse: map[int]*OrbitInUse{}}
-	for o := range records[OrbitInUse](scan(r, orbitPrefix)) {
-		all.inUse[int(o.Satellite)], all.refitted = o, true
-	}
-	return all
-}
-
-// fly brings the sky up to date. Fresh elements wait until they are allowed, since contacts planned by them would look false to an older partner.
-func (all *orbits) fly(c *charter.Charter, allowed bool) {
-	if len(all.fleet) != len(c.Satellites) || &all.fleet[0] != &c.Satellites[0] {
-		all.fleet, all.sky, all.unflown = c.Satellites, c.NewSky(), nil
-		for satellite := range all.inUse {
-			all.unflown = append(all.unflown, satellite)
-		}
-	}
-	if len(all.unflown) == 0 || !allowed {
-		return
-	}
-	fresh := map[int]orbit.Elements{}
-	for _, satellite := range all.unflown {
-		fresh[satellite] = pilot.Unpack(all.inUse[satellite].Elements)
-	}
-	all.sky, all.unflown = all.sky.With(fresh), nil
-}
-
-// Sky says where the satellites are, by the elements in use. It never changes, so the caller may keep it.
-func (l *Ledger) Sky() *orbit.Sky { return l.orbits.sky }
+// Orbits returns the elements in use. The caller must not change them.
+func (l *Ledger) Orbits() *flight.Orbits { return l.orbits }
 
 // FliesFresh reports whether the Sky has any elements that are not the charter's.
-func (l *Ledger) FliesFresh() bool { return l.totals.AllReadFlight && len(l.orbits.inUse) > 0 }
+func (l *Ledger) FliesFresh() bool { return l.totals.AllReadFlight && l.orbits.Any() }
 
 // Orbit returns a satellite's elements. Their version is 0 if they are the charter's. The caller may keep them, but not change them.
-func (l *Ledger) Orbit(satellite int) *OrbitInUse {
-	if o := l.orbits.inUse[satellite]; o != nil {
+func (l *Ledger) Orbit(satellite int) *flight.OrbitInUse {
+	if o := l.orbits.Fresh(satellite); o != nil {
 		return o
 	}
 	first := pilot.Pack(l.charter.Satellites[satellite].Orbit)
-	return &OrbitInUse{Satellite: int32(satellite), Elements: first, NewestEpochUs: first.EpochUs}
-}
-
-// OrbitVersion is that of Orbit, and cheaper.
-func (l *Ledger) OrbitVersion(satellite int) uint64 { return l.orbits.inUse[satellite].GetVersion() }
-
-func (o *OrbitInUse) has(e *msg.Elements) bool {
-	return bytes.Equal(msg.Encode(o.Elements), msg.Encode(e))
+	return &flight.OrbitInUse{Satellite: int32(satellite), Elements: first, NewestEpochUs: first.EpochUs}
 }
 
 func (l *Ledger) checkOrbit(satellite int32, e *msg.Elements) error {
@@ -93,18 +44,13 @@ func (l *Ledger) checkOrbit(satellite int32, e *msg.Elements) error {
 	return pilot.Unpack(e).CheckRanges()
 }
 
-func (l *Ledger) useOrbit(o *OrbitInUse) {
-	satellite := int(o.Satellite)
-	l.orbits.inUse[satellite] = o
-	if l.totals.AllReadFlight || !slices.Contains(l.orbits.unflown, satellite) {
-		l.orbits.unflown = append(l.orbits.unflown, satellite)
-	}
-	l.store.Set(key(orbitPrefix, uint64(satellite)), msg.Encode(o))
-	l.doubt(satellite)
+func (l *Ledger) useOrbit(o *flight.OrbitInUse) {
+	l.orbits.Use(l.store, o, l.totals.AllReadFlight)
+	l.doubt(int(o.Satellite))
 }
 
 // useOwnOrbit is useOrbit for elements that were loaded here. It adds them to those to publish, if the nation is their pilot.
-func (l *Ledger) useOwnOrbit(o *OrbitInUse, published []*msg.Orbit) []*msg.Orbit {
+func (l *Ledger) useOwnOrbit(o *flight.OrbitInUse, published []*msg.Orbit) []*msg.Orbit {
 	l.useOrbit(o)
 	l.copyOrbit(o)
 	if o.Own {
@@ -113,7 +59,7 @@ func (l *Ledger) useOwnOrbit(o *OrbitInUse, published []*msg.Orbit) []*msg.Orbit
 	return append(published, l.noticeOf(o))
 }
 
-func (l *Ledger) copyOrbit(o *OrbitInUse) {
+func (l *Ledger) copyOrbit(o *flight.OrbitInUse) {
 	changes := l.copier.changes()
 	if changes.Orbits = append(changes.Orbits, o); len(changes.Orbits) == orbitsPerEntry {
 		l.copier.flush(l.store, l.totals, nil)
@@ -121,7 +67,9 @@ func (l *Ledger) copyOrbit(o *OrbitInUse) {
 }
 
 // loadedHere reports whether some elements are the nation's to keep, since no partner would send them again.
-func (l *Ledger) loadedHere(o *OrbitInUse) bool { return o.Own || l.Pilot(int(o.Satellite)) == l.self }
+func (l *Ledger) loadedHere(o *flight.OrbitInUse) bool {
+	return o.Own || l.Pilot(int(o.Satellite)) == l.self
+}
 
 func (l *Ledger) publishOrbits(all []*msg.Orbit) {
 	for some := range slices.Chunk(all, orbitsPerEntry) {
@@ -130,7 +78,7 @@ func (l *Ledger) publishOrbits(all []*msg.Orbit) {
 }
 
 // loadElements takes an administrator's, except any that are in use or have been overtaken since the proposer looked.
-func (l *Ledger) loadElements(load *LoadOrbits, by string) error {
+func (l *Ledger) loadElements(load *flight.LoadOrbits, by string) error {
 	err := l.mayPublishFlight()
 	for _, o := range load.Orbits {
 		err = cmp.Or(err, l.checkOrbit(o.Satellite, o.Elements))
@@ -142,10 +90,10 @@ func (l *Ledger) loadElements(load *LoadOrbits, by string) error {
 	loaded := 0
 	for _, o := range load.Orbits {
 		had, epoch, own := l.Orbit(int(o.Satellite)), o.Elements.EpochUs, l.Pilot(int(o.Satellite)) != l.self
-		if !load.Force && (epoch < had.Elements.EpochUs || had.has(o.Elements) && (own || !had.Own)) {
+		if !load.Force && (epoch < had.Elements.EpochUs || had.Has(o.Elements) && (own || !had.Own)) {
 			continue
 		}
-		fresh := &OrbitInUse{Satellite: o.Satellite, Elements: o.Elements, Own: own, NewestEpochUs: epoch, Since: l.Now(), Version: l.Revision(), Life: l.life.Mandate}
+		fresh := &flight.OrbitInUse{Satellite: o.Satellite, Elements: o.Elements, Own: own, NewestEpochUs: epoch, Since: l.Now(), Version: l.Revision(), Life: l.life.Mandate}
 		if own { // or the pilot's daily repeat would bring back what has just been overruled
 			fresh.NewestEpochUs = max(epoch, had.NewestEpochUs)
 		}
@@ -170,9 +118,9 @@ func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
 		}
 		had, fresh := l.Orbit(int(o.Satellite)), pilot.Pack(pilot.Unpack(o.Elements))
 		corrects := o.Corrects && !l.unawareOfRevocation(nation, int(o.Satellite)) || l.overrulesItself(nation, had)
-		newer := fresh.EpochUs > had.NewestEpochUs || corrects && !had.Own && !had.has(fresh) || had.Own && had.has(fresh)
+		newer := fresh.EpochUs > had.NewestEpochUs || corrects && !had.Own && !had.Has(fresh) || had.Own && had.Has(fresh)
 		if newer && l.Pilot(int(o.Satellite)) == nation && fresh.EpochUs/1e6 <= l.Now()+pilot.MaxAheadS {
-			l.useOrbit(&OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Revision(), Publisher: new(int32(nation))})
+			l.useOrbit(&flight.OrbitInUse{Satellite: o.Satellite, Elements: fresh, NewestEpochUs: fresh.EpochUs, Since: l.Now(), Version: l.Revision(), Publisher: new(int32(nation))})
 		}
 	}
 	return nil
@@ -180,19 +128,15 @@ func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
 
 // doubt has the leader recheck a satellite's contacts and orders.
 func (l *Ledger) doubt(satellite int) {
-	l.lanes[satellite].doubts, l.orbits.doubts, l.orbits.refitted = l.Revision(), l.Revision(), true
+	l.lanes[satellite].doubts = l.Revision()
+	l.orbits.Doubt(l.Revision())
 }
 
 // doubtIfSightedEarly follows the grant of an order for a place, whose sightings may be older than the orbit.
 func (l *Ledger) doubtIfSightedEarly(o *Order) {
-	if inUse := l.orbits.inUse[int(o.Satellite)]; inUse != nil && o.History[0].At <= inUse.Since+lateSightingNotices*l.totals.NoticeS {
+	if inUse := l.orbits.Fresh(int(o.Satellite)); inUse != nil && o.History[0].At <= inUse.Since+lateSightingNotices*l.totals.NoticeS {
 		l.doubt(int(o.Satellite))
 	}
-}
-
-// Doubts changes whenever any satellite needs a recheck. None ever does unless refitted is true.
-func (l *Ledger) Doubts() (doubts uint64, refitted bool) {
-	return l.orbits.doubts, l.orbits.refitted
 }
 
 // DoubtsOn changes whenever one satellite needs a recheck.
@@ -202,7 +146,7 @@ func (l *Ledger) DoubtsOn(satellite int) uint64 { return l.lanes[satellite].doub
 func (l *Ledger) Unseen(satellite int) []Contact { return l.lanes[satellite].unseen }
 
 func (ln *lane) sees(c Contact) bool {
-	_, ruledOut := slices.BinarySearchFunc(ln.unseen, c, Contact.compare)
+	_, ruledOut := slices.BinarySearchFunc(ln.unseen, c, Contact.Compare)
 	return !ruledOut
 }
 
@@ -223,14 +167,14 @@ func (l *Ledger) Aims(satellite int) (aims []Aim) {
 	return aims
 }
 
-func (l *Ledger) takeRechecks(all *Rechecks) {
+func (l *Ledger) takeRechecks(all *flight.Rechecks) {
 	for _, r := range all.Rechecks {
 		ln := &l.lanes[r.Satellite]
 		if r.Version != l.Orbit(ln.satellite).Version || l.halted() {
 			continue
 		}
-		ln.unseen, ln.rest, l.contactsRevision = contactsOf(r.Unseen), rest{}, l.totals.Revision
-		l.store.Set(key(unseenPrefix, uint64(ln.satellite)), msg.Encode(&Recheck{Unseen: r.Unseen}))
+		ln.unseen, ln.rest, l.contactsRevision = flight.ContactsOf(r.Unseen), rest{}, l.totals.Revision
+		flight.PutUnseen(l.store, r)
 		for _, serial := range r.Spoiled {
 			if o := l.archive().Order(serial); o != nil && o.Start > l.Now() {
 				l.spoil(o, msg.Reason_NEW_ORBIT)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -51,7 +52,7 @@ func TestALateReceiptCorrectsAnOrderThatWasGivenUp(t *testing.T) {
 			w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
 		},
 		"expired blackout": func(w *world) {
-			w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+			w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 			w.tick(0)
 			w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
 		},
@@ -188,7 +189,7 @@ func TestAnOrderThatABlackoutSpoiledIsNotCalledCancelledAfterALossOfDisks(t *tes
 			old = w.nations[0].store.Clone()
 		}
 		copied := w.copyOf(0)
-		w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+		w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 		w.tick(0)
 		report := w.uplink(0, w.sign(0, w.nations[0].Draft(0, w.contact())))
 		copied.catchUp(0, w.nations[0].store)

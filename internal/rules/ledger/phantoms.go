@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -16,6 +17,7 @@ func dropPhantoms(l *Ledger) {
 	}
 	fleet := uint64(len(edition.charter.Satellites))
 	witness.DropTestimoniesFrom(l.store, fleet)
+	flight.DropSatellitesFrom(l.store, fleet)
 	var changes []func() // a store can't be changed during a scan
 	dropIfPhantom := func(satellite uint64, k []byte) {
 		if k := slices.Clone(k); satellite >= fleet {
@@ -23,19 +25,13 @@ func dropPhantoms(l *Ledger) {
 		}
 	}
 	for place, prefixes := range [][]byte{ // by which number of the key is the satellite
-		{lanePrefix, hearingPrefix, orbitPrefix, spoilagePrefix, unseenPrefix, recorderPrefix, enquiryPrefix},
+		{lanePrefix, spoilagePrefix, recorderPrefix, enquiryPrefix},
 		{askedPrefix, aboardPrefix, deedPrefix, latePrefix, awaitedPrefix},
-		{replanPrefix},
 	} {
 		for _, prefix := range prefixes {
 			for k := range scan(l.store, prefix) {
 				dropIfPhantom(keyNumber(k, place), k)
 			}
-		}
-	}
-	for k := range scan(l.store, closuresPrefix) {
-		if keyNumber(k, 0) == uint64(msg.Closures_BLACKOUTS) {
-			dropIfPhantom(keyNumber(k, 1), k)
 		}
 	}
 	for k, deedKey := range scan(l.store, unsignedPrefix) {
@@ -50,12 +46,10 @@ func dropPhantoms(l *Ledger) {
 		}
 	}
 	isPhantoms := func(c *msg.Contact) bool { return uint64(c.Satellite) >= fleet }
-	for _, prefix := range []byte{timetablePrefix, shelvedPrefix} {
-		for k, value := range scan(l.store, prefix) {
-			if k, t := slices.Clone(k), decode(value, new(msg.Timetable)); slices.ContainsFunc(t.Contacts, isPhantoms) {
-				t.Contacts = slices.DeleteFunc(t.Contacts, isPhantoms)
-				changes = append(changes, func() { l.store.Set(k, msg.Encode(t)) })
-			}
+	for k, value := range scan(l.store, shelvedPrefix) {
+		if k, t := slices.Clone(k), decode(value, new(msg.Timetable)); slices.ContainsFunc(t.Contacts, isPhantoms) {
+			t.Contacts = slices.DeleteFunc(t.Contacts, isPhantoms)
+			changes = append(changes, func() { l.store.Set(k, msg.Encode(t)) })
 		}
 	}
 	for o := range records[Order](scan(l.store, livePrefix)) {

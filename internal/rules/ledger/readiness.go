@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -56,8 +57,8 @@ func (l *Ledger) noteBlackoutsAboard(ln *lane, lists []*msg.BlackoutsAboard) {
 		}
 	}
 	for _, nation := range l.closers(ln.satellite) {
-		if list := l.closures.lists[blackoutsKey(ln.satellite, nation)]; list.GetLifted() != nil && !ln.mayLack(nation, list) {
-			l.setClosures(nation, bareClosures(list))
+		if list := l.closures.List(flight.BlackoutsKey(ln.satellite, nation)); list.GetLifted() != nil && !ln.mayLack(nation, list) {
+			l.setClosures(nation, flight.Bare(list))
 		}
 	}
 	l.heedBlackouts(ln)
@@ -72,24 +73,24 @@ func (ln *lane) mayLack(nation int, list *msg.Closures) bool {
 }
 
 // newerAboard returns a partner's blackouts as its satellite has reported them, if that list is later than the one in the partner's log.
-func (l *Ledger) newerAboard(k closureKey) *msg.BlackoutsAboard {
-	list, newest := l.closures.lists[k], listOf(k.nation, l.lanes[k.subject].NewestAboard)
-	mandate, _ := l.mandates.Current(k.nation, k.subject)
+func (l *Ledger) newerAboard(k flight.ListKey) *msg.BlackoutsAboard {
+	list, newest := l.closures.List(k), listOf(k.Nation, l.lanes[k.Subject].NewestAboard)
+	mandate, _ := l.mandates.Current(k.Nation, k.Subject)
 	dated := list == nil || list.Version > 0 // ledger 42 neither published nor kept the version
-	disowned := newest.GetMandate() < mandate && newest.GetMandate() <= l.mandates.RevokedThrough(k.nation, k.subject)
-	if k.nation == l.self || !dated || disowned || newest.GetVersion() <= list.GetVersion() {
+	disowned := newest.GetMandate() < mandate && newest.GetMandate() <= l.mandates.RevokedThrough(k.Nation, k.Subject)
+	if k.Nation == l.self || !dated || disowned || newest.GetVersion() <= list.GetVersion() {
 		return nil
 	}
 	return newest
 }
 
 // inForce returns as much of a list in a log as counts, and is not known from its satellite to have been lifted.
-func (l *Ledger) inForce(k closureKey) []*msg.Closure {
+func (l *Ledger) inForce(k flight.ListKey) []*msg.Closure {
 	if !l.counts(k) {
 		return nil
 	}
-	listed := l.closures.lists[k].GetClosures()
-	if k.kind == msg.Closures_OUTAGES {
+	listed := l.closures.List(k).GetClosures()
+	if k.Kind == msg.Closures_OUTAGES {
 		return listed
 	}
 	if newer := l.newerAboard(k); newer != nil {
@@ -102,12 +103,12 @@ func (l *Ledger) inForce(k closureKey) []*msg.Closure {
 // to be closed, and what the satellite may heed. The nation's own list goes up with its commands, so that one needs no report.
 func (l *Ledger) blackoutsOf(ln *lane) (announced, known, heeded []*msg.Closure) {
 	for _, nation := range l.closers(ln.satellite) {
-		k := blackoutsKey(ln.satellite, nation)
+		k := flight.BlackoutsKey(ln.satellite, nation)
 		if announced = append(announced, l.inForce(k)...); nation == l.self {
 			continue
 		}
 		known = append(known, l.newerAboard(k).GetClosures()...)
-		list := l.closures.lists[k]
+		list := l.closures.List(k)
 		if heeded = append(heeded, listOf(nation, ln.BlackoutsAboard).GetClosures()...); list != nil && l.counts(k) && ln.mayLack(nation, list) {
 			heeded = append(heeded, list.Lifted...)
 		}
@@ -156,7 +157,7 @@ func (l *Ledger) noteSafeMode(ln *lane, d *Downlink) {
 	next, due := int64(maxTime), l.Now()
 	var partners []int32
 	for _, c := range ln.contacts {
-		if c.End > l.Now() && !l.owns(c) && !l.closures.callOff(c) && len(partners) < l.charter.Majority() {
+		if c.End > l.Now() && !l.owns(c) && !l.closures.CallOff(c) && len(partners) < l.charter.Majority() {
 			had := len(partners)
 			if partners = including(partners, l.charter.Stations[c.Station].Nation); len(partners) > had {
 				next, due = min(next, c.Start), c.End

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/onboard"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -74,7 +75,7 @@ func TestARestartedSatelliteCannotTellACutFromALostRevocation(t *testing.T) {
 func TestACutOffNationTakesTheSatellitesWordForALift(t *testing.T) {
 	w := closedAboard(t)
 	w.must(w.hear(2, 0, false))
-	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_BLACKOUTS}))
 	w.passes(0, 2)
 	if o := w.tryHour(2, 5, false); o.Start == 0 {
 		t.Errorf("the satellite has reported the lift, and the order is %v %v", o.State, o.Reason)

@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -69,9 +70,9 @@ func TestALossThatLostNothingRevivesNoLiftOfAFolder(t *testing.T) {
 		return
 	}
 	w := acquainted(t)
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 	old, copied := w.nations[0].store.Clone(), w.copyOf(0)
-	w.setAside(func() { w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS})) })
+	w.setAside(func() { w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_BLACKOUTS})) })
 	folder := w.nations[0].store.Clone()
 	w.restoreMarked(0, old)
 	w.takePieces(0, copied)

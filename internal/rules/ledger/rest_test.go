@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -22,7 +23,7 @@ func TestALaneThatRestsIsSealedAndAcknowledgedAtTheSameSeconds(t *testing.T) {
 				w.must(w.hear(0, 1+random.IntN(2), false))
 			case 4:
 				start := w.now + random.Int64N(3*hourS)
-				w.do(0, &ledger.Command{Does: &ledger.Command_Close{Close: &ledger.Close{Kind: msg.Closures_OUTAGES, Start: start, End: start + hourS/3}}})
+				w.do(0, &ledger.Command{Does: &ledger.Command_Close{Close: &flight.Close{Kind: msg.Closures_OUTAGES, Start: start, End: start + hourS/3}}})
 			case 5, 6: // across the second in which a contact ceases to be usable
 				const everyS, firstS = 1200, 300
 				last := (w.now/everyS+1)*everyS + firstS - w.charter.CutoffS - w.nations[0].NoticeS()

@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/internal/lab/rostertest"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -68,7 +69,7 @@ func TestARemovedStationIsListedAsClosedNowhere(t *testing.T) {
 	w := acquainted(t)
 	n, station := rostertest.New(t, w.charter, w.keys, 0), w.charter.FirstAddedStation(0)
 	added := n.Make(n.NewStation("Vardo"))
-	w.must(errors.Join(w.takeRoster(0, added), w.takeRoster(1, added), w.close(0, &ledger.Close{Kind: msg.Closures_OUTAGES, Subject: int32(station)}), w.hear(1, 0, false)))
+	w.must(errors.Join(w.takeRoster(0, added), w.takeRoster(1, added), w.close(0, &flight.Close{Kind: msg.Closures_OUTAGES, Subject: int32(station)}), w.hear(1, 0, false)))
 	expect := func(when string, want int) {
 		for nation := range 2 {
 			l := w.nations[nation]

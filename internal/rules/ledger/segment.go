@@ -64,7 +64,7 @@ func (l *Ledger) Open(satellite int) (open []Contact) {
 	near, far, own := l.near(), 0, false
 	for _, c := range l.lanes[satellite].contacts {
 		switch {
-		case c.End <= l.Now() || l.unreachable[c.Station] || l.closures.callOff(c):
+		case c.End <= l.Now() || l.unreachable[c.Station] || l.closures.CallOff(c):
 		case c.Start <= near:
 			open = append(open, c)
 		case !l.countsOn(&l.lanes[satellite], c): // it is booked once it is close, for earlier grants

@@ -5,6 +5,7 @@ import (
 
 	"accord.example/boreal/internal/lab/rostertest"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -33,7 +34,7 @@ func TestALedgerThatHadASatelliteTwiceOpensAfterItsUpgrade(t *testing.T) {
 		{Does: &ledger.Command_Replans{Replans: &msg.Replans{Replans: []*msg.Replan{replan}}}},
 		{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: &ledger.Request{Id: "a", Satellite: phantom, DurationS: 1}}}},
 		{Does: &ledger.Command_Give{Give: &ledger.Give{Id: "gift", Receiver: 1, Satellite: phantom, Hour: start/hourS + 9, EnergyJ: 1}}},
-		{Does: &ledger.Command_Close{Close: &ledger.Close{Subject: phantom, Start: start + 20*hourS}}},
+		{Does: &ledger.Command_Close{Close: &flight.Close{Subject: phantom, Start: start + 20*hourS}}},
 	}}).Results
 	granted := results[1].Order
 	if granted.GetStart() == 0 || results[2].Deed == nil || results[3].Err != nil {
@@ -53,13 +54,13 @@ func TestALedgerThatHadASatelliteTwiceOpensAfterItsUpgrade(t *testing.T) {
 func TestAClosureAtATimeThatIsAheadErasesNoOther(t *testing.T) {
 	w := fourUpgraded(t)
 	closeDay := func(day int64) {
-		w.must(w.close(0, &ledger.Close{Start: w.start + day*24*hourS, End: w.start + (day*24+1)*hourS}))
+		w.must(w.close(0, &flight.Close{Start: w.start + day*24*hourS, End: w.start + (day*24+1)*hourS}))
 	}
 	closeDay(1)
 	w.leap(0, 3*24*hourS)
 	closeDay(5)
 	closeDay(6)
-	w.must(w.reopen(0, &ledger.Reopen{At: w.start + 6*24*hourS}))
+	w.must(w.reopen(0, &flight.Reopen{At: w.start + 6*24*hourS}))
 	w.must(w.setTime(0))
 	if standing := w.nations[0].Closures(msg.Closures_BLACKOUTS); len(standing) != 2 {
 		t.Errorf("the blackouts are %v", standing)

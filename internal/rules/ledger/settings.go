@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/ledger/access"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -79,14 +80,13 @@ func (l *Ledger) recopySettings() {
 	if l.halted() {
 		return
 	}
-	for k, value := range scan(l.store, closuresPrefix) { // an old backup may have a closure that has been lifted
-		list := decode(value, new(msg.Closures))
-		if int(keyNumber(k, 2)) == l.self && len(l.closures.after(l.ownKey(list), l.Settled())) == 0 {
+	for nation, list := range flight.StoredClosures(l.store) { // an old backup may have a closure that has been lifted
+		if nation == l.self && len(l.closures.After(flight.KeyOf(l.self, list), l.Settled())) == 0 {
 			l.copyClosures(list)
 		}
 	}
 	for satellite := range l.lanes {
-		if o := l.orbits.inUse[satellite]; o != nil && l.loadedHere(o) {
+		if o := l.orbits.Fresh(satellite); o != nil && l.loadedHere(o) {
 			l.copyOrbit(o)
 		}
 	}
@@ -139,7 +139,7 @@ func (l *Ledger) restoreClosures(read *msg.Closures) {
 	if l.checkClosures(l.self, read) != nil || !l.ofFormerLife(read.Life) {
 		return
 	}
-	had := l.closures.lists[l.ownKey(read)]
+	had := l.closures.List(flight.KeyOf(l.self, read))
 	if forked(had, read) {
 		read = l.joinBranches(had, read)
 	}
@@ -154,7 +154,7 @@ func (l *Ledger) restoreClosures(read *msg.Closures) {
 	}
 	if l.crosses(had, read) && setLater(read, base) {
 		l.store.Set(formerKey(read), msg.Encode(read))
-		l.changeClosures(l.ownKey(read), mergeClosures(base.Closures, had.Closures, read.Closures))
+		l.changeClosures(flight.KeyOf(l.self, read), mergeClosures(base.Closures, had.Closures, read.Closures))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/access"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -36,7 +37,7 @@ func isRevoked(l *ledger.Ledger, secret string) bool {
 func TestWhatIsReadLateJoinsWhatTheNewLifeHasSet(t *testing.T) {
 	w := acquainted(t)
 	closeHour := func(hour int64) {
-		w.must(w.close(0, &ledger.Close{Start: w.start + hour*hourS, End: w.start + (hour+1)*hourS, Reason: fmt.Sprint(hour)}))
+		w.must(w.close(0, &flight.Close{Start: w.start + hour*hourS, End: w.start + (hour+1)*hourS, Reason: fmt.Sprint(hour)}))
 	}
 	closeHour(1)
 	closeHour(2)
@@ -44,7 +45,7 @@ func TestWhatIsReadLateJoinsWhatTheNewLifeHasSet(t *testing.T) {
 	for range 100 { // so that the former life's versions are the higher
 		w.tick(0)
 	}
-	w.must(w.reopen(0, &ledger.Reopen{At: w.start + hourS}))
+	w.must(w.reopen(0, &flight.Reopen{At: w.start + hourS}))
 	closeHour(3)
 	w.choosePolicy(&ledger.Policy{ReservePercent: 60, RetentionS: 8760 * hourS})
 	w.loadOrbit(0, 30, false)
@@ -52,7 +53,7 @@ func TestWhatIsReadLateJoinsWhatTheNewLifeHasSet(t *testing.T) {
 
 	w.restoreMarked(0, backup)
 	w.newLife(0)
-	w.must(w.reopen(0, &ledger.Reopen{At: w.start + 2*hourS}))
+	w.must(w.reopen(0, &flight.Reopen{At: w.start + 2*hourS}))
 	closeHour(4)
 	w.choosePolicy(&ledger.Policy{ReservePercent: 5})
 	w.loadOrbit(0, 60, false)
@@ -77,12 +78,12 @@ func TestTwoLivesClosuresStayClosedThoughTheyAreTooManyForAList(t *testing.T) {
 	w := acquainted(t)
 	backup, last := w.nations[0].store.Clone(), w.start+(pilot.MaxClosures+1)*hourS
 	for start := w.start + 2*hourS; start <= last; start += hourS {
-		w.must(w.close(0, &ledger.Close{Start: start, End: start + 600}))
+		w.must(w.close(0, &flight.Close{Start: start, End: start + 600}))
 	}
 	elsewhere, former := w.copyOf(0), w.nations[0].Closed(0)
 	w.restoreMarked(0, backup)
 	w.newLife(0)
-	w.must(w.close(0, &ledger.Close{Start: w.start + hourS, End: w.start + hourS + 600}))
+	w.must(w.close(0, &flight.Close{Start: w.start + hourS, End: w.start + hourS + 600}))
 	w.takePieces(0, elsewhere)
 	w.must(w.hear(1, 0, false))
 	if closed := w.nations[1].Closed(0); former.Minus(closed).Len() > 0 || closed[0].Start != w.start+hourS {
@@ -183,7 +184,7 @@ func TestAnUpgradeGivesTheCopyThePolicyAndTheRevocations(t *testing.T) {
 func TestANewLifesVersionsAreAboveThoseOfAFormerLifeWhoseTimeWasSet(t *testing.T) {
 	w := acquainted(t)
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_SetTime{SetTime: &ledger.SetTime{To: w.now, Why: "a test"}}}).Err)
-	w.must(w.close(0, new(ledger.Close)))
+	w.must(w.close(0, new(flight.Close)))
 	elsewhere, former := w.copyOf(0), w.nations[0].Revision()
 	w.restore(0, store.NewMemory())
 	w.now++
@@ -191,7 +192,7 @@ func TestANewLifesVersionsAreAboveThoseOfAFormerLifeWhoseTimeWasSet(t *testing.T
 	if w.newLife(0); w.nations[0].Revision() <= former {
 		t.Errorf("stations would prefer bookings of version %x to those of %x", former, w.nations[0].Revision())
 	}
-	w.must(w.reopen(0, new(ledger.Reopen)))
+	w.must(w.reopen(0, new(flight.Reopen)))
 	w.restoreMarked(0, w.nations[0].store)
 	if w.takePieces(0, elsewhere); len(w.nations[0].Closed(0)) > 0 {
 		t.Error("the next recovery brings back the blackout that was lifted")
@@ -220,12 +221,12 @@ func (k *kept) asOfLedger42() *kept {
 
 func TestASecondLifesBackupOfLedger42YieldsToItsCopy(t *testing.T) {
 	w := acquainted(t)
-	w.must(w.close(0, new(ledger.Close)))
+	w.must(w.close(0, new(flight.Close)))
 	w.loadOrbit(0, 30, false)
 	w.restoreMarked(0, w.nations[0].store)
 	w.newLife(0)
 	backup := w.nations[0].store.Clone()
-	w.must(w.reopen(0, new(ledger.Reopen)))
+	w.must(w.reopen(0, new(flight.Reopen)))
 	w.loadOrbit(0, 60, false)
 	elsewhere := w.copyOf(0).asOfLedger42()
 	w.migrateFrom42(backup)
@@ -242,10 +243,10 @@ func TestTheLaterOfTwoLivesOfLedger42CountsThoughItHadLostTheEra(t *testing.T) {
 	}
 	const secondEra = 1 << 51
 	w := acquainted(t)
-	w.must(w.close(0, new(ledger.Close)))
+	w.must(w.close(0, new(flight.Close)))
 	w.restoreMarked(0, w.nations[0].store)
 	w.newLife(0)
-	w.must(w.reopen(0, new(ledger.Reopen)))
+	w.must(w.reopen(0, new(flight.Reopen)))
 	elsewhere := w.copyOf(0).asOfLedger42()
 	for _, piece := range elsewhere.pieces {
 		for _, list := range piece.GetRecover().GetRecords().Closures {

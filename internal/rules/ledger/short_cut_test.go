@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -24,7 +25,7 @@ func TestAnOutageSpoilsOnlyOrdersThatNoStationIsLeftToCarry(t *testing.T) {
 	order := w.order(0, &ledger.Request{NotBefore: w.start + 11*hourS, DurationS: 1, Acknowledge: ledger.Request_IN_TURN})
 	w.silence(0, 1, 2)
 	for n, want := range []bool{false, false, true} {
-		w.must(w.close(n, &ledger.Close{Kind: msg.Closures_OUTAGES, Subject: int32(n), End: w.start + 12*hourS}))
+		w.must(w.close(n, &flight.Close{Kind: msg.Closures_OUTAGES, Subject: int32(n), End: w.start + 12*hourS}))
 		w.spreadNews()
 		w.tick(0)
 		if o := w.archive(0).Order(order.Serial); (o.Spoiled == msg.Reason_STATION_OUTAGE || o.Reason == msg.Reason_STATION_OUTAGE) != want {
@@ -57,9 +58,9 @@ func TestAnOutageThatIsLiftedClosesNoLane(t *testing.T) {
 	w := acquainted(t)
 	held := w.order(0, &ledger.Request{NotBefore: w.start + 20*60, NotAfter: w.start + 29*60, DurationS: 1, Acknowledge: ledger.Request_IN_TURN})
 	w.pass(0)
-	w.must(w.close(0, &ledger.Close{Kind: msg.Closures_OUTAGES}))
+	w.must(w.close(0, &flight.Close{Kind: msg.Closures_OUTAGES}))
 	w.tick(0)
-	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_OUTAGES}))
+	w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_OUTAGES}))
 	if o := w.submit(0, &ledger.Request{Id: "sooner", NotAfter: held.Start, DurationS: 1}); o.Start == 0 {
 		t.Errorf("an order before the held one is %v: %v", o.State, o.Reason)
 	}

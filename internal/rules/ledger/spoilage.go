@@ -147,7 +147,7 @@ func (l *Ledger) nextChance(ln *lane) (next, calledOff int64) {
 	for _, c := range ln.contacts {
 		switch {
 		case c.End <= l.Now():
-		case l.closures.callOff(c):
+		case l.closures.CallOff(c):
 			calledOff = min(calledOff, c.Start)
 		default: // a silent station too, which may be back by then
 			return c.Start, calledOff
@@ -183,7 +183,7 @@ func (o *Order) settleSpoiled(to msg.State) msg.State {
 
 // blameOutage returns STATION_OUTAGE if one has called off a contact that ends by a time, and otherwise NO_PASS.
 func (l *Ledger) blameOutage(ln *lane, by int64) msg.Reason {
-	if len(l.closures.lists) > 0 && slices.ContainsFunc(ln.contacts, func(c Contact) bool { return c.Start >= l.soonest() && c.End <= by && l.closures.callOff(c) }) {
+	if l.closures.Any() && slices.ContainsFunc(ln.contacts, func(c Contact) bool { return c.Start >= l.soonest() && c.End <= by && l.closures.CallOff(c) }) {
 		return msg.Reason_STATION_OUTAGE
 	}
 	return msg.Reason_NO_PASS

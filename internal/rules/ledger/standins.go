@@ -8,17 +8,18 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
 // markAsStandIn makes the blackouts last that the nation announced as a stand-in under ledger 42, if its term is not over.
 func (l *Ledger) markAsStandIn() {
 	for satellite := range l.lanes {
-		k := blackoutsKey(satellite, l.self)
-		if own := l.closures.lists[k]; own == nil || own.Lasting || l.charter.Pilot(satellite) == l.self || l.Pilot(satellite) != l.self {
+		k := flight.BlackoutsKey(satellite, l.self)
+		if own := l.closures.List(k); own == nil || own.Lasting || l.charter.Pilot(satellite) == l.self || l.Pilot(satellite) != l.self {
 			continue
 		}
-		if standing := l.closures.after(k, l.Settled()); len(standing) > 0 && l.mayPublishFlight() == nil {
+		if standing := l.closures.After(k, l.Settled()); len(standing) > 0 && l.mayPublishFlight() == nil {
 			l.changeClosures(k, standing)
 		}
 	}
@@ -26,8 +27,8 @@ func (l *Ledger) markAsStandIn() {
 
 // repeatAsStandIn follows a ruling. A partner that heard the nation's blackouts under ledger 42 doesn't know that they last.
 func (l *Ledger) repeatAsStandIn(satellite int) {
-	if k := blackoutsKey(satellite, l.self); len(l.closures.after(k, l.Settled())) > 0 && !l.halted() && l.Pilot(satellite) != l.self && l.counts(k) {
-		l.announceClosures(l.closures.lists[k])
+	if k := flight.BlackoutsKey(satellite, l.self); len(l.closures.After(k, l.Settled())) > 0 && !l.halted() && l.Pilot(satellite) != l.self && l.counts(k) {
+		l.announceClosures(l.closures.List(k))
 	}
 }
 
@@ -42,13 +43,13 @@ func (l *Ledger) pilotsTerm(satellite int) (term uint64) {
 }
 
 // noticeOf returns what a pilot publishes of its elements. A correction from an earlier term was not meant for what others have published since.
-func (l *Ledger) noticeOf(o *OrbitInUse) *msg.Orbit {
+func (l *Ledger) noticeOf(o *flight.OrbitInUse) *msg.Orbit {
 	return &msg.Orbit{Satellite: o.Satellite, Elements: o.Elements, Corrects: o.Corrects && o.CorrectedIn >= l.pilotsTerm(int(o.Satellite))}
 }
 
 // overrulesItself reports whether a pilot's next elements replace some, whatever their epochs. One that has been revoked
 // no longer marks its corrections from before, but its later word still outranks its earlier.
-func (l *Ledger) overrulesItself(nation int, had *OrbitInUse) bool {
+func (l *Ledger) overrulesItself(nation int, had *flight.OrbitInUse) bool {
 	return had.Publisher != nil && int(*had.Publisher) == nation && l.mandates.RevokedThrough(nation, int(had.Satellite)) > 0
 }
 

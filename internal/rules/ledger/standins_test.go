@@ -6,7 +6,7 @@ import (
 
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
-	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -15,7 +15,7 @@ import (
 func closedByStandIn(t *testing.T, toHour int64) *world {
 	w := acquainted(t)
 	w.carry(w.motion(msg.Motion_REVOKE, 0))
-	closing := &ledger.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + hourS}
+	closing := &flight.Close{Kind: msg.Closures_BLACKOUTS, Start: w.start + hourS}
 	if toHour != 0 {
 		closing.End = w.start + toHour*hourS
 	}
@@ -129,7 +129,7 @@ func TestAListThatJoinsTwoBranchesWouldOutlastAReinstatement(t *testing.T) {
 	w := acquainted(t)
 	closeAt := func(hour int64) func() {
 		return func() {
-			w.must(w.close(0, &ledger.Close{Start: w.start + hour*hourS, End: w.start + hour*hourS + 600}))
+			w.must(w.close(0, &flight.Close{Start: w.start + hour*hourS, End: w.start + hour*hourS + 600}))
 		}
 	}
 	w.takePieces(0, w.inBranches(closeAt(5), closeAt(7)))
@@ -158,7 +158,7 @@ func TestAPartnerThatWasAwayTakesACorrectionFromBeforeARevocation(t *testing.T) 
 func TestAPilotsNewKeyRevivesNoBlackoutThatItsSatelliteHasReportedLifted(t *testing.T) {
 	w := closedAboard(t)
 	w.must(w.hear(2, 0, false))
-	w.must(w.reopen(0, &ledger.Reopen{Kind: msg.Closures_BLACKOUTS}))
+	w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_BLACKOUTS}))
 	w.passes(0, 2)
 	w.voteFor(0, w.motion(msg.Motion_GRANT, 0))
 	w.voteFor(1, w.motion(msg.Motion_GRANT, 0))

@@ -7,6 +7,7 @@ import (
 	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -223,8 +224,7 @@ func (l *Ledger) turnHour(was int64) {
 	l.forgetUsage()
 	forgetNews(l.store, l.totals.clock().LeastVersion(l.Era(), l.Settled()-dayS))
 	plannedFrom := min(kept, uint64(max(l.NextToSchedule()-ScheduleHours, 0)))
-	l.store.DeleteRange(key(timetablePrefix), key(timetablePrefix, plannedFrom))
-	l.store.DeleteRange(key(replanPrefix), key(replanPrefix, plannedFrom))
+	flight.ForgetBefore(l.store, plannedFrom)
 	l.store.DeleteRange(key(doubtedPrefix), key(doubtedPrefix, kept))
 	l.store.DeleteRange(key(shelvedPrefix), key(shelvedPrefix, plannedFrom))
 	l.store.DeleteRange(key(rivalPrefix), key(rivalPrefix, kept))

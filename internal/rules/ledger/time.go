@@ -14,6 +14,7 @@ import (
 
 	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/ledger/missiontime"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -114,8 +115,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	t.SweepAfter = 0
 	l.life.setBack(l.store, to)
 	l.shelveTimetables()
-	l.store.DeleteRange(key(timetablePrefix, uint64(l.hour()+2*ScheduleHours+1)), key(timetablePrefix+1))
-	l.store.DeleteRange(key(replanPrefix, uint64(l.hour()+2*ScheduleHours+1)), key(replanPrefix+1))
+	flight.ForgetFrom(l.store, uint64(l.hour()+2*ScheduleHours+1))
 	l.store.DeleteRange(key(doubtedPrefix, uint64(l.hour()+2*ScheduleHours+1)), key(doubtedPrefix+1))
 	// A lost ledger may have been set back sooner, and planned on from before the leap. But the wait for the founding is a leap too.
 	t.ScheduledTo = l.firstUnscheduled(l.lastScheduled(max(l.Settled()/escrow.HourS, l.firstScheduled())))

@@ -8,12 +8,13 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
 const (
 	// ScheduleHours is how far ahead a nation publishes its contacts.
-	ScheduleHours = 48
+	ScheduleHours = flight.ScheduleHours
 	// catchUpHours bounds the past hours that a nation plans before it is ready.
 	catchUpHours = 30 * 24
 	// noStations stands for how far a nation has published, if it has no contacts to publish.
@@ -49,14 +50,8 @@ func (l *Ledger) schedule(t *msg.Timetable) error {
 // shelveTimetables copies those of the nation's own that a setting back has left too far ahead, until their hours are
 // planned again. A partner that reads the log late takes them, so no others may be published for those hours.
 func (l *Ledger) shelveTimetables() {
-	var hours []uint64
-	for k := range scan(l.store, timetablePrefix, uint64(l.hour()+2*ScheduleHours+1)) {
-		if int(keyNumber(k, 1)) == l.self {
-			hours = append(hours, keyNumber(k, 0))
-		}
-	}
-	for _, hour := range hours {
-		l.store.Set(key(shelvedPrefix, hour), msg.Encode(l.archive().Timetable(l.self, int64(hour))))
+	for hour := range flight.Hours(l.store, l.self, l.hour()+2*ScheduleHours+1) {
+		l.store.Set(key(shelvedPrefix, uint64(hour)), msg.Encode(l.archive().Timetable(l.self, hour)))
 	}
 }
 
@@ -66,7 +61,7 @@ func (l *Ledger) republishTimetables() {
 		if t := l.archive().Timetable(l.self, hour); t != nil {
 			l.publish(&msg.Notice{About: &msg.Notice_Timetable{Timetable: t}})
 		}
-		if replans := slices.Collect(l.archive().replans(l.self, hour)); replans != nil {
+		if replans := slices.Collect(flight.Replans(l.store, l.self, hour)); replans != nil {
 			l.publish(&msg.Notice{About: &msg.Notice_Replans{Replans: &msg.Replans{Replans: replans}}})
 		}
 	}
@@ -74,10 +69,8 @@ func (l *Ledger) republishTimetables() {
 
 // firstScheduled returns the first hour that has a timetable of the nation's own, or the present one if that is earlier.
 func (l *Ledger) firstScheduled() int64 {
-	for k := range scan(l.store, timetablePrefix) {
-		if int(keyNumber(k, 1)) == l.self {
-			return min(int64(keyNumber(k, 0)), l.hour())
-		}
+	for hour := range flight.Hours(l.store, l.self, 0) {
+		return min(hour, l.hour())
 	}
 	return l.hour()
 }
@@ -105,18 +98,17 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 	if t.Hour < l.Settled()/escrow.HourS-1 && nation != l.self {
 		return nil
 	}
-	if err := l.checkTimetable(nation, t); err != nil {
+	if err := flight.CheckTimetable(l.charter, nation, nation == l.self, t, l.hour()); err != nil {
 		return err
 	}
-	k := key(timetablePrefix, uint64(t.Hour), uint64(nation))
-	if first, known := l.store.Get(k); known && !l.dropDoubted(nation, t.Hour) {
-		if bytes.Equal(first, msg.Encode(t)) {
+	if first := l.archive().Timetable(nation, t.Hour); first != nil && !l.dropDoubted(nation, t.Hour) {
+		if bytes.Equal(msg.Encode(first), msg.Encode(t)) {
 			return nil
 		}
 		l.keepRival(nation, t)
 		return errors.New("a second timetable for one hour")
 	}
-	l.store.Set(k, msg.Encode(t))
+	flight.PutTimetable(l.store, nation, t)
 	if nation != l.self {
 		l.chargeRecord(nation, t.SizeVT())
 	} else {
@@ -124,44 +116,8 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 	}
 	if t.Hour >= l.hour()-1 {
 		l.indexTimetable(nation, t)
-		for r := range l.archive().replans(nation, t.Hour) {
+		for r := range flight.Replans(l.store, nation, t.Hour) {
 			l.indexReplan(nation, r, nil)
-		}
-	}
-	return nil
-}
-
-func (l *Ledger) checkTimetable(nation int, t *msg.Timetable) error {
-	if t.Hour > l.hour()+2*ScheduleHours {
-		return errors.New("a timetable for an hour that is too far ahead")
-	}
-	// A planner leaves 20 minutes between two contacts with a satellite, so it makes three at most.
-	// Each one is a try in the search for a window.
-	const mostPerAntenna, mostPerSatellite = 60, 4
-	// Lists' cursors and stations' reports know a contact by these three.
-	type name struct {
-		station, satellite int32
-		start              int64
-	}
-	counts, visits, named := map[int32]int{}, map[int32]int{}, map[name]int{}
-	for _, c := range t.Contacts {
-		id := name{c.Station, c.Satellite, c.Start}
-		counts[c.Station]++
-		visits[c.Satellite]++
-		named[id]++
-		switch station := l.charter.Station(int(c.Station)); { // one that a roster adds may be heard of later
-		case station.Nation != nation:
-			return errors.New("a contact at a station that is not its nation's")
-		case c.Satellite < 0 || int(c.Satellite) >= len(l.lanes):
-			return errors.New("a contact with no satellite of the charter")
-		case c.Start < 0 || c.Start/escrow.HourS != t.Hour || c.End <= c.Start || c.End > c.Start+escrow.HourS:
-			return errors.New("a contact outside its timetable's hour")
-		case counts[c.Station] > mostPerAntenna*station.Antennas && !station.OutOfService:
-			return errors.New("more contacts than a station has antennas for")
-		case named[id] > 1:
-			return errors.New("one contact twice")
-		case visits[c.Satellite] > mostPerSatellite && nation != l.self:
-			return errors.New("more contacts with one satellite than an hour has passes")
 		}
 	}
 	return nil
@@ -171,7 +127,9 @@ func (l *Ledger) indexTimetable(nation int, t *msg.Timetable) {
 	if l.publishedTo[nation] != noStations {
 		l.publishedTo[nation] = max(l.publishedTo[nation], t.Hour+1)
 	}
-	l.orbits.refitted = l.orbits.refitted || t.Refitted
+	if t.Refitted {
+		l.orbits.NoteRefitted()
+	}
 	l.indexContacts(t.Contacts)
 }
 
@@ -181,8 +139,8 @@ func (l *Ledger) indexContacts(contacts []*msg.Contact) {
 		if l.charter.Station(int(c.Station)).OutOfService {
 			continue
 		}
-		ln, contact := &l.lanes[c.Satellite], Contact{int(c.Station), c.Start, c.End}
-		i, _ := slices.BinarySearchFunc(ln.contacts, contact, Contact.compare)
+		ln, contact := &l.lanes[c.Satellite], Contact{Station: int(c.Station), Start: c.Start, End: c.End}
+		i, _ := slices.BinarySearchFunc(ln.contacts, contact, Contact.Compare)
 		ln.contacts = slices.Insert(ln.contacts, i, contact)
 		if c.Start < ln.rest.looksTo {
 			ln.rest = rest{}
@@ -203,8 +161,10 @@ func (l *Ledger) loadContacts(r store.Reader) {
 	for _, station := range l.charter.StationsInService() {
 		l.publishedTo[station.Nation] = 0
 	}
-	for k, value := range scan(r, timetablePrefix, uint64(max(l.hour()-1, 0))) {
-		l.indexTimetable(int(keyNumber(k, 1)), decode(value, new(msg.Timetable)))
+	for nation, t := range flight.Timetables(r, l.hour()-1) {
+		l.indexTimetable(nation, t)
 	}
-	l.loadReplans(r)
+	for nation, replan := range flight.AllReplans(r, l.hour()-1) {
+		l.indexReplan(nation, replan, nil)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -68,7 +69,7 @@ func TestABackupKeepsItsLastSettings(t *testing.T) {
 				w = acquainted(t)
 			}
 			old, copied := w.nations[0].store.Clone(), w.confirm(new(kept))
-			w.must(w.close(0, &ledger.Close{Reason: why}))
+			w.must(w.close(0, &flight.Close{Reason: why}))
 			w.choosePolicy(&ledger.Policy{ReservePercent: 20})
 			if why == "confirmed" {
 				w.confirm(new(kept))

@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/control/booking"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -30,7 +31,7 @@ func BenchmarkWorldwide(b *testing.B) {
 			*of = append(*of, &msg.Contact{Station: station, Satellite: int32(i / contactsAnHour), Start: start, End: start + 200})
 		}
 		for n := range contacts {
-			ledger.PutTimetable(saved, n, &msg.Timetable{Hour: hour, Contacts: contacts[n]})
+			flight.PutTimetable(saved, n, &msg.Timetable{Hour: hour, Contacts: contacts[n]})
 		}
 	}
 	l := w.load(0, saved)

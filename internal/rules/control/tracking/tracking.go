@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/antenna"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/imaging"
@@ -50,7 +51,7 @@ type Job func(ledger.Archive) []*ledger.Command
 
 // Next returns the next job, or nil if none is due.
 func (t *Tracker) Next(now time.Duration, l *ledger.Ledger) Job {
-	doubts, refitted := l.Doubts()
+	doubts, refitted := l.Orbits().Doubts()
 	if l.ReplansFrom() == 0 {
 		*t = Tracker{}
 		return nil
@@ -65,7 +66,7 @@ func (t *Tracker) Next(now time.Duration, l *ledger.Ledger) Job {
 	}
 	lanes, later := t.doubted(now, l)
 	if len(lanes) > 0 {
-		return recheck(l.Charter(), l.Sky(), lanes)
+		return recheck(l.Charter(), l.Orbits().Sky(), lanes)
 	}
 	if !putOff && !later {
 		t.settled = 1 + doubts
@@ -77,7 +78,7 @@ func (t *Tracker) Next(now time.Duration, l *ledger.Ledger) Job {
 func (t *Tracker) moved(l *ledger.Ledger) (moved map[int]bool, putOff bool) {
 	moved = map[int]bool{}
 	for satellite := range t.satellites {
-		p, version := &t.satellites[satellite], l.OrbitVersion(satellite)
+		p, version := &t.satellites[satellite], l.Orbits().Version(satellite)
 		p.restedAt = min(p.restedAt, l.Now()+replanBurst*replanEveryS) // the time may have been set back
 		switch {
 		case p.planned == 1+version:
@@ -91,11 +92,11 @@ func (t *Tracker) moved(l *ledger.Ledger) (moved map[int]bool, putOff bool) {
 }
 
 func (t *Tracker) replan(l *ledger.Ledger, moved map[int]bool) Job {
-	c, nation, sky, now, from, toHour := l.Charter(), l.Nation(), l.Sky(), l.Now(), l.ReplansFrom(), l.ScheduledTo()
+	c, nation, sky, now, from, toHour := l.Charter(), l.Nation(), l.Orbits().Sky(), l.Now(), l.ReplansFrom(), l.ScheduledTo()
 	return func(a ledger.Archive) (commands []*ledger.Command) {
 		var planned, published []antenna.Contact
 		for hour := from/escrow.HourS - 1; hour < toHour; hour++ {
-			planned = append(planned, antenna.Contacts(a.Planned(nation, hour))...)
+			planned = append(planned, antenna.Contacts(flight.Planned(a.Reader, nation, hour))...)
 			published = append(published, antenna.Contacts(a.Timetable(nation, hour).GetContacts())...)
 		}
 		replans := antenna.NewPlanner(c, nation).Flying(sky).Replan(moved, planned, published, from, toHour)
@@ -130,7 +131,7 @@ func (t *Tracker) doubted(now time.Duration, l *ledger.Ledger) (lanes []lane, la
 			later = true
 		default:
 			p.checked, p.recheckAt = 1+l.DoubtsOn(satellite), now+recheckEvery
-			ln := lane{satellite, l.OrbitVersion(satellite), slices.Clone(l.Contacts(satellite)), l.Unseen(satellite), l.Aims(satellite)}
+			ln := lane{satellite, l.Orbits().Version(satellite), slices.Clone(l.Contacts(satellite)), l.Unseen(satellite), l.Aims(satellite)}
 			lanes, items = append(lanes, ln), items+len(ln.contacts)+len(ln.aims)
 		}
 	}
@@ -140,9 +141,9 @@ func (t *Tracker) doubted(now time.Duration, l *ledger.Ledger) (lanes []lane, la
 func recheck(c *charter.Charter, sky *orbit.Sky, lanes []lane) Job {
 	return func(ledger.Archive) (commands []*ledger.Command) {
 		room := 0
-		add := func(r *ledger.Recheck) {
+		add := func(r *flight.Recheck) {
 			if room -= len(r.Spoiled); room < 0 || commands == nil {
-				commands = append(commands, &ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: new(ledger.Rechecks)}})
+				commands = append(commands, &ledger.Command{Does: &ledger.Command_Rechecks{Rechecks: new(flight.Rechecks)}})
 				room = commandOrders - len(r.Spoiled)
 			}
 			last := commands[len(commands)-1].GetRechecks()
@@ -152,7 +153,7 @@ func recheck(c *charter.Charter, sky *orbit.Sky, lanes []lane) Job {
 			unseen, changed := ln.ruledOut(c, sky)
 			for spoiled := ln.spoiled(c, sky); changed || len(spoiled) > 0; changed = false {
 				n := min(len(spoiled), commandOrders)
-				add(&ledger.Recheck{Satellite: int32(ln.satellite), Version: ln.version, Unseen: unseen, Spoiled: spoiled[:n]})
+				add(&flight.Recheck{Satellite: int32(ln.satellite), Version: ln.version, Unseen: unseen, Spoiled: spoiled[:n]})
 				spoiled = spoiled[n:]
 			}
 		}

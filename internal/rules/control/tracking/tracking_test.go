@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/antenna"
 	"accord.example/boreal/internal/world/charter"
@@ -58,7 +59,7 @@ func (r *rig) do(command *ledger.Command) ledger.Result {
 
 // delay loads elements by which the first so many satellites are late.
 func (r *rig) delay(satellites int, by time.Duration) {
-	load := &ledger.LoadOrbits{Force: true}
+	load := &flight.LoadOrbits{Force: true}
 	for i, satellite := range r.Charter().Satellites[:satellites] {
 		satellite.Orbit.Epoch = satellite.Orbit.Epoch.Add(by)
 		if load.Orbits = append(load.Orbits, &msg.Orbit{Satellite: int32(i), Elements: pilot.Pack(satellite.Orbit)}); len(load.Orbits) == 512 || i == satellites-1 {
@@ -86,7 +87,7 @@ func (r *rig) settle() (replans, rechecks int) {
 // order grants the first seconds in which a satellite sees the pole, from the sixth hour on.
 func (r *rig) order(satellite int) uint64 {
 	only := func(s int, _ int64) bool { return s == satellite }
-	seen := slices.Collect(r.Sky().SightingsBy(only, 0, 85, r.Now()+6*escrow.HourS, r.Now()+48*escrow.HourS))[1]
+	seen := slices.Collect(r.Orbits().Sky().SightingsBy(only, 0, 85, r.Now()+6*escrow.HourS, r.Now()+48*escrow.HourS))[1]
 	request := &ledger.Request{Id: fmt.Sprint(satellite, "-", r.nowS), Target: &msg.Point{LatDeg: 85}, DurationS: 2, Acknowledge: ledger.Request_IN_TURN}
 	sighting := &ledger.Sighting{Satellite: int32(satellite), Start: seen.Start, End: seen.End}
 	return r.do(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request, Sightings: []*ledger.Sighting{sighting}}}}).Order.Serial

@@ -4,9 +4,9 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/rules/ledger/flight.proto
+// source: internal/rules/ledger/flight/flight.proto
 
-package ledger
+package flight
 
 import (
 	msg "accord.example/boreal/internal/world/msg"
@@ -38,7 +38,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[0]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +50,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[0]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +63,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_flight_proto_rawDescGZIP(), []int{0}
+	return file_internal_rules_ledger_flight_flight_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Close) GetKind() msg.Closures_Kind {
@@ -114,7 +114,7 @@ type Reopen struct {
 
 func (x *Reopen) Reset() {
 	*x = Reopen{}
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[1]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -126,7 +126,7 @@ func (x *Reopen) String() string {
 func (*Reopen) ProtoMessage() {}
 
 func (x *Reopen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[1]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -139,7 +139,7 @@ func (x *Reopen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reopen.ProtoReflect.Descriptor instead.
 func (*Reopen) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_flight_proto_rawDescGZIP(), []int{1}
+	return file_internal_rules_ledger_flight_flight_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Reopen) GetKind() msg.Closures_Kind {
@@ -181,7 +181,7 @@ type LoadOrbits struct {
 
 func (x *LoadOrbits) Reset() {
 	*x = LoadOrbits{}
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +193,7 @@ func (x *LoadOrbits) String() string {
 func (*LoadOrbits) ProtoMessage() {}
 
 func (x *LoadOrbits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[2]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +206,7 @@ func (x *LoadOrbits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadOrbits.ProtoReflect.Descriptor instead.
 func (*LoadOrbits) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_flight_proto_rawDescGZIP(), []int{2}
+	return file_internal_rules_ledger_flight_flight_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LoadOrbits) GetOrbits() []*msg.Orbit {
@@ -242,7 +242,7 @@ type OrbitInUse struct {
 
 func (x *OrbitInUse) Reset() {
 	*x = OrbitInUse{}
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +254,7 @@ func (x *OrbitInUse) String() string {
 func (*OrbitInUse) ProtoMessage() {}
 
 func (x *OrbitInUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[3]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +267,7 @@ func (x *OrbitInUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrbitInUse.ProtoReflect.Descriptor instead.
 func (*OrbitInUse) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_flight_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_ledger_flight_flight_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OrbitInUse) GetSatellite() int32 {
@@ -353,7 +353,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +365,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[4]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +378,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_flight_proto_rawDescGZIP(), []int{4}
+	return file_internal_rules_ledger_flight_flight_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Recheck) GetSatellite() int32 {
@@ -418,7 +418,7 @@ type Rechecks struct {
 
 func (x *Rechecks) Reset() {
 	*x = Rechecks{}
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +430,7 @@ func (x *Rechecks) String() string {
 func (*Rechecks) ProtoMessage() {}
 
 func (x *Rechecks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_flight_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_flight_flight_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +443,7 @@ func (x *Rechecks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rechecks.ProtoReflect.Descriptor instead.
 func (*Rechecks) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_flight_proto_rawDescGZIP(), []int{5}
+	return file_internal_rules_ledger_flight_flight_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Rechecks) GetRechecks() []*Recheck {
@@ -453,11 +453,11 @@ func (x *Rechecks) GetRechecks() []*Recheck {
 	return nil
 }
 
-var File_internal_rules_ledger_flight_proto protoreflect.FileDescriptor
+var File_internal_rules_ledger_flight_flight_proto protoreflect.FileDescriptor
 
-const file_internal_rules_ledger_flight_proto_rawDesc = "" +
+const file_internal_rules_ledger_flight_flight_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/flight.proto\x12\rboreal.ledger\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\x8c\x01\n" +
+	")internal/rules/ledger/flight/flight.proto\x12\rboreal.ledger\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\x8c\x01\n" +
 	"\x05Close\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.boreal.Closures.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x05R\asubject\x12\x14\n" +
@@ -493,22 +493,22 @@ const file_internal_rules_ledger_flight_proto_rawDesc = "" +
 	"\x06unseen\x18\x03 \x03(\v2\x0f.boreal.ContactR\x06unseen\x12\x18\n" +
 	"\aspoiled\x18\x04 \x03(\x04R\aspoiled\">\n" +
 	"\bRechecks\x122\n" +
-	"\brechecks\x18\x01 \x03(\v2\x16.boreal.ledger.RecheckR\brechecksB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\brechecks\x18\x01 \x03(\v2\x16.boreal.ledger.RecheckR\brechecksB4Z2accord.example/boreal/internal/rules/ledger/flightb\x06proto3"
 
 var (
-	file_internal_rules_ledger_flight_proto_rawDescOnce sync.Once
-	file_internal_rules_ledger_flight_proto_rawDescData []byte
+	file_internal_rules_ledger_flight_flight_proto_rawDescOnce sync.Once
+	file_internal_rules_ledger_flight_flight_proto_rawDescData []byte
 )
 
-func file_internal_rules_ledger_flight_proto_rawDescGZIP() []byte {
-	file_internal_rules_ledger_flight_proto_rawDescOnce.Do(func() {
-		file_internal_rules_ledger_flight_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_flight_proto_rawDesc), len(file_internal_rules_ledger_flight_proto_rawDesc)))
+func file_internal_rules_ledger_flight_flight_proto_rawDescGZIP() []byte {
+	file_internal_rules_ledger_flight_flight_proto_rawDescOnce.Do(func() {
+		file_internal_rules_ledger_flight_flight_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_flight_flight_proto_rawDesc), len(file_internal_rules_ledger_flight_flight_proto_rawDesc)))
 	})
-	return file_internal_rules_ledger_flight_proto_rawDescData
+	return file_internal_rules_ledger_flight_flight_proto_rawDescData
 }
 
-var file_internal_rules_ledger_flight_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
-var file_internal_rules_ledger_flight_proto_goTypes = []any{
+var file_internal_rules_ledger_flight_flight_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_rules_ledger_flight_flight_proto_goTypes = []any{
 	(*Close)(nil),          // 0: boreal.ledger.Close
 	(*Reopen)(nil),         // 1: boreal.ledger.Reopen
 	(*LoadOrbits)(nil),     // 2: boreal.ledger.LoadOrbits
@@ -521,7 +521,7 @@ var file_internal_rules_ledger_flight_proto_goTypes = []any{
 	(*msg.Elements)(nil),   // 9: boreal.Elements
 	(*msg.Contact)(nil),    // 10: boreal.Contact
 }
-var file_internal_rules_ledger_flight_proto_depIdxs = []int32{
+var file_internal_rules_ledger_flight_flight_proto_depIdxs = []int32{
 	6,  // 0: boreal.ledger.Close.kind:type_name -> boreal.Closures.Kind
 	6,  // 1: boreal.ledger.Reopen.kind:type_name -> boreal.Closures.Kind
 	7,  // 2: boreal.ledger.Reopen.only:type_name -> boreal.Closure
@@ -536,27 +536,27 @@ var file_internal_rules_ledger_flight_proto_depIdxs = []int32{
 	0,  // [0:7] is the sub-list for field type_name
 }
 
-func init() { file_internal_rules_ledger_flight_proto_init() }
-func file_internal_rules_ledger_flight_proto_init() {
-	if File_internal_rules_ledger_flight_proto != nil {
+func init() { file_internal_rules_ledger_flight_flight_proto_init() }
+func file_internal_rules_ledger_flight_flight_proto_init() {
+	if File_internal_rules_ledger_flight_flight_proto != nil {
 		return
 	}
-	file_internal_rules_ledger_flight_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_rules_ledger_flight_flight_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_flight_proto_rawDesc), len(file_internal_rules_ledger_flight_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_flight_flight_proto_rawDesc), len(file_internal_rules_ledger_flight_flight_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_rules_ledger_flight_proto_goTypes,
-		DependencyIndexes: file_internal_rules_ledger_flight_proto_depIdxs,
-		MessageInfos:      file_internal_rules_ledger_flight_proto_msgTypes,
+		GoTypes:           file_internal_rules_ledger_flight_flight_proto_goTypes,
+		DependencyIndexes: file_internal_rules_ledger_flight_flight_proto_depIdxs,
+		MessageInfos:      file_internal_rules_ledger_flight_flight_proto_msgTypes,
 	}.Build()
-	File_internal_rules_ledger_flight_proto = out.File
-	file_internal_rules_ledger_flight_proto_goTypes = nil
-	file_internal_rules_ledger_flight_proto_depIdxs = nil
+	File_internal_rules_ledger_flight_flight_proto = out.File
+	file_internal_rules_ledger_flight_flight_proto_goTypes = nil
+	file_internal_rules_ledger_flight_flight_proto_depIdxs = nil
 }

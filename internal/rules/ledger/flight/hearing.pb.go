@@ -4,9 +4,9 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/rules/ledger/hearing.proto
+// source: internal/rules/ledger/flight/hearing.proto
 
-package ledger
+package flight
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -36,7 +36,7 @@ type PassOutcome struct {
 
 func (x *PassOutcome) Reset() {
 	*x = PassOutcome{}
-	mi := &file_internal_rules_ledger_hearing_proto_msgTypes[0]
+	mi := &file_internal_rules_ledger_flight_hearing_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +48,7 @@ func (x *PassOutcome) String() string {
 func (*PassOutcome) ProtoMessage() {}
 
 func (x *PassOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_hearing_proto_msgTypes[0]
+	mi := &file_internal_rules_ledger_flight_hearing_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +61,7 @@ func (x *PassOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassOutcome.ProtoReflect.Descriptor instead.
 func (*PassOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_hearing_proto_rawDescGZIP(), []int{0}
+	return file_internal_rules_ledger_flight_hearing_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *PassOutcome) GetStation() int32 {
@@ -104,7 +104,7 @@ type Hearing struct {
 
 func (x *Hearing) Reset() {
 	*x = Hearing{}
-	mi := &file_internal_rules_ledger_hearing_proto_msgTypes[1]
+	mi := &file_internal_rules_ledger_flight_hearing_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +116,7 @@ func (x *Hearing) String() string {
 func (*Hearing) ProtoMessage() {}
 
 func (x *Hearing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_hearing_proto_msgTypes[1]
+	mi := &file_internal_rules_ledger_flight_hearing_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +129,7 @@ func (x *Hearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hearing.ProtoReflect.Descriptor instead.
 func (*Hearing) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_hearing_proto_rawDescGZIP(), []int{1}
+	return file_internal_rules_ledger_flight_hearing_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Hearing) GetHeardAt() int64 {
@@ -153,11 +153,11 @@ func (x *Hearing) GetMissedBy() []int32 {
 	return nil
 }
 
-var File_internal_rules_ledger_hearing_proto protoreflect.FileDescriptor
+var File_internal_rules_ledger_flight_hearing_proto protoreflect.FileDescriptor
 
-const file_internal_rules_ledger_hearing_proto_rawDesc = "" +
+const file_internal_rules_ledger_flight_hearing_proto_rawDesc = "" +
 	"\n" +
-	"#internal/rules/ledger/hearing.proto\x12\rboreal.ledger\"w\n" +
+	"*internal/rules/ledger/flight/hearing.proto\x12\rboreal.ledger\"w\n" +
 	"\vPassOutcome\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +
@@ -166,26 +166,26 @@ const file_internal_rules_ledger_hearing_proto_rawDesc = "" +
 	"\aHearing\x12\x19\n" +
 	"\bheard_at\x18\x01 \x01(\x03R\aheardAt\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\rR\x06missed\x12\x1b\n" +
-	"\tmissed_by\x18\x03 \x03(\x05R\bmissedByB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"\tmissed_by\x18\x03 \x03(\x05R\bmissedByB4Z2accord.example/boreal/internal/rules/ledger/flightb\x06proto3"
 
 var (
-	file_internal_rules_ledger_hearing_proto_rawDescOnce sync.Once
-	file_internal_rules_ledger_hearing_proto_rawDescData []byte
+	file_internal_rules_ledger_flight_hearing_proto_rawDescOnce sync.Once
+	file_internal_rules_ledger_flight_hearing_proto_rawDescData []byte
 )
 
-func file_internal_rules_ledger_hearing_proto_rawDescGZIP() []byte {
-	file_internal_rules_ledger_hearing_proto_rawDescOnce.Do(func() {
-		file_internal_rules_ledger_hearing_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_hearing_proto_rawDesc), len(file_internal_rules_ledger_hearing_proto_rawDesc)))
+func file_internal_rules_ledger_flight_hearing_proto_rawDescGZIP() []byte {
+	file_internal_rules_ledger_flight_hearing_proto_rawDescOnce.Do(func() {
+		file_internal_rules_ledger_flight_hearing_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_flight_hearing_proto_rawDesc), len(file_internal_rules_ledger_flight_hearing_proto_rawDesc)))
 	})
-	return file_internal_rules_ledger_hearing_proto_rawDescData
+	return file_internal_rules_ledger_flight_hearing_proto_rawDescData
 }
 
-var file_internal_rules_ledger_hearing_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_internal_rules_ledger_hearing_proto_goTypes = []any{
+var file_internal_rules_ledger_flight_hearing_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_rules_ledger_flight_hearing_proto_goTypes = []any{
 	(*PassOutcome)(nil), // 0: boreal.ledger.PassOutcome
 	(*Hearing)(nil),     // 1: boreal.ledger.Hearing
 }
-var file_internal_rules_ledger_hearing_proto_depIdxs = []int32{
+var file_internal_rules_ledger_flight_hearing_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
 	0, // [0:0] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
@@ -193,26 +193,26 @@ var file_internal_rules_ledger_hearing_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for field type_name
 }
 
-func init() { file_internal_rules_ledger_hearing_proto_init() }
-func file_internal_rules_ledger_hearing_proto_init() {
-	if File_internal_rules_ledger_hearing_proto != nil {
+func init() { file_internal_rules_ledger_flight_hearing_proto_init() }
+func file_internal_rules_ledger_flight_hearing_proto_init() {
+	if File_internal_rules_ledger_flight_hearing_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_hearing_proto_rawDesc), len(file_internal_rules_ledger_hearing_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_flight_hearing_proto_rawDesc), len(file_internal_rules_ledger_flight_hearing_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_rules_ledger_hearing_proto_goTypes,
-		DependencyIndexes: file_internal_rules_ledger_hearing_proto_depIdxs,
-		MessageInfos:      file_internal_rules_ledger_hearing_proto_msgTypes,
+		GoTypes:           file_internal_rules_ledger_flight_hearing_proto_goTypes,
+		DependencyIndexes: file_internal_rules_ledger_flight_hearing_proto_depIdxs,
+		MessageInfos:      file_internal_rules_ledger_flight_hearing_proto_msgTypes,
 	}.Build()
-	File_internal_rules_ledger_hearing_proto = out.File
-	file_internal_rules_ledger_hearing_proto_goTypes = nil
-	file_internal_rules_ledger_hearing_proto_depIdxs = nil
+	File_internal_rules_ledger_flight_hearing_proto = out.File
+	file_internal_rules_ledger_flight_hearing_proto_goTypes = nil
+	file_internal_rules_ledger_flight_hearing_proto_depIdxs = nil
 }
