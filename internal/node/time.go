@@ -154,11 +154,7 @@ func (t *timekeeper) run(ctx context.Context) error {
 			clock.Every(ctx, compareEvery, func() { t.readSibling(ctx, member, wire.NewSiblingClient(conn)) })
 		})
 	}
-	for nation := range n.charter.Nations {
-		if nation != n.Nation() {
-			tasks.Go(func() { t.followPartner(ctx, nation, n.peers.Replicas(nation)) })
-		}
-	}
+	tasks.Go(func() { t.followPartners(ctx) })
 	tasks.Go(func() { t.followStations(ctx) })
 	tasks.Go(func() { t.keepMark(ctx) })
 	tasks.Go(func() { t.keepAnchors(ctx) })
@@ -194,24 +190,49 @@ func (t *timekeeper) readSibling(ctx context.Context, member int, sibling wire.S
 	})
 }
 
-// followPartner keeps to one of a partner's replicas for as long as that gives the time.
-func (t *timekeeper) followPartner(ctx context.Context, nation int, replicas []*grpc.ClientConn) {
-	next, misses := t.node.config.Replica, 0
+// followPartners has each partner asked for the time every partnersEvery, or at every beat while the time is in dispute.
+func (t *timekeeper) followPartners(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	var bells []clock.Bell
+	for nation := range t.node.charter.Nations {
+		if bell := clock.NewBell(); nation != t.node.Nation() {
+			bells = append(bells, bell)
+			tasks.Go(func() { t.followPartner(ctx, nation, bell) })
+		}
+	}
 	var askedAt time.Time
 	clock.Every(ctx, compareEvery, func() {
-		if time.Since(askedAt) < partnersEvery && (misses == 0 || misses >= len(replicas)) && !t.tell().Disputed {
-			return
+		if time.Since(askedAt) >= partnersEvery || t.tell().Disputed {
+			askedAt = time.Now()
+			for _, bell := range bells {
+				bell.Ring()
+			}
 		}
-		askedAt = time.Now()
-		hear := func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
-			t.keeper.HearPartner(m, nation, r.KeptMs, r.ClockMs, tookMs)
+	})
+}
+
+// followPartner keeps to one of a partner's replicas for as long as that gives the time. When that fails, it tries each of the others once without waiting for the bell.
+func (t *timekeeper) followPartner(ctx context.Context, nation int, due clock.Bell) {
+	replicas := t.node.peers.Replicas(nation)
+	hear := func(m timekeeping.Moment, r *wire.Reading, tookMs int64) {
+		t.keeper.HearPartner(m, nation, r.KeptMs, r.ClockMs, tookMs)
+	}
+	for next, misses := t.node.config.Replica, 0; ctx.Err() == nil; {
+		if misses > 0 && misses < len(replicas) {
+			clock.Pause(ctx, clock.UntilBeat(compareEvery, 0))
+		} else {
+			select {
+			case <-due:
+			case <-ctx.Done():
+			}
 		}
 		if fetchTime(ctx, t, wire.NewPartnerClient(replicas[next%len(replicas)]).Time, hear).GetKeptMs() != 0 {
 			misses = 0
 		} else {
 			next, misses = next+1, misses+1
 		}
-	})
+	}
 }
 
 func (s *partnerService) Time(ctx context.Context, _ *wire.TimeRequest) (*wire.Reading, error) {
