@@ -497,6 +497,7 @@ type Cursor struct {
 	// The same of that nation's other log, so that a loss there is known before
 	// anything is added here.
 	OtherHead     *msg.Signed `protobuf:"bytes,5,opt,name=other_head,json=otherHead,proto3" json:"other_head,omitempty"`
+	KnowsRests    bool        `protobuf:"varint,130,opt,name=knows_rests,json=knowsRests,proto3" json:"knows_rests,omitempty"` // the caller heeds Chunk.rests. Wire 13 does not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +565,13 @@ func (x *Cursor) GetOtherHead() *msg.Signed {
 		return x.OtherHead
 	}
 	return nil
+}
+
+func (x *Cursor) GetKnowsRests() bool {
+	if x != nil {
+		return x.KnowsRests
+	}
+	return false
 }
 
 type Taken struct {
@@ -2181,14 +2189,16 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\rKeySignatures\x12\x15\n" +
 	"\x06by_key\x18\x01 \x01(\fR\x05byKey\x12\x1d\n" +
 	"\n" +
-	"by_replica\x18\x02 \x01(\fR\tbyReplica\"\xa8\x01\n" +
+	"by_replica\x18\x02 \x01(\fR\tbyReplica\"\xca\x01\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\"\n" +
 	"\x04head\x18\x04 \x01(\v2\x0e.boreal.SignedR\x04head\x12-\n" +
 	"\n" +
-	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\"6\n" +
+	"other_head\x18\x05 \x01(\v2\x0e.boreal.SignedR\totherHead\x12 \n" +
+	"\vknows_rests\x18\x82\x01 \x01(\bR\n" +
+	"knowsRests\"6\n" +
 	"\x05Taken\x12'\n" +
 	"\x06answer\x18\xb6\x02 \x01(\v2\x0e.boreal.AnswerR\x06answerJ\x04\b\x01\x10\b\"\xc5\x01\n" +
 	"\tToStation\x121\n" +

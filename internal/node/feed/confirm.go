@@ -9,10 +9,10 @@ import (
 
 // confirming returns a chunk of our claims with word of how far we have its reader's. That word goes
 // against the reader's own backlog, so no backlog delays it.
-func (f *Feed) confirming(chunk *msg.Chunk, reader int) *msg.Chunk {
+func (f *Feed) confirming(chunk *msg.Chunk, reader int, rests bool) *msg.Chunk {
 	return &msg.Chunk{
 		After: chunk.After, Entries: chunk.Entries, Head: chunk.Head, Previous: chunk.Previous, Checkpoint: chunk.Checkpoint,
-		Confirms: new(f.tracks[reader][msg.Log_CLAIMS].position.Load()),
+		Confirms: new(f.tracks[reader][msg.Log_CLAIMS].position.Load()), Rests: rests,
 	}
 }
 

@@ -11,7 +11,7 @@
 // proves damaged is thrown away and fetched again, while the replica carries on.
 // Until it has caught up, with the partner or with its siblings, it is not Filled.
 //
-// A chunk's way through the files: serve.go sends it, at the pace of backlog.go,
+// A chunk's way through the files: serve.go sends it, at the pace of backlog.go and rest.go,
 // unless doubt.go finds that the nation may be an old copy.
 // follow.go reads it from the source that route.go picks, for as long as watchdog.go allows.
 // poll.go asks the relays that wait for their turn.
@@ -66,6 +66,9 @@ type Config struct {
 	// Leader, if set, reaches a partner's leader by any route. Its authority is followed that way too, while it is not heard directly.
 	Leader    func(nation int) (grpc.ClientConnInterface, *wire.Inflow)
 	RoundTrip func(nation int) time.Duration // as measured; timeouts allow for it. Default: 0
+	// Follows reports whether another replica is known to lead a reader's nation. Default: none is; see rest.go.
+	Follows func(reader wire.Identity) bool
+	Changes func() int64 // counts those to our claims, for Follows
 	// View lends the Raft state, as committed and unchanging, for one short read.
 	// It need not call read while there is no state to lend.
 	View func(read func(store.Reader))
@@ -111,6 +114,7 @@ type Feed struct {
 	dialled   []*grpc.ClientConn // under all of those
 	callers   [][2]*allowance    // by nation and kind of log
 	presses   [2]press           // by kind of log, for our own
+	relayers  relayers
 	incidents incidents
 
 	applied clock.Bell

@@ -97,9 +97,10 @@ func (fo *follower) follow(ctx context.Context) {
 
 // detour follows the log through relays for as long as its owner is not heard.
 func (fo *follower) detour(ctx context.Context, relays *route) {
-	// waitUntil returns once the owner is heard, or is not, or ctx has ended.
+	// waitUntil returns once the owner is heard, or is not, or ctx has ended. It sleeps through the owner's lease.
 	waitUntil := func(heard bool) {
-		for clock.Pause(ctx, clock.UntilBeat(100*time.Millisecond, 0)) && fo.track.direct(time.Now()) != heard {
+		for leased := time.Duration(0); clock.Pause(ctx, leased+clock.UntilBeat(100*time.Millisecond, -leased)) && fo.track.direct(time.Now()) != heard; {
+			leased = min(fo.track.directFor(time.Now()), silence+detourAfter) // a backlog's is longer, and a heartbeat cuts it short
 		}
 	}
 	for clock.Pause(ctx, silence) {
@@ -189,7 +190,7 @@ func (fo *follower) try(ctx context.Context, r *route) ending {
 }
 
 func (fo *follower) cursor() *wire.Cursor {
-	cursor := &wire.Cursor{Nation: int32(fo.log.Nation), Log: fo.log.Kind}
+	cursor := &wire.Cursor{Nation: int32(fo.log.Nation), Log: fo.log.Kind, KnowsRests: true}
 	fo.feed.view(fo.log, func(r store.Reader) {
 		cursor.After, _ = fo.log.End(r)
 		cursor.Head = fo.log.Head(r)
@@ -299,7 +300,10 @@ func (fo *follower) hear(ctx context.Context, chunk *msg.Chunk, via int, level b
 	if e.Skips {
 		fo.skips[via].Allow()
 	}
-	return fo.track.heard(time.Now(), e, via, via == fo.log.Nation, level), nil
+	if len(chunk.Entries) > 0 {
+		fo.track.takenBytes.Add(int64(chunk.SizeVT()))
+	}
+	return fo.track.heard(time.Now(), e, via, via == fo.log.Nation, level, restLease(chunk)), nil
 }
 
 // explain says why a stream ended, telling silence and garbage apart from a mere break. It has to

@@ -48,6 +48,7 @@ func (in *inbox) add(log chain.Log, chunk *msg.Chunk) {
 	for in.err == nil && in.chunk != nil {
 		if log.Join(in.chunk, chunk) {
 			in.chunk.Confirms, in.level = cmp.Or(chunk.Confirms, in.chunk.Confirms), in.level || isHeartbeat(chunk)
+			in.chunk.Rests = chunk.Rests
 			return
 		}
 		in.changed.Wait()

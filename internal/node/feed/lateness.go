@@ -16,7 +16,8 @@ const clockStepFades = time.Minute
 type lateness struct {
 	quickest  time.Duration // from the owner's date to ours: the crossing, and the difference of the clocks
 	heardAt   time.Time
-	writtenAt time.Time // by our clock, plus one crossing
+	writtenAt time.Time     // by our clock, plus one crossing
+	rest      time.Duration // that the owner said it might take after it
 }
 
 func (l *lateness) heard(now, dated time.Time) {
@@ -33,7 +34,7 @@ func (l *lateness) heard(now, dated time.Time) {
 func (t *track) recent(now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return now.Before(t.lateness.writtenAt.Add(silence + detourAfter))
+	return now.Before(t.lateness.writtenAt.Add(silence + detourAfter + t.lateness.rest))
 }
 
 // onTime is recent for a partner's claims, and allows for a link that has only become longer. Looking that up takes a while, so it comes last.

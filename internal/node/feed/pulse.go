@@ -95,7 +95,7 @@ func (f *Feed) Answer(ctx context.Context, challenge *wire.Challenge) (*msg.Sign
 		}
 		return signed.Bare(), nil
 	}
-	if !f.config.Current() || !f.maySend(nil) {
+	if f.relayers.note(caller); !f.config.Current() || !f.maySend(nil) {
 		return nil, errNotCurrent
 	}
 	pulse := &msg.Pulse{Nation: challenge.Nation, Nonce: challenge.Nonce, LagMs: uint32(max(time.Since(f.config.Confirmed()).Milliseconds(), 0))}

@@ -53,6 +53,7 @@ type nation struct {
 	// How many notices are on their way into the state, and the most that ever were.
 	committing, mostCommitting int
 
+	changes    atomic.Int64
 	suspicions atomic.Int32
 	standing   atomic.Int32
 }
@@ -174,6 +175,8 @@ func (r *rig) open(n, i int) *Feed {
 			nation.mu.Unlock()
 			read(state)
 		},
+		Follows:   func(reader wire.Identity) bool { return reader.Index != len(r.nations[reader.Nation].replicas)-1 },
+		Changes:   nation.changes.Load,
 		Current:   func() bool { return !nation.replicas[i].adrift.Load() },
 		Confirmed: func() time.Time { return time.Now().Add(-nation.replicas[i].lag) },
 		Suspect:   func(chain.Log, *msg.Signed) { nation.suspicions.Add(1) },

@@ -46,6 +46,7 @@ type outlet struct {
 	allowance *allowance
 	at        uint64 // how far the partner has the log
 	backlog   backlog
+	mayRest   bool        // the partner knows of rests
 	alarm     *time.Timer // ends the stream; it runs only during a read
 }
 
@@ -86,7 +87,7 @@ func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg
 		return status.Error(codes.InvalidArgument, "there is no such log")
 	}
 
-	out := &outlet{stream: stream, allowance: f.callers[caller.Nation][log.Kind], at: cursor.After}
+	out := &outlet{stream: stream, allowance: f.callers[caller.Nation][log.Kind], at: cursor.After, mayRest: cursor.KnowsRests}
 	select {
 	case out.allowance.streams <- struct{}{}:
 	default:
@@ -163,7 +164,7 @@ func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log,
 		}
 		chunk := e.chunk
 		if log.Kind == msg.Log_CLAIMS && chunk.After+uint64(len(chunk.Entries)) >= e.end { // a backlog's chunks are the same for all readers
-			chunk = f.confirming(chunk, reader.Nation)
+			chunk = f.confirming(chunk, reader.Nation, out.mayRest && f.mayRest(reader))
 		}
 		if err := out.send(chunk); err != nil {
 			return err
@@ -174,7 +175,11 @@ func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log,
 		if !e.current {
 			return errNotCurrent
 		}
-		if err := await(ctx, grown, clock.UntilBeat(heartbeatEvery, 0)); err != nil {
+		if chunk.Rests {
+			if err := f.rest(ctx, reader); err != nil {
+				return err
+			}
+		} else if err := await(ctx, grown, clock.UntilBeat(heartbeatEvery, 0)); err != nil {
 			return err
 		}
 	}

@@ -133,9 +133,9 @@ func TestALyingRelayPassesOffNoOldHeartbeatAsFresh(t *testing.T) {
 func TestARelayThatIsCatchingUpPassesOnNoHeartbeatFromBeforeTheCut(t *testing.T) {
 	var relay track
 	cut := time.Now()
-	relay.heard(cut, &chain.Extension{Head: &msg.Head{WallMs: cut.UnixMilli()}}, 1, true, true)
+	relay.heard(cut, &chain.Extension{Head: &msg.Head{WallMs: cut.UnixMilli()}}, 1, true, true, 0)
 	healed := cut.Add(time.Hour)
-	relay.heard(healed, &chain.Extension{Head: &msg.Head{Position: 1}, Fresh: [][]byte{nil}}, 1, true, false)
+	relay.heard(healed, &chain.Extension{Head: &msg.Head{Position: 1}, Fresh: [][]byte{nil}}, 1, true, false, 0)
 	if heartbeat, reachable := relay.heartbeat(healed); reachable && heartbeat != nil {
 		t.Error("a heartbeat that is an hour old is passed on")
 	}

@@ -107,6 +107,21 @@ func (p *Peers) Partners() []health.Partner {
 	return all
 }
 
+// RoundTrip is that of the route to a partner's leader, or 0 until one has been measured.
+func (p *Peers) RoundTrip(nation int) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.detector.RoundTrip(nation)
+}
+
+// Follows reports whether another replica is heard to lead that one's nation.
+func (p *Peers) Follows(replica wire.Identity) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	route := p.nations[replica.Nation].route
+	return route != nil && route.to.Index != replica.Index
+}
+
 // Redialing reports whether a partner is overdue, and every stream of heartbeats to it has broken.
 // It may then turn Down at any moment, even if its link is already whole again.
 func (p *Peers) Redialing(nation int) bool {

@@ -2483,7 +2483,9 @@ type Chunk struct {
 	// With its own claims, a nation says how far it has the reader's. No signature covers that.
 	Confirms *uint64 `protobuf:"varint,5,opt,name=confirms,proto3,oneof" json:"confirms,omitempty"`
 	// The owner's newest checkpoint, a Head, for the reader to keep and relay.
-	Checkpoint    *Signed `protobuf:"bytes,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *Signed `protobuf:"bytes,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// With its own claims, a nation says that the next chunk may take a few heartbeats. No signature covers that either.
+	Rests         bool `protobuf:"varint,130,opt,name=rests,proto3" json:"rests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2558,6 +2560,13 @@ func (x *Chunk) GetCheckpoint() *Signed {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *Chunk) GetRests() bool {
+	if x != nil {
+		return x.Rests
+	}
+	return false
 }
 
 // An Ask is all that a nation wants of one partner just now.
@@ -2963,7 +2972,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x15\n" +
 	"\x06lag_ms\x18\x04 \x01(\rR\x05lagMs\x127\n" +
-	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\"\xd5\x01\n" +
+	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\"\xec\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
@@ -2972,7 +2981,8 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\bconfirms\x18\x05 \x01(\x04H\x00R\bconfirms\x88\x01\x01\x12.\n" +
 	"\n" +
 	"checkpoint\x18\x06 \x01(\v2\x0e.boreal.SignedR\n" +
-	"checkpointB\v\n" +
+	"checkpoint\x12\x15\n" +
+	"\x05rests\x18\x82\x01 \x01(\bR\x05restsB\v\n" +
 	"\t_confirms\"L\n" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x15\n" +
