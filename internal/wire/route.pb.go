@@ -76,16 +76,17 @@ func (x *Ping) GetWantsNews() bool {
 }
 
 type Echo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SentUs        int64                  `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
-	Leader        int32                  `protobuf:"zigzag32,2,opt,name=leader,proto3" json:"leader,omitempty"`           // the replica that leads the server's nation, or -1
-	Hears         []*Leader              `protobuf:"bytes,3,rep,name=hears,proto3" json:"hears,omitempty"`                // those that the server hears without a go-between
-	Halted        bool                   `protobuf:"varint,4,opt,name=halted,proto3" json:"halted,omitempty"`             // the server's ledger is, or lacks its stations, so it neither lends nor countersigns
-	Term          uint64                 `protobuf:"varint,580,opt,name=term,proto3" json:"term,omitempty"`               // Raft's. Of two replicas that both say that they lead, the one with the later term does
-	Unasked       bool                   `protobuf:"varint,581,opt,name=unasked,proto3" json:"unasked,omitempty"`         // it answers no Ping
-	Unwitnessed   bool                   `protobuf:"varint,582,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"` // too many of the server's witnesses are down for it to lend
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	SentUs             int64                  `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
+	Leader             int32                  `protobuf:"zigzag32,2,opt,name=leader,proto3" json:"leader,omitempty"`                                                  // the replica that leads the server's nation, or -1
+	Hears              []*Leader              `protobuf:"bytes,3,rep,name=hears,proto3" json:"hears,omitempty"`                                                       // those that the server hears without a go-between
+	Halted             bool                   `protobuf:"varint,4,opt,name=halted,proto3" json:"halted,omitempty"`                                                    // the server's ledger is, or lacks its stations, so it neither lends nor countersigns
+	Term               uint64                 `protobuf:"varint,580,opt,name=term,proto3" json:"term,omitempty"`                                                      // Raft's. Of two replicas that both say that they lead, the one with the later term does
+	Unasked            bool                   `protobuf:"varint,581,opt,name=unasked,proto3" json:"unasked,omitempty"`                                                // it answers no Ping
+	Unwitnessed        bool                   `protobuf:"varint,582,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                                        // too many of the server's witnesses are down for it to lend
+	CertificatesDigest []byte                 `protobuf:"bytes,130,opt,name=certificates_digest,json=certificatesDigest,proto3" json:"certificates_digest,omitempty"` // a leader's: what Partner.Certificates would now give as its digest
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Echo) Reset() {
@@ -167,11 +168,19 @@ func (x *Echo) GetUnwitnessed() bool {
 	return false
 }
 
+func (x *Echo) GetCertificatesDigest() []byte {
+	if x != nil {
+		return x.CertificatesDigest
+	}
+	return nil
+}
+
 type Leader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
 	Replica       int32                  `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	RoundTripMs   uint32                 `protobuf:"varint,3,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	SilentMs      *uint32                `protobuf:"varint,130,opt,name=silent_ms,json=silentMs,proto3,oneof" json:"silent_ms,omitempty"` // since the server last heard it. Only a leader says, and only to its siblings
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +232,13 @@ func (x *Leader) GetReplica() int32 {
 func (x *Leader) GetRoundTripMs() uint32 {
 	if x != nil {
 		return x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *Leader) GetSilentMs() uint32 {
+	if x != nil && x.SilentMs != nil {
+		return *x.SilentMs
 	}
 	return 0
 }
@@ -333,7 +349,7 @@ const file_internal_wire_route_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x1e\n" +
 	"\n" +
-	"wants_news\x18\xc4\x04 \x01(\bR\twantsNews\"\xcd\x01\n" +
+	"wants_news\x18\xc4\x04 \x01(\bR\twantsNews\"\xff\x01\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x11R\x06leader\x12)\n" +
@@ -341,11 +357,15 @@ const file_internal_wire_route_proto_rawDesc = "" +
 	"\x06halted\x18\x04 \x01(\bR\x06halted\x12\x13\n" +
 	"\x04term\x18\xc4\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\aunasked\x18\xc5\x04 \x01(\bR\aunasked\x12!\n" +
-	"\vunwitnessed\x18\xc6\x04 \x01(\bR\vunwitnessed\"^\n" +
+	"\vunwitnessed\x18\xc6\x04 \x01(\bR\vunwitnessed\x120\n" +
+	"\x13certificates_digest\x18\x82\x01 \x01(\fR\x12certificatesDigest\"\x8f\x01\n" +
 	"\x06Leader\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12\"\n" +
-	"\rround_trip_ms\x18\x03 \x01(\rR\vroundTripMs\"|\n" +
+	"\rround_trip_ms\x18\x03 \x01(\rR\vroundTripMs\x12!\n" +
+	"\tsilent_ms\x18\x82\x01 \x01(\rH\x00R\bsilentMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_silent_ms\"|\n" +
 	"\x06Parcel\x122\n" +
 	"\tto_leader\x18\x01 \x01(\v2\x13.boreal.wire.LeaderH\x00R\btoLeader\x12\x1f\n" +
 	"\n" +
@@ -394,6 +414,7 @@ func file_internal_wire_route_proto_init() {
 	if File_internal_wire_route_proto != nil {
 		return
 	}
+	file_internal_wire_route_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_wire_route_proto_msgTypes[3].OneofWrappers = []any{
 		(*Parcel_ToLeader)(nil),
 		(*Parcel_ToStation)(nil),

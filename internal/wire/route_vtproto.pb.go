@@ -129,6 +129,15 @@ func (m *Echo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.CertificatesDigest) > 0 {
+		i -= len(m.CertificatesDigest)
+		copy(dAtA[i:], m.CertificatesDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CertificatesDigest)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Halted {
 		i--
 		if m.Halted {
@@ -193,6 +202,13 @@ func (m *Leader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SilentMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SilentMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.RoundTripMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMs))
@@ -340,6 +356,10 @@ func (m *Echo) SizeVT() (n int) {
 	if m.Halted {
 		n += 2
 	}
+	l = len(m.CertificatesDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Term != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
@@ -367,6 +387,9 @@ func (m *Leader) SizeVT() (n int) {
 	}
 	if m.RoundTripMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripMs))
+	}
+	if m.SilentMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SilentMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -631,6 +654,40 @@ func (m *Echo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Halted = bool(v != 0)
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificatesDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CertificatesDigest = append(m.CertificatesDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.CertificatesDigest == nil {
+				m.CertificatesDigest = []byte{}
+			}
+			iNdEx = postIndex
 		case 580:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
@@ -798,6 +855,26 @@ func (m *Leader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SilentMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

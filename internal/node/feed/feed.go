@@ -88,6 +88,10 @@ type Config struct {
 	// Overtake is given the certificates and open votes that a partner knows of, unchecked, while
 	// Lead runs. If it fails, it is given them again. Default: they are not fetched.
 	Overtake func(context.Context, *wire.Carried) error
+	// Advertised is the digest of those, by the partner's heartbeats. They are fetched while it is nil, or not the last that was fetched.
+	Advertised func(nation int) []byte
+	// Replicas returns connections to a partner's replicas that carry no log, for Overtake.
+	Replicas func(nation int) []*grpc.ClientConn
 	Era      func() uint64 // the ledger's, for Overtake
 	// AwaitDue returns once a checked chunk of a partner's authority may be committed, or says why not. Default: at once.
 	AwaitDue func(ctx context.Context, nation int, chunk *msg.Chunk) error

@@ -39,6 +39,7 @@ type rig struct {
 	voicing     func(nation int) *Voicing
 	due         func(nation int) bool // whether its authority may be committed
 	overtake    func(context.Context, *wire.Carried) error
+	advertised  func() []byte
 	era         atomic.Uint64
 	carried     func(from *wire.Endpoint, to int) (grpc.ClientConnInterface, *wire.Inflow) // for Config.Leader
 }
@@ -119,7 +120,7 @@ func newRig(t testing.TB, size charter.Size, conditions links.Conditions) *rig {
 	size.Stations, size.Satellites = size.Nations, max(size.Satellites, 6)
 	c, keys, err := charter.Reference(size)
 	check(t, err)
-	r := &rig{t: t, charter: c, keys: keys}
+	r := &rig{advertised: func() []byte { return nil }, t: t, charter: c, keys: keys}
 	for n := range c.Nations {
 		r.nations = append(r.nations, &nation{state: store.NewMemory(), notices: map[int][]string{}})
 		for i := range c.Nations[n].Replicas {
@@ -175,7 +176,17 @@ func (r *rig) open(n, i int) *Feed {
 			nation.mu.Unlock()
 			read(state)
 		},
-		Follows:   func(reader wire.Identity) bool { return reader.Index != len(r.nations[reader.Nation].replicas)-1 },
+		Follows:    func(reader wire.Identity) bool { return reader.Index != len(r.nations[reader.Nation].replicas)-1 },
+		Advertised: func(int) []byte { return r.advertised() },
+		Replicas: func(nation int) (conns []*grpc.ClientConn) {
+			for replica := range r.nations[nation].replicas {
+				conn, err := r.endpoint(n, i).Dial(wire.Identity{Role: wire.Replica, Nation: nation, Index: replica})
+				check(r.t, err)
+				r.t.Cleanup(func() { conn.Close() })
+				conns = append(conns, conn)
+			}
+			return conns
+		},
 		Changes:   nation.changes.Load,
 		Current:   func() bool { return !nation.replicas[i].adrift.Load() },
 		Confirmed: func() time.Time { return time.Now().Add(-nation.replicas[i].lag) },

@@ -20,19 +20,23 @@ type link struct {
 	to      wire.Identity
 	conn    *grpc.ClientConn
 	inflow  *wire.Inflow
+	ping    clock.Bell
 
 	// These are guarded by the mu of Peers.
 	detector *health.Detector // of this link alone
 	wanted   bool             // heartbeats are sent
 	echo     *wire.Echo       // the last on the present stream, if any
 	echoedAt time.Time
+	// It pings seldom before restsUntil. While vouchedFor, it is up only by our own leader's word; see rest.go.
+	restsUntil time.Duration
+	vouchedFor bool
 	// calls ends when those that are under way on the link are given up.
 	calls    context.Context
 	endCalls context.CancelFunc
 }
 
 func (r *partner) newLink(path wire.Path, to wire.Identity, inflow *wire.Inflow) (l *link, err error) {
-	l = &link{partner: r, to: to, inflow: inflow, wanted: true, detector: health.NewDetector(r.peers.now(), 1, health.PartnerBeat)}
+	l = &link{partner: r, to: to, inflow: inflow, ping: clock.NewBell(), wanted: true, detector: health.NewDetector(r.peers.now(), 1, health.PartnerBeat)}
 	l.calls, l.endCalls = context.WithCancel(context.Background())
 	l.conn, err = r.peers.config.Endpoint.DialOver(path, to, inflow)
 	return l, err
@@ -97,12 +101,12 @@ func (l *link) beat(ctx context.Context) {
 		return ctx.Err()
 	})
 	err = stream.Send(&wire.Ping{SentUs: p.now().Microseconds(), WantsNews: true})
-	for err == nil && clock.Pause(ctx, clock.UntilBeat(health.PartnerBeat, 0)) {
-		p.mu.Lock()
-		wanted := l.wanted
-		p.mu.Unlock()
-		if wanted {
+	for err == nil {
+		select {
+		case <-l.ping:
 			err = stream.Send(&wire.Ping{SentUs: p.now().Microseconds()})
+		case <-ctx.Done():
+			return
 		}
 	}
 }
@@ -116,10 +120,13 @@ func (l *link) hear(echo *wire.Echo) {
 	if echo.Unasked {
 		roundTrip = p.detector.RoundTrip(l.to.Nation)
 	}
-	l.echo, l.echoedAt = echo, time.Now()
+	l.echo, l.echoedAt, l.vouchedFor = echo, time.Now(), now < l.restsUntil
 	l.detector.Heard(now, 0, 0)
 	l.detector.Measured(0, roundTrip)
-	if l.partner.choose(); l != l.partner.route || l.to.Nation == p.self.Nation {
+	if l.partner.choose(); l != l.partner.route {
+		return
+	} else if l.to.Nation == p.self.Nation {
+		p.takeLeadersWord(echo.Hears)
 		return
 	}
 	if p.detector.State(now, l.to.Nation) == health.Down && p.cutOff() {

@@ -1,6 +1,6 @@
 // Package peers keeps one replica in touch with every partner's leader, by any route, and says which of them are up.
 //
-// A replica sends heartbeats to its siblings and to each partner's leader (link.go). Each echo names the leaders that its
+// A replica sends heartbeats to its siblings and to each partner's leader (link.go), though a follower seldom needs to (rest.go). Each echo names the leaders that its
 // sender hears. If a partner's leader is silent, but another replica hears it, that one is asked to carry a connection
 // to it (partner.go, tunnel.go). The go-between may be a sibling, a follower of that partner's, or a third nation's leader.
 //
@@ -40,8 +40,9 @@ type Peers struct {
 	self        wire.Identity
 	began       time.Time
 	running     sync.WaitGroup
-	stopped     chan struct{} // closed when Run returns
-	unwitnessed atomic.Bool   // at the last tick
+	stopped     chan struct{}          // closed when Run returns
+	unwitnessed atomic.Bool            // at the last tick
+	digest      atomic.Pointer[[]byte] // see Advertise
 
 	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
 	detector *health.Detector
@@ -78,6 +79,11 @@ func (p *Peers) Run(ctx context.Context) {
 			p.running.Go(func() { l.run(ctx) })
 		}
 	}
+	p.running.Go(func() {
+		for beat := 1; clock.Pause(ctx, clock.UntilBeat(health.PartnerBeat, 0)); beat++ {
+			p.pingAll(beat%restBeats == 0)
+		}
+	})
 	for ok := true; ok; ok = clock.Pause(ctx, clock.UntilBeat(health.TickEvery, 0)) {
 		p.mu.Lock()
 		p.detector.Tick(p.now())
@@ -120,6 +126,19 @@ func (p *Peers) Follows(replica wire.Identity) bool {
 	defer p.mu.Unlock()
 	route := p.nations[replica.Nation].route
 	return route != nil && route.to.Index != replica.Index
+}
+
+// Advertise puts a digest of this replica's certificates and votes into its echoes, or none if it is nil.
+func (p *Peers) Advertise(digest []byte) { p.digest.Store(&digest) }
+
+// Advertised returns the digest in the last echo of a partner's leader, or nil if that is not heard or gives none.
+func (p *Peers) Advertised(nation int) []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if route := p.nations[nation].route; route != nil {
+		return route.echo.GetCertificatesDigest()
+	}
+	return nil
 }
 
 // Redialing reports whether a partner is overdue, and every stream of heartbeats to it has broken.

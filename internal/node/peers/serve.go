@@ -3,6 +3,7 @@ package peers
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -33,6 +34,7 @@ func (p *Peers) Register(server grpc.ServiceRegistrar) {
 
 // Announce tells every partner at once that this replica now leads. They would otherwise go on calling the last leader until that was overdue.
 func (p *Peers) Announce() {
+	defer p.pingAll(true)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	close(p.elected)
@@ -57,7 +59,8 @@ func (p *Peers) called(nation int) {
 }
 
 func (s *service) Beat(stream wire.Route_BeatServer) error {
-	if caller, ok := wire.Caller(stream.Context()); ok && caller.Role == wire.Replica {
+	caller, ok := wire.Caller(stream.Context())
+	if ok && caller.Role == wire.Replica {
 		s.peers.called(caller.Nation)
 	}
 	var sending sync.Mutex
@@ -65,8 +68,11 @@ func (s *service) Beat(stream wire.Route_BeatServer) error {
 		sending.Lock()
 		defer sending.Unlock()
 		c := &s.peers.config
-		echo.Leader, echo.Hears, echo.Halted = int32(c.Leader()), s.peers.leadersHeard(), c.Halted != nil && c.Halted()
-		echo.Unwitnessed = s.peers.unwitnessed.Load()
+		echo.Leader, echo.Halted, echo.Unwitnessed = int32(c.Leader()), c.Halted != nil && c.Halted(), s.peers.unwitnessed.Load()
+		echo.Hears = s.peers.leadersHeard(caller.Nation == s.peers.self.Nation && int(echo.Leader) == s.peers.self.Index)
+		if digest := s.peers.digest.Load(); digest != nil {
+			echo.CertificatesDigest = *digest
+		}
 		if c.Term != nil {
 			echo.Term = c.Term()
 		}
@@ -93,12 +99,17 @@ func (s *service) Beat(stream wire.Route_BeatServer) error {
 	}
 }
 
-func (p *Peers) leadersHeard() (leaders []*wire.Leader) {
+// leadersHeard lists those that this replica hears for itself, with no go-between. For its followers it adds how long each has been silent.
+func (p *Peers) leadersHeard(toFollower bool) (leaders []*wire.Leader) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, r := range p.nations {
-		if l := r.route; l != nil && l != r.detour.link {
-			leaders = append(leaders, &wire.Leader{Nation: int32(r.nation), Replica: int32(l.to.Index), RoundTripMs: uint32(l.detector.RoundTrip(0).Milliseconds())})
+		if l := r.route; l != nil && l != r.detour.link && !l.vouchedFor {
+			leader := &wire.Leader{Nation: int32(r.nation), Replica: int32(l.to.Index), RoundTripMs: uint32(l.detector.RoundTrip(0).Milliseconds())}
+			if toFollower {
+				leader.SilentMs = new(uint32(time.Since(l.echoedAt).Milliseconds()))
+			}
+			leaders = append(leaders, leader)
 		}
 	}
 	return leaders
@@ -116,7 +127,7 @@ func (s *service) Carry(stream wire.Route_CarryServer) error {
 	if about, ok := first.About.(*wire.Parcel_ToStation); ok && caller.Nation == p.self.Nation {
 		to = wire.Identity{Role: wire.Station, Index: int(about.ToStation)}
 	}
-	for _, leader := range p.leadersHeard() {
+	for _, leader := range p.leadersHeard(false) {
 		if wanted := first.GetToLeader(); wanted != nil && wanted.Nation == leader.Nation && wanted.Replica == leader.Replica {
 			to = identityOf(leader)
 		}
