@@ -25,6 +25,7 @@ type TokenRequest struct {
 	Role Role   `json:"role" enum:"read,task,administer"`
 
 	CancelAny bool `json:"cancel_any,omitzero" doc:"Lets a task token cancel what other tokens sent"`
+	Urgent    bool `json:"urgent,omitzero" doc:"Lets a task token send urgent orders and campaigns"`
 }
 
 // A Token lets its bearer act for one nation.
@@ -34,6 +35,7 @@ type Token struct {
 	Created   time.Time `json:"created,omitzero"`
 	Revoked   bool      `json:"revoked,omitzero"`
 	CancelAny bool      `json:"cancel_any,omitzero" doc:"It may cancel what other tokens sent"`
+	Urgent    bool      `json:"urgent,omitzero" doc:"It may send urgent orders and campaigns"`
 	Secret    string    `json:"secret,omitempty" doc:"Shown once, when the token is made. The node keeps only its hash"`
 }
 
@@ -55,7 +57,7 @@ func (c *Client) CreateToken(ctx context.Context, name string, role Role) (Token
 func (c *Client) CreateTokenWith(ctx context.Context, request TokenRequest) (Token, error) {
 	token, err := fetch[Token](ctx, c, call{method: http.MethodPost, path: "/v1/tokens", body: request, once: true})
 	if secret := provisionalSecret(err); secret != "" {
-		token = Token{Name: request.Name, Role: request.Role, CancelAny: request.CancelAny, Secret: secret}
+		token = Token{Name: request.Name, Role: request.Role, CancelAny: request.CancelAny, Urgent: request.Urgent, Secret: secret}
 	}
 	return token, err
 }

@@ -35,10 +35,11 @@ func tokenCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print its secret, which can't be had again", Args: cobra.ExactArgs(1)}
 	role := cmd.Flags().String("role", "read", "read, task or administer")
 	cancelAny := cmd.Flags().Bool("cancel-any", false, "let a task token cancel what other tokens sent")
+	urgent := cmd.Flags().Bool("urgent", false, "let a task token send urgent orders and campaigns")
 	offerWords(cmd, "role", "read", "task", "administer")
 	return atDesk(cmd, func(ctx context.Context, d *desk, args []string) error {
 		d.findReplica(ctx)
-		token, failure := d.CreateTokenWith(ctx, client.TokenRequest{Name: args[0], Role: client.Role(*role), CancelAny: *cancelAny})
+		token, failure := d.CreateTokenWith(ctx, client.TokenRequest{Name: args[0], Role: client.Role(*role), CancelAny: *cancelAny, Urgent: *urgent})
 		if failure != nil && token.Secret == "" { // a halted nation gives both
 			return failure
 		}
@@ -52,7 +53,7 @@ func tokenCreateCommand() *cobra.Command {
 }
 
 func (d *desk) showTokens(tokens ...client.Token) error {
-	return showRows(d, "NAME|ROLE|CREATED|REVOKED|CANCELS", func(t client.Token) []any {
-		return []any{t.Name, t.Role, showTime(t.Created), wordIf(t.Revoked, "revoked"), wordIf(t.CancelAny, "any") + wordIf(!t.CancelAny && t.Role == client.Task, "its own")}
+	return showRows(d, "NAME|ROLE|CREATED|REVOKED|CANCELS|URGENT", func(t client.Token) []any {
+		return []any{t.Name, t.Role, showTime(t.Created), wordIf(t.Revoked, "revoked"), wordIf(t.CancelAny, "any") + wordIf(!t.CancelAny && t.Role == client.Task, "its own"), wordIf(t.Urgent, "may")}
 	}, tokens...)
 }

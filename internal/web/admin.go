@@ -49,7 +49,7 @@ func (s *server) setTime(ctx context.Context, in *struct{ Body client.TimeSettin
 
 func viewToken(t *access.Token) client.Token {
 	return client.Token{Name: access.Shown(t.Name), Role: roles[t.Role], Created: moment(t.Created), Revoked: t.Revoked,
-		CancelAny: t.Role >= access.Token_TASK && !t.CancelsOnlyOwn}
+		CancelAny: t.Role >= access.Token_TASK && !t.CancelsOnlyOwn, Urgent: t.Role >= access.Token_TASK && !t.RoutineOnly}
 }
 
 func (s *server) listTokens(ctx context.Context, _ *struct{}) (page client.Page[client.Token], err error) {
@@ -69,6 +69,8 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 	}
 	if in.Body.CancelAny && in.Body.Role == client.Read {
 		return client.Token{}, invalid.about("cancel_any", "it needs the role task")
+	} else if in.Body.Urgent && in.Body.Role == client.Read {
+		return client.Token{}, invalid.about("urgent", "it needs the role task")
 	}
 	// The secret has 130 random bits, so a slow hash would add nothing.
 	secret := "boreal_" + rand.Text()
@@ -76,6 +78,7 @@ func (s *server) createToken(ctx context.Context, in *struct{ Body client.TokenR
 	err := ledger.ErrConflict
 	if name != access.Bootstrap {
 		token := &access.Token{Name: name, Role: rank(in.Body.Role), Hash: hash[:], CancelsOnlyOwn: in.Body.Role == client.Task && !in.Body.CancelAny}
+		token.RoutineOnly = in.Body.Role == client.Task && !in.Body.Urgent
 		_, err = s.do(ctx, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: token}})
 	}
 	made := s.node.Token(secret) // nil if another copy of the request made the token, with another secret

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -41,7 +42,7 @@ func (s *server) checkFile(ctx context.Context, file *client.OrderFile) (checked
 	err = s.browse(ctx, func(archive ledger.Archive) error {
 		for i, row := range rows {
 			if row.Err == nil {
-				row.Err = s.checkRow(archive, &row.Order)
+				row.Err = s.checkRow(ctx, archive, &row.Order)
 			}
 			if checked.Orders = append(checked.Orders, row.Order); row.Err != nil {
 				checked.Problems = append(checked.Problems, client.RowProblem{Row: i, Where: row.Where, Detail: row.Err.Error()})
@@ -56,9 +57,9 @@ func (s *server) checkFile(ctx context.Context, file *client.OrderFile) (checked
 }
 
 // checkRow lets an order that is saved pass, though its time has: its file may be being sent again.
-func (s *server) checkRow(archive ledger.Archive, order *client.Request) error {
+func (s *server) checkRow(ctx context.Context, archive ledger.Archive, order *client.Request) error {
 	request, wrong := checkRequest(s.node.Edition(), order)
-	if wrong != nil {
+	if wrong = cmp.Or(checkPriority(ctx, order.Priority), wrong); wrong != nil {
 		return wrong
 	}
 	if err := request.CheckTimely(s.node.Now(), s.charter.HorizonS); err != nil && archive.Find(order.ID) == nil {

@@ -34,6 +34,9 @@ func (s *server) mountCampaigns(r *router) {
 }
 
 func (s *server) startCampaign(ctx context.Context, in *client.CampaignRequest) (client.Campaign, error) {
+	if wrong := checkPriority(ctx, in.Priority); wrong != nil {
+		return client.Campaign{}, wrong
+	}
 	start, _, err := checkCampaign(s.node.Edition(), *in)
 	if err = cmp.Or(err, s.checkCampaignsKnown(ctx)); err != nil {
 		return client.Campaign{}, err

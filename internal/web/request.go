@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -64,6 +65,14 @@ func checkRequest(c *charter.Charter, r *client.Request) (*ledger.Request, *prob
 		return nil, explain(err)
 	}
 	return request, nil
+}
+
+// checkPriority needs no fresh ledger, since a token's rights never change.
+func checkPriority(ctx context.Context, priority client.Priority) *problem {
+	if priority == client.Urgent && callerOf(ctx).RoutineOnly {
+		return forbidden.about("priority", "this token may send only routine orders; an administrator can make one that may send urgent ones")
+	}
+	return nil
 }
 
 func orUsual(given int64, evenZero bool, usual int64) (int64, ledger.Request_Source) {

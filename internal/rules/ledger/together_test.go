@@ -128,7 +128,7 @@ func TestAReplacementThatTheCopyHasHalfOfIsGrantedAgain(t *testing.T) {
 func TestATokenStillCancelsOnlyItsOwnAfterARecovery(t *testing.T) {
 	w := acquainted(t)
 	add := func(onlyOwn bool) error {
-		token := &access.Token{Name: "desk", Role: access.Token_TASK, Hash: access.BootstrapToken("a secret").Hash, CancelsOnlyOwn: onlyOwn}
+		token := &access.Token{Name: "desk", Role: access.Token_TASK, Hash: access.BootstrapToken("a secret").Hash, CancelsOnlyOwn: onlyOwn, RoutineOnly: true}
 		return w.do(0, &ledger.Command{Does: &ledger.Command_AddToken{AddToken: token}}).Err
 	}
 	if w.must(errors.Join(add(true), add(true))); !errors.Is(add(false), ledger.ErrConflict) {
@@ -142,6 +142,9 @@ func TestATokenStillCancelsOnlyItsOwnAfterARecovery(t *testing.T) {
 	w.restore(0, backup) // old disks, since a restore from a backup revokes every token
 	w.readBack(0, elsewhere)
 	w.newLife(0)
+	if !access.Find(w.nations[0].store, "desk").RoutineOnly {
+		t.Error("it has gained the right to send urgent orders")
+	}
 	for id, want := range map[string]error{"own": nil, "another's": ledger.ErrAnotherDesks} {
 		if err := w.do(0, &ledger.Command{By: "desk", Does: &ledger.Command_Cancel{Cancel: id}}).Err; !errors.Is(err, want) {
 			t.Errorf("cancelling %s: %v", id, err)

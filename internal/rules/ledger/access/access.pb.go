@@ -84,6 +84,7 @@ type Token struct {
 	Undated        bool                   `protobuf:"varint,1161,opt,name=undated,proto3" json:"undated,omitempty"`                      // the replicas had not agreed on the time then, so created may be too early
 	RevokedAt      int64                  `protobuf:"varint,1162,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"` // 0 if that is not known
 	CancelsOnlyOwn bool                   `protobuf:"varint,800,opt,name=cancels_only_own,json=cancelsOnlyOwn,proto3" json:"cancels_only_own,omitempty"`
+	RoutineOnly    bool                   `protobuf:"varint,150,opt,name=routine_only,json=routineOnly,proto3" json:"routine_only,omitempty"` // it may send no urgent order. Like the field before, it is unset in the tokens of earlier releases
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -177,6 +178,13 @@ func (x *Token) GetRevokedAt() int64 {
 func (x *Token) GetCancelsOnlyOwn() bool {
 	if x != nil {
 		return x.CancelsOnlyOwn
+	}
+	return false
+}
+
+func (x *Token) GetRoutineOnly() bool {
+	if x != nil {
+		return x.RoutineOnly
 	}
 	return false
 }
@@ -299,7 +307,7 @@ var File_internal_rules_ledger_access_access_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_access_access_proto_rawDesc = "" +
 	"\n" +
-	")internal/rules/ledger/access/access.proto\x12\rboreal.ledger\"\xbe\x02\n" +
+	")internal/rules/ledger/access/access.proto\x12\rboreal.ledger\"\xe2\x02\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.boreal.ledger.Token.RoleR\x04role\x12\x12\n" +
@@ -310,7 +318,8 @@ const file_internal_rules_ledger_access_access_proto_rawDesc = "" +
 	"\aundated\x18\x89\t \x01(\bR\aundated\x12\x1e\n" +
 	"\n" +
 	"revoked_at\x18\x8a\t \x01(\x03R\trevokedAt\x12)\n" +
-	"\x10cancels_only_own\x18\xa0\x06 \x01(\bR\x0ecancelsOnlyOwn\"*\n" +
+	"\x10cancels_only_own\x18\xa0\x06 \x01(\bR\x0ecancelsOnlyOwn\x12\"\n" +
+	"\froutine_only\x18\x96\x01 \x01(\bR\vroutineOnly\"*\n" +
 	"\x04Role\x12\b\n" +
 	"\x04READ\x10\x00\x12\b\n" +
 	"\x04TASK\x10\x01\x12\x0e\n" +

@@ -88,6 +88,18 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.RoutineOnly {
+		i--
+		if m.RoutineOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Revoked {
 		i--
 		if m.Revoked {
@@ -251,6 +263,9 @@ func (m *Token) SizeVT() (n int) {
 	}
 	if m.Revoked {
 		n += 2
+	}
+	if m.RoutineOnly {
+		n += 3
 	}
 	if m.CancelsOnlyOwn {
 		n += 3
@@ -461,6 +476,26 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutineOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RoutineOnly = bool(v != 0)
 		case 800:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelsOnlyOwn", wireType)

@@ -93,7 +93,7 @@ func (k *Keyring) Add(s store.Store, t *Token, maker string, now int64, timed bo
 		return c, err
 	}
 	if earlier := Find(s, t.Name); earlier != nil {
-		if earlier.Role == t.Role && earlier.CancelsOnlyOwn == t.CancelsOnlyOwn && bytes.Equal(earlier.Hash, t.Hash) {
+		if earlier.Role == t.Role && earlier.CancelsOnlyOwn == t.CancelsOnlyOwn && earlier.RoutineOnly == t.RoutineOnly && bytes.Equal(earlier.Hash, t.Hash) {
 			return c, nil
 		}
 		return c, fmt.Errorf("token %q: %w", t.Name, input.ErrConflict)
@@ -108,7 +108,7 @@ func (k *Keyring) Add(s store.Store, t *Token, maker string, now int64, timed bo
 	case today >= maxTokensADay:
 		return c, input.Invalid("name", "the nation has made %d tokens in the last day; try later", maxTokensADay)
 	}
-	k.save(s, &c, &Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: now, MadeBy: maker, Undated: !timed, CancelsOnlyOwn: t.CancelsOnlyOwn})
+	k.save(s, &c, &Token{Name: t.Name, Role: t.Role, Hash: t.Hash, Created: now, MadeBy: maker, Undated: !timed, CancelsOnlyOwn: t.CancelsOnlyOwn, RoutineOnly: t.RoutineOnly})
 	c.note("made %q, with the role %s", t.Name, bytes.ToLower([]byte(t.Role.String())))
 	return c, nil
 }

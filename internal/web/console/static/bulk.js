@@ -3,7 +3,7 @@
 import { getExport, list, pause, post, submit } from './api.js';
 import { field, form, h, select, show } from './dom.js';
 import { borrowingField, borrowingOf } from './imaging.js';
-import { mayTask } from './live.js';
+import { mayHurry, mayTask } from './live.js';
 import { count, doubt, meter, plural, sentence, spaced } from './words.js';
 
 const batchSize = 200;
@@ -19,7 +19,7 @@ export function openBulk(root, filter, openStates) {
   const tools = form('tools', () => {},
     mayTask() && [
       button('send-file', 'Order from a file…', () => file.click()), file, field('with the label', h('input', { name: 'file_label', size: 12 })),
-      select({ name: 'way', 'aria-label': 'How the file’s orders join their lanes' }, Object.keys(ways).map(way => [way, way])),
+      select({ name: 'way', 'aria-label': 'How the file’s orders join their lanes' }, Object.keys(ways).filter(way => way !== 'urgent' || mayHurry()).map(way => [way, way])),
       borrowingField(), field('ignoring the columns', h('input', { name: 'ignore', size: 12 })), button('cancel-all', 'Cancel all that match', () => act(cancelAll)),
     ],
     h('span.end'), button('csv', 'Export CSV', () => act(() => save('csv'))), button('geojson', 'Export GeoJSON', () => act(() => save('geojson'))));

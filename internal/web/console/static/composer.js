@@ -2,7 +2,7 @@
 
 import { freshID, poll, submit } from './api.js';
 import { fact, field, form, h, keep, keepForm, numberField, panel, select, show, timeField, timeOf } from './dom.js';
-import { borrowingOf, imagingOf, imagingOptions } from './imaging.js';
+import { borrowingOf, imagingOf, imagingOptions, priorityField } from './imaging.js';
 import { now, seconds, stamp, tick } from './live.js';
 import { AreaEditor, pointsOf, polygonsOf } from './map/area.js';
 import { finder } from './map/finder.js';
@@ -25,7 +25,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
       field('Repeat', select({ name: 'every_s' }, rhythms)), field('For', select({ name: 'span_s' }, spans, 3 * dayS)),
       field('Name', h('input', { name: 'name', maxlength: 96, pattern: '[A-Za-z0-9][A-Za-z0-9_.:\\-]*', title: 'Letters, digits and - _ . :', autocomplete: 'off' })),
       timeField('From, UTC (blank: now)', 'not_before', 'double'), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
-    imagingOptions(numberField('Scene, km', 'scene_km', { min: 1, max: 200, step: 'any', placeholder: 40 }), field('Priority', select({ name: 'priority' }, [['', 'routine'], ['urgent', 'urgent']]))),
+    imagingOptions(numberField('Scene, km', 'scene_km', { min: 1, max: 200, step: 'any', placeholder: 40 }), priorityField()),
     verdict, send, unanswered);
   const section = panel('composer', 'New campaign', h('div.scroll', request));
   section.querySelector('.scroll').tabIndex = -1;

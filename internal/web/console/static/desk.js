@@ -2,7 +2,7 @@
 
 import { first, list, poll } from './api.js';
 import { field, form, h, keepForm, numberField, panel, select, show, table, timeField, timeOf } from './dom.js';
-import { borrowingOf, imagingOf, imagingOptions } from './imaging.js';
+import { borrowingOf, imagingOf, imagingOptions, priorityField } from './imaging.js';
 import { address, mayTask, now, remember, seconds, stamp, tick } from './live.js';
 import { finder } from './map/finder.js';
 import { followOrder } from './order.js';
@@ -35,7 +35,7 @@ export function openDesk(root, parameters, signal, map) {
       coordinate('Latitude', 'lat', 90), coordinate('Longitude', 'lon', 180), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
     h('div.fields.halves', timeField('From, UTC (blank: now)', 'not_before'), timeField('Until (blank: any time)', 'not_after')),
     h('div.fields', field('Acknowledge', select({ name: 'acknowledge' }, [['', 'by policy'], ['now', 'now'], ['in_turn', 'in turn']])),
-      field('Priority', select({ name: 'priority' }, [['', 'routine'], ['urgent', 'urgent']])),
+      priorityField(),
       field('Replaces', h('input', { name: 'replaces', placeholder: 'orders’ ids', autocomplete: 'off' }))), lane,
     imagingOptions(field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), field('Label', h('input', { name: 'label', maxlength: 64 }))), h('button', 'Search'));
   keepForm(request);

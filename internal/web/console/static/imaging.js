@@ -1,6 +1,10 @@
 // What an image must be like. Orders and campaigns ask for it in the same words.
 
 import { field, h, numberField, select, show } from './dom.js';
+import { mayHurry } from './live.js';
+
+export const priorityField = chosen => field('Priority', h('select', { name: 'priority' }, h('option', { value: '' }, 'routine'),
+  h('option', { value: 'urgent', disabled: !mayHurry(), selected: chosen === 'urgent' }, mayHurry() ? 'urgent' : 'urgent: not with this token')));
 
 export const borrowingField = () => numberField('Borrow at most, s', 'max_borrowed_s', {
   min: 0, max: 2e9, placeholder: 'any', title: 'Seconds of work on borrowed quota, for a whole campaign or all capped orders with one label. 0 forbids borrowing',

@@ -76,6 +76,7 @@ export const isSilent = satellite => live.status.silent_satellites?.includes(sat
 // A pass is only a plan. A partner's station that we can't reach may still be flying it.
 export const isFlown = pass => !isSilent(pass.satellite) && !live.status.stations_down?.includes(pass.station);
 export const mayTask = () => live.me?.role === 'task' || mayAdminister();
+export const mayHurry = () => live.me?.urgent ?? false;
 // Only a nation's first nine stations keep its copy, and it confirms nothing without most of those.
 export const keepers = () => live.stations.filter(({ nation }) => nation === live.status.nation).slice(0, 9);
 export const majorityOf = ({ length }) => Math.floor(length / 2) + 1;
