@@ -1,6 +1,8 @@
 package client
 
 import (
+	"math"
+
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -13,6 +15,9 @@ func (r Request) Exact() Request {
 	r.ZeroEnergy, r.ZeroStorage = r.EnergyJ == 0, r.StorageMB == 0
 	return r
 }
+
+// Inherits reports whether the request takes what it leaves out from the first order that it replaces.
+func (r Request) Inherits() bool { return len(r.Replaces) > 0 && (r.Inherit == nil || *r.Inherit) }
 
 // plainRequest is a Request without its methods.
 type plainRequest Request
@@ -29,11 +34,17 @@ func (r Request) MarshalJSON() ([]byte, error) {
 	return json.Marshal(&requestJSON{(*plainRequest)(&r), stated(r.EnergyJ, r.ZeroEnergy), stated(r.StorageMB, r.ZeroStorage)})
 }
 
-// UnmarshalJSONFrom notes which amounts are given as 0, and fills in a duration that is left out.
+// UnmarshalJSONFrom notes which amounts are given as 0, and fills in a duration that is left out and not inherited.
 func (r *Request) UnmarshalJSONFrom(in *jsontext.Decoder) error {
-	*r = Request{DurationS: DefaultDurationS}
+	const leftOut = math.MinInt64
+	*r = Request{DurationS: leftOut}
 	given := requestJSON{Plain: (*plainRequest)(r)}
 	err := json.UnmarshalDecode(in, &given)
+	if r.DurationS == leftOut {
+		if r.DurationS = DefaultDurationS; r.Inherits() {
+			r.DurationS = 0
+		}
+	}
 	if given.EnergyJ != nil {
 		r.EnergyJ, r.ZeroEnergy = *given.EnergyJ, *given.EnergyJ == 0
 	}

@@ -18,6 +18,9 @@ func (o Order) NextAttempt() Request {
 		DurationS: o.DurationS, EnergyJ: o.EnergyJ, StorageMB: o.StorageMB, Acknowledge: o.Acknowledge, IfShort: o.IfShort, Note: o.Note, Label: o.Label, Image: o.Image,
 		Priority: o.Priority, Replaces: o.Replaces, MaxBorrowedS: o.MaxBorrowedS,
 	}
+	if r.Replaces != nil {
+		r.Inherit = new(false) // it is all spelled out
+	}
 	if o.Target == nil || o.OnSatellite {
 		r.Satellite = o.Satellite
 	}

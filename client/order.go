@@ -27,6 +27,7 @@ type Request struct {
 	Label       string      `json:"label,omitempty" doc:"Text of at most 128 bytes, by which orders that belong together are found. It never leaves the nation"`
 	Attempt     uint32      `json:"attempt,omitzero" doc:"To try a retryable refusal again, send the same order with a higher attempt. Any other order with the id is returned as it stands. Left out: 0"`
 	Replaces    []string    `json:"replaces,omitempty" doc:"The ids of up to 32 open orders, which are cancelled just if this one is granted, in the same commit. It can use what they free. A sealed one frees nothing, and may still run"`
+	Inherit     *bool       `json:"inherit,omitempty" doc:"Whether what it leaves out or empty is as in the first order that it replaces. Say false if it only needs their quota. Left out: true"`
 	Image
 
 	MaxBorrowedS *int64 `json:"max_borrowed_s,omitempty" doc:"The most seconds of work that may be granted on borrowed quota, to this order and all others that have its label and a cap. 0 forbids borrowing. Left out: no cap"`

@@ -34,7 +34,7 @@ func (r *Play) change(n int, m Mix, dice *rand.Rand) {
 				req = old
 				req.ID = id
 			}
-			req.Replaces = []string{old.ID}
+			req.Replaces, req.Inherit = []string{old.ID}, new(false) // the checks go by what was sent
 			reqs = append(reqs, req)
 		}
 		return reqs

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -40,9 +39,10 @@ func (s *server) checkFile(ctx context.Context, file *client.OrderFile) (checked
 		return checked, invalid.say("%v", err)
 	}
 	err = s.browse(ctx, func(archive ledger.Archive) error {
+		in := intake{s, archive, map[string]*ledger.Request{}}
 		for i, row := range rows {
 			if row.Err == nil {
-				row.Err = s.checkRow(ctx, archive, &row.Order)
+				row.Err = in.checkRow(ctx, row.Order)
 			}
 			if checked.Orders = append(checked.Orders, row.Order); row.Err != nil {
 				checked.Problems = append(checked.Problems, client.RowProblem{Row: i, Where: row.Where, Detail: row.Err.Error()})
@@ -57,12 +57,12 @@ func (s *server) checkFile(ctx context.Context, file *client.OrderFile) (checked
 }
 
 // checkRow lets an order that is saved pass, though its time has: its file may be being sent again.
-func (s *server) checkRow(ctx context.Context, archive ledger.Archive, order *client.Request) error {
-	request, wrong := checkRequest(s.node.Edition(), order)
-	if wrong = cmp.Or(checkPriority(ctx, order.Priority), wrong); wrong != nil {
+func (in intake) checkRow(ctx context.Context, order client.Request) error {
+	request, wrong := in.check(ctx, order)
+	if wrong != nil {
 		return wrong
 	}
-	if err := request.CheckTimely(s.node.Now(), s.charter.HorizonS); err != nil && archive.Find(order.ID) == nil {
+	if err := request.CheckTimely(in.node.Now(), in.charter.HorizonS); err != nil && in.archive.Find(order.ID) == nil {
 		return err
 	}
 	return nil

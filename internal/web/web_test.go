@@ -185,7 +185,7 @@ func FuzzRequest(f *testing.F) {
 	f.Add(`{"id":"a","satellite":17,"not_before":"2027-01-01T01:00:00Z","not_after":"2027-01-01T02:00:00+01:00","duration_s":4,"energy_j":800}`)
 	f.Add(`{"id":"b","target":[18.9,-69.6],"duration_s":4,"storage_mb":400,"acknowledge":"in_turn","if_short":"queue","note":"<é>"}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		request, wrong := parseRequest(context.WithValue(t.Context(), callerKey{}, caller{Token: bootstrapToken(testToken)}), c, []byte(body))
+		request, wrong := parseRequest(c, []byte(body))
 		if wrong != nil {
 			if wrong.Status/100 != 4 {
 				t.Fatal(wrong)
@@ -279,4 +279,12 @@ func TestAStandardDateGivesAClientsClockToo(t *testing.T) {
 			t.Errorf("%s was read as %v (%v)", date, sent, wrong)
 		}
 	}
+}
+
+func parseRequest(c *charter.Charter, text []byte) (*ledger.Request, *problem) {
+	var in client.Request
+	if wrong := decode(text, &in); wrong != nil {
+		return nil, wrong
+	}
+	return checkRequest(c, &in)
 }

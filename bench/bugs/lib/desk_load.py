@@ -61,7 +61,7 @@ class Desk:
             order["priority"] = "urgent"
         old = {o["id"] for o in draw.sample(self.told[-60:], min(2, len(self.told))) if o["state"] in OPEN} - replacing
         if not self.plain and old and draw.random() < 0.5:
-            order["replaces"] = sorted(old)
+            order["replaces"], order["inherit"] = sorted(old), False
             replacing |= old
         return order
 

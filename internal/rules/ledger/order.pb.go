@@ -213,6 +213,7 @@ type Request struct {
 	Replaces      []string               `protobuf:"bytes,781,rep,name=replaces,proto3" json:"replaces,omitempty"`                                      // the ids of orders that end if it is granted, in the same commit
 	ByPolicy      bool                   `protobuf:"varint,782,opt,name=by_policy,json=byPolicy,proto3" json:"by_policy,omitempty"`                     // its desk left acknowledge out, and the nation's policy has filled that in
 	Batch         uint64                 `protobuf:"fixed64,783,opt,name=batch,proto3" json:"batch,omitempty"`                                          // if it is in an all-or-nothing batch: a digest of that batch's ids
+	Orphan        bool                   `protobuf:"varint,151,opt,name=orphan,proto3" json:"orphan,omitempty"`                                         // it was to inherit from the first order that it replaces, and no such order was saved
 	MaxBorrowedS  *int64                 `protobuf:"varint,150,opt,name=max_borrowed_s,json=maxBorrowedS,proto3,oneof" json:"max_borrowed_s,omitempty"` // see borrowing_cap.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -400,6 +401,13 @@ func (x *Request) GetBatch() uint64 {
 		return x.Batch
 	}
 	return 0
+}
+
+func (x *Request) GetOrphan() bool {
+	if x != nil {
+		return x.Orphan
+	}
+	return false
 }
 
 func (x *Request) GetMaxBorrowedS() int64 {
@@ -1531,7 +1539,7 @@ var File_internal_rules_ledger_order_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xac\a\n" +
+	"!internal/rules/ledger/order.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/uplink.proto\"\xc5\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12%\n" +
@@ -1558,7 +1566,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x06urgent\x18\x8c\x06 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\breplaces\x18\x8d\x06 \x03(\tR\breplaces\x12\x1c\n" +
 	"\tby_policy\x18\x8e\x06 \x01(\bR\bbyPolicy\x12\x15\n" +
-	"\x05batch\x18\x8f\x06 \x01(\x06R\x05batch\x12*\n" +
+	"\x05batch\x18\x8f\x06 \x01(\x06R\x05batch\x12\x17\n" +
+	"\x06orphan\x18\x97\x01 \x01(\bR\x06orphan\x12*\n" +
 	"\x0emax_borrowed_s\x18\x96\x01 \x01(\x03H\x00R\fmaxBorrowedS\x88\x01\x01\"1\n" +
 	"\vAcknowledge\x12\f\n" +
 	"\bUNSTATED\x10\x00\x12\a\n" +

@@ -142,6 +142,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.Orphan {
+		i--
+		if m.Orphan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.MaxBorrowedS != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxBorrowedS))
 		i--
@@ -1469,6 +1481,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.MaxBorrowedS != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MaxBorrowedS))
 	}
+	if m.Orphan {
+		n += 3
+	}
 	if m.Image != nil {
 		l = m.Image.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2293,6 +2308,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxBorrowedS = &v
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Orphan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Orphan = bool(v != 0)
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Image", wireType)

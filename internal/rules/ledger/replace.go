@@ -39,6 +39,9 @@ func (l *Ledger) unreplaceable(r *Request) (string, error) {
 			return "", fmt.Errorf("it replaces %s: %w yet", id, ErrUndecided)
 		}
 		o := l.archive().Find(id)
+		if r.Orphan && o != nil && id == r.Replaces[0] {
+			return "", fmt.Errorf("%w, since the order that it replaces came only just now", ErrUndecided)
+		}
 		if o.GetReplacedBy() == r.Id { // a former life granted this very request, and only the cancellation reached the copy
 			continue
 		}

@@ -122,6 +122,11 @@ func readCell(cell string, t reflect.Type) (any, error) {
 		return readTime(cell)
 	case t.Kind() == reflect.String:
 		return word(cell), nil
+	case t == reflect.TypeFor[*bool]():
+		if yes, err := strconv.ParseBool(cell); err == nil {
+			return yes, nil
+		}
+		return nil, errors.New("is neither true nor false")
 	case t.Kind() == reflect.Slice:
 		return strings.FieldsFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;[]"`, r) }), nil
 	case isAngle:

@@ -41,7 +41,7 @@ func readCSV(text string, ignore []string, mostRows int) (rows []Row, _ error) {
 // findHeader returns a reader that has just read the header, by whichever separator makes one.
 func findHeader(text string) (_ *csv.Reader, names []string) {
 	saysWhere := func(name string) bool {
-		return slices.Contains([]string{"satellite", "lat", "lon", "target"}, fieldOf(name))
+		return slices.Contains([]string{"satellite", "lat", "lon", "target", "replaces"}, fieldOf(name))
 	}
 	for _, separator := range ",;\t|" {
 		reader := csv.NewReader(strings.NewReader(text))

@@ -53,8 +53,10 @@ func Read(file client.OrderFile, mostRows int) (rows []Row, err error) {
 	}
 	defaults := fields{}
 	if file.Defaults != nil {
-		_ = json.Unmarshal(encode(file.Defaults), &defaults) // a request is always an object
-		delete(defaults, "id")
+		_ = json.Unmarshal(encode(file.Defaults), &defaults)                            // a request is always an object
+		if delete(defaults, "id"); file.Defaults.DurationS == client.DefaultDurationS { // which was filled in, and must not hide what a row inherits
+			delete(defaults, "duration_s")
+		}
 	}
 	digest := sha256.New()
 	digest.Write(defaults["label"])
@@ -85,7 +87,7 @@ func (row *Row) decode(defaults fields) error {
 	err := strict.Unmarshal(encode(all), &row.Order)
 	if field, advice, ok := strict.Explain(err); ok {
 		return fmt.Errorf("%s: %s", field, advice)
-	} else if err == nil && row.Order.DurationS == 0 { // once sent, it would pass for left out
+	} else if err == nil && row.Order.DurationS == 0 && all["duration_s"] != nil { // once sent, it would pass for left out
 		return errors.New("duration_s: give at least 1, or leave it empty")
 	} else if limit := row.Order.MaxBorrowedS; err == nil && limit != nil && *limit > 0 && row.Order.Label == "" {
 		return errors.New("max_borrowed_s: give the file a label, since orders share a cap only with those that have the same")

@@ -30,13 +30,14 @@ const lanes = {
 export function openDesk(root, parameters, signal, map) {
   const coordinate = (label, name, most) => numberField(label, name, { required: true, value: parameters[name], min: -most, max: most, step: 'any' });
   const lane = h('p.dim.lane');
+  const heir = field('Its blank note, label and limits', select({ name: 'inherit' }, [['yes', 'are those of the first that it replaces'], ['no', 'stay blank: it only takes their quota']]));
   const request = form('request', values => pick([+values.lon, +values.lat]), finder(goTo),
     h('div.fields',
       coordinate('Latitude', 'lat', 90), coordinate('Longitude', 'lon', 180), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
     h('div.fields.halves', timeField('From, UTC (blank: now)', 'not_before'), timeField('Until (blank: any time)', 'not_after')),
     h('div.fields', field('Acknowledge', select({ name: 'acknowledge' }, [['', 'by policy'], ['now', 'now'], ['in_turn', 'in turn']])),
       priorityField(),
-      field('Replaces', h('input', { name: 'replaces', placeholder: 'orders’ ids', autocomplete: 'off' }))), lane,
+      field('Replaces', h('input', { name: 'replaces', placeholder: 'orders’ ids', autocomplete: 'off' }))), heir, lane,
     imagingOptions(field('If short', select({ name: 'if_short' }, [['refuse', 'refuse'], ['queue', 'queue']])), field('Label', h('input', { name: 'label', maxlength: 64 }))), h('button', 'Search'));
   keepForm(request);
   const found = h('div.scroll', { id: 'opportunities' }), where = h('span.readout'), detail = h('section.panel.order', { hidden: true });
@@ -112,8 +113,16 @@ export function openDesk(root, parameters, signal, map) {
       }, '+')));
   }
 
+  function replacing() {
+    const replaces = inputs.replaces.value.match(/[^\s,]+/g);
+    return replaces && { replaces, inherit: inputs.inherit.value === 'yes', priority: inputs.priority.value || 'routine' };
+  }
+  const showHeir = () => { heir.style.display = replacing() ? '' : 'none'; };
+  request.addEventListener('input', showHeir);
+  showHeir();
+
   const requestFor = (o, target) => ({
-    satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(), replaces: inputs.replaces.value.match(/[^\s,]+/g) ?? undefined,
+    satellite: o.satellite, target, not_before: o.start, not_after: o.end, ...needs(), ...replacing(),
     acknowledge: inputs.acknowledge.value || undefined, if_short: inputs.if_short.value, note: inputs.note.value, label: inputs.label.value, ...borrowingOf(request),
   });
 

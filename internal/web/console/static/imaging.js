@@ -6,8 +6,8 @@ import { mayHurry } from './live.js';
 export const priorityField = chosen => field('Priority', h('select', { name: 'priority' }, h('option', { value: '' }, 'routine'),
   h('option', { value: 'urgent', disabled: !mayHurry(), selected: chosen === 'urgent' }, mayHurry() ? 'urgent' : 'urgent: not with this token')));
 
-export const borrowingField = () => numberField('Borrow at most, s', 'max_borrowed_s', {
-  min: 0, max: 2e9, placeholder: 'any', title: 'Seconds of work on borrowed quota, for a whole campaign or all capped orders with one label. 0 forbids borrowing',
+export const borrowingField = (placeholder = 'any') => numberField('Borrow at most, s', 'max_borrowed_s', {
+  min: 0, max: 2e9, placeholder, title: 'Seconds of work on borrowed quota, for a whole campaign or all capped orders with one label. 0 forbids borrowing',
 });
 export const borrowingOf = ({ elements: { max_borrowed_s: { value } } }) => ({ max_borrowed_s: value === '' ? undefined : +value });
 

@@ -1,9 +1,11 @@
 // One order, as it stands and how it got there.
 
 import { get, poll, post } from './api.js';
+import { changeForm } from './change.js';
 import { fact, h, show } from './dom.js';
 import { address, mayTask, now, seconds } from './live.js';
 import { describeTiming } from './order_timing.js';
+import * as outbox from './outbox.js';
 import { badge, degrees, energy, explain, failure, limits, place, plain, plural, satelliteLink, spaced, stationName, stillFailing, storage, time, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
@@ -39,6 +41,9 @@ export const stateOf = order => [
 // which, or none, with a complaint to show above it if there is one.
 export function followOrder(root, signal, onChange) {
   let id, order, complaint, failed, timed;
+  let changing; // the form, while it is open
+  const [heading, facts, editor] = [h('header'), h('div'), h('div')];
+  root.append(heading, h('div.scroll', editor, facts));
 
   const hurry = poll(signal, 1000, async () => {
     const wanted = id, failedBefore = failed;
@@ -86,22 +91,29 @@ export function followOrder(root, signal, onChange) {
     const { sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces, max_borrowed_s } = order;
     const satellite = !target || order.on_satellite ? order.satellite : undefined;
     const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    write('the new try', 'orders', { ...request, label: order.label, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces, max_borrowed_s }, now => now.attempt > attempt);
+    write('the new try', 'orders', { ...request, label: order.label, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces, inherit: replaces && false, max_borrowed_s }, now => now.attempt > attempt);
+  }
+
+  function change() {
+    const about = id;
+    changing = !changing && changeForm(order, answer => answer ? about === id && watch(answer.id) : draw());
+    draw();
   }
 
   function draw() {
+    const isOpen = order && mayTask() && !endings.includes(order.state) && !order.cancelling && !hasOpened(order);
     root.hidden = !id && !complaint;
-    show(root,
-      h('header', h('h2', 'Order'), h('span.readout.id', id),
-        order && mayTask() && !endings.includes(order.state) && !order.cancelling && !hasOpened(order) && h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'),
-        order?.retryable && !order.all_or_nothing && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
-        h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×')),
-      h('div.scroll', complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order),
-        order && timed?.id === id && timed.kept && describeTiming(timed.kept)));
+    show(heading, h('h2', 'Order'), h('span.readout.id', id),
+      isOpen && [h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'), h('button.edit', { 'data-key': `change ${id}`, onclick: change }, 'Change')],
+      order?.retryable && !order.all_or_nothing && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
+      h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×'));
+    if (editor.firstChild !== changing) editor.replaceChildren(changing || ''); // show would lose what is typed
+    show(facts, changing && outbox.describe(), complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order),
+      order && timed?.id === id && timed.kept && describeTiming(timed.kept));
   }
 
   function watch(next, why) {
-    [id, order, complaint, failed] = [next, null, why, null];
+    [id, order, complaint, failed, changing] = [next, null, why, null, null];
     if (!next) onChange(null);
     draw();
     hurry();

@@ -32,7 +32,7 @@ function note(entry, answered) {
 
 // A pass that is under way starts later at each search, so its start says nothing.
 const wish = body => JSON.stringify(partsOf(body).map(request => ({ ...request, id: undefined, not_before: request.geometry && request.not_before })));
-const subject = ({ geometry, satellite, target, not_after }) => geometry ? JSON.stringify(geometry) : `${satellite} ${target} ${not_after}`;
+const subject = ({ id, geometry, satellite, target, not_after }) => geometry ? JSON.stringify(geometry) : target ? `${satellite} ${target} ${not_after}` : id;
 
 export const newID = () => freshID('console');
 
@@ -106,7 +106,8 @@ async function lookFor(entry) {
 }
 
 const nameOf = body => body.geometry ? `Campaign ${body.id}`
-  : together(partsOf(body).map(({ satellite, not_before }) => `${satelliteName(satellite)} at ${time(not_before)}`));
+  : together(partsOf(body).map(({ id, satellite, not_before, replaces }) =>
+    satellite != null && not_before ? `${satelliteName(satellite)} at ${time(not_before)}` : replaces ? `The change of ${replaces[0]}` : `Order ${id}`));
 
 export const describe = () => [...entries].filter(entry => entry.secret === token.get()).map(({ body, trouble }) =>
   h('p', { 'data-key': idOf(body), class: trouble && 'wrong', title: idOf(body) }, h('b', `${nameOf(body)}: `), trouble ?? 'Sending…'));
