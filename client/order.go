@@ -104,6 +104,9 @@ type Order struct {
 	Reason string `json:"reason,omitempty" doc:"Why it was refused, is queued or expired, such as no_time or revoked. An executed order has none, unless its start was off_time or is time_unsure"`
 	Advice string `json:"advice,omitempty" doc:"The reason as a sentence, with what would work"`
 
+	WaysOut []WayOut `json:"ways_out,omitempty" doc:"For a refusal: each change that would have got it a window on what the nation held"`
+	Resend  string   `json:"resend,omitempty" doc:"The part of the advice that is about ids and attempts. A program that draws those by itself can leave it out"`
+
 	Campaign string `json:"campaign,omitempty" doc:"The id of the campaign that made it"`
 
 	NextLight time.Time `json:"next_light,omitzero" doc:"For no_light: when an optical imager next sees the target lit or, beyond the horizon, when the sun is next high enough. Left out: never"`

@@ -177,6 +177,9 @@ func (d *desk) showOrder(ctx context.Context, o client.Order) error {
 	if o.Advice != "" {
 		s.row("why", o.Advice)
 	}
+	for _, way := range o.WaysOut {
+		s.row("way out", describeWayOut(way))
+	}
 	if o.Satellite != nil {
 		s.row("satellite", fmt.Sprint(*o.Satellite)+wordIf(o.SatelliteSilent, ", which has stopped answering: the order runs only if it comes back in time"))
 	}

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,4 +39,18 @@ func refusalError(order client.Order) error {
 		return fmt.Errorf(`order %[1]s was refused (%[2]s) for now: try again with "boreal order retry %[1]s"`, order.ID, order.Reason)
 	}
 	return fmt.Errorf("order %s was refused (%s)", order.ID, order.Reason)
+}
+
+func describeWayOut(way client.WayOut) string {
+	var steps []string
+	for _, id := range way.Hold {
+		steps = append(steps, `"boreal order submit --replaces `+id+` --acknowledge in_turn"`)
+	}
+	switch {
+	case way.Priority != "":
+		return "order again with --priority " + string(way.Priority)
+	case !way.NotAfter.IsZero():
+		return "order again with --not-after " + way.NotAfter.Format(time.RFC3339)
+	}
+	return "run " + strings.Join(steps, ", then ") + ", and order again"
 }

@@ -83,9 +83,9 @@ func showChange(view *client.Order, o *ledger.Order) {
 func adviseOnOthers(o *ledger.Order, other string) string {
 	switch {
 	case o.Reason == msg.Reason_NOT_REPLACEABLE:
-		return fmt.Sprintf("Order %s is unknown, has begun or ended, or is being cancelled already. Nothing was changed. Look at that order, and send this one under a new id if it is still wanted.", other)
+		return fmt.Sprintf("Order %s is unknown, has begun or ended, or is being cancelled already. Nothing was changed. Look at that order, and order again if this one is still wanted.", other)
 	case o.Retryable():
 		return fmt.Sprintf("Order %s of its all-or-nothing batch was refused for now. %s", other, adviseRetry(o))
 	}
-	return fmt.Sprintf("Order %s of its all-or-nothing batch was refused, and says why. Mend that, and send them all under new ids.", other)
+	return fmt.Sprintf("Order %s of its all-or-nothing batch was refused, and says why. Mend that, and order them all again.", other)
 }

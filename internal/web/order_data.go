@@ -8,7 +8,7 @@ import (
 )
 
 var dataWhys = map[string]string{
-	"erased":     "No contact had room for it before the recorder erased it. Order again, under a new id.",
+	"erased":     "No contact had room for it before the recorder erased it. Order again.",
 	"no_record":  "The satellite restarted or the nation lost records, and neither can say whether it came down.",
 	"no_news":    "The recorder keeps nothing for so long, and the satellite has yet to say whether it came down.",
 	"unreported": "The order ended before its nation and its satellite both ran a release that follows data.",

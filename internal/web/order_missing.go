@@ -27,15 +27,11 @@ func viewMissing(m *ledger.Missing) *client.Missing {
 
 // adviseRetry says what a desk can do about a retryable refusal.
 func adviseRetry(o *ledger.Order) string {
-	advice := fmt.Sprintf("This is not final: send the same order again with attempt set to %d", int64(o.Request.Attempt)+1)
-	if o.Request.Batch != 0 {
-		advice += ", in its whole batch."
-	} else if o.Request.Replaces != nil {
-		advice += "."
-	} else if o.Request.Queue {
-		advice += ". The nation's queue is full."
-	} else {
-		advice += ", or send it under a new id with if_short set to queue."
+	advice := "This is not final."
+	if o.Request.Queue {
+		advice += " The nation's queue is full."
+	} else if o.Request.Batch == 0 && o.Request.Replaces == nil {
+		advice += " With if_short set to queue, an order would wait instead."
 	}
 	if start := o.Advice.GetCouldStart(); start != 0 {
 		advice += " " + wouldFit(o, start)

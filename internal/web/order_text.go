@@ -23,7 +23,7 @@ func writeOrder(w http.ResponseWriter, status int, o client.Order) {
 }
 
 func isPlainGrant(o *client.Order) bool {
-	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Note == "" && o.Campaign == "" &&
+	return o.Window != nil && o.Satellite != nil && o.Target == nil && o.Reason == "" && o.Advice == "" && o.Resend == "" && len(o.WaysOut) == 0 && o.Note == "" && o.Campaign == "" &&
 		!o.Retryable && o.Missing == nil && o.Attempt == 0 && o.MaxBorrowedS == nil && !o.OnSatellite && o.NextLight.IsZero() && o.View == nil && o.Image == (client.Image{}) &&
 		o.Priority == "" && o.DelayedBy == nil && o.WentAheadOf == 0 && o.Passed == nil && len(o.Replaces) == 0 && o.ReplacedBy == "" && !o.AllOrNothing && !o.DryRun &&
 		len(o.Epochs) == 0 && len(o.AwaitsLoansFrom) == 0 && len(o.History) == 0 && !o.Borrowed && !o.Cancelling && o.Spoiled == "" && !o.Overdue && !o.SatelliteSilent && isPlainData(o.Data) && o.Ran == "" && o.Started == nil && o.Timing == nil

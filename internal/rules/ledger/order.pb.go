@@ -1227,6 +1227,7 @@ type Advice struct {
 	NextLight     int64                  `protobuf:"varint,600,opt,name=next_light,json=nextLight,proto3" json:"next_light,omitempty"`       // for NO_LIGHT: as in a Darkness
 	UrgentStart   int64                  `protobuf:"varint,780,opt,name=urgent_start,json=urgentStart,proto3" json:"urgent_start,omitempty"` // the window that it would have had on what the nation holds, if it were urgent; 0 if none
 	DueTo         string                 `protobuf:"bytes,781,opt,name=due_to,json=dueTo,proto3" json:"due_to,omitempty"`                    // the id of another order that is the cause of its refusal
+	ToHold        []string               `protobuf:"bytes,150,rep,name=to_hold,json=toHold,proto3" json:"to_hold,omitempty"`                 // the acknowledged orders after urgent_start, last first, if they are few and could all be held instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1302,13 @@ func (x *Advice) GetDueTo() string {
 		return x.DueTo
 	}
 	return ""
+}
+
+func (x *Advice) GetToHold() []string {
+	if x != nil {
+		return x.ToHold
+	}
+	return nil
 }
 
 // An Event is one step in an order's history.
@@ -1674,7 +1682,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	" \x01(\x0e2\x0e.boreal.ReasonR\tbarredForJ\x06\b\xf4\x03\x10\xf5\x03\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
-	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\xc7\x01\n" +
+	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\xe1\x01\n" +
 	"\x06Advice\x12\x1f\n" +
 	"\vcould_start\x18\x01 \x01(\x03R\n" +
 	"couldStart\x12!\n" +
@@ -1684,7 +1692,8 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"next_light\x18\xd8\x04 \x01(\x03R\tnextLight\x12\"\n" +
 	"\furgent_start\x18\x8c\x06 \x01(\x03R\vurgentStart\x12\x16\n" +
-	"\x06due_to\x18\x8d\x06 \x01(\tR\x05dueTo\"\xd3\x02\n" +
+	"\x06due_to\x18\x8d\x06 \x01(\tR\x05dueTo\x12\x18\n" +
+	"\ato_hold\x18\x96\x01 \x03(\tR\x06toHold\"\xd3\x02\n" +
 	"\x05Event\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.boreal.ledger.Event.KindR\x04kind\x12#\n" +
 	"\x05state\x18\x02 \x01(\x0e2\r.boreal.StateR\x05state\x12\x0e\n" +

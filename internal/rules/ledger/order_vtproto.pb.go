@@ -1223,6 +1223,17 @@ func (m *Advice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.ToHold) > 0 {
+		for iNdEx := len(m.ToHold) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ToHold[iNdEx])
+			copy(dAtA[i:], m.ToHold[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ToHold[iNdEx])))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.ClearFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClearFrom))
 		i--
@@ -1874,6 +1885,12 @@ func (m *Advice) SizeVT() (n int) {
 	}
 	if m.ClearFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClearFrom))
+	}
+	if len(m.ToHold) > 0 {
+		for _, s := range m.ToHold {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.NextLight != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextLight))
@@ -5104,6 +5121,38 @@ func (m *Advice) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToHold", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ToHold = append(m.ToHold, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 600:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextLight", wireType)

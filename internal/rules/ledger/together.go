@@ -224,7 +224,7 @@ func (l *Ledger) answerTogether(t *Together, result Result) {
 // refusalOf returns what a request with a failed placement would be told. It is not saved yet.
 func (l *Ledger) refusalOf(r *Request, sightings []*Sighting, p Placement, silent *Missing) *Order {
 	no := l.explain(r, sightings, p, silent, new(effort))
-	return &Order{Request: r, Satellite: int32(no.Satellite), Reason: no.Reason, Missing: no.Missing, Advice: l.advise(r, no.Placement)}
+	return &Order{Request: r, Satellite: int32(no.Satellite), Reason: no.Reason, Missing: no.Missing, Advice: l.adviseRefusal(r, sightings, no.Placement)}
 }
 
 func (l *Ledger) refuseTogether(t *Together, cause *Order, by string) Result {

@@ -3,10 +3,10 @@
 import { get, poll, post } from './api.js';
 import { changeForm } from './change.js';
 import { fact, h, show } from './dom.js';
-import { address, mayTask, now, seconds } from './live.js';
+import { address, mayHurry, mayTask, now, seconds } from './live.js';
 import { describeTiming } from './order_timing.js';
 import * as outbox from './outbox.js';
-import { badge, degrees, energy, explain, failure, limits, place, plain, plural, satelliteLink, spaced, stationName, stillFailing, storage, time, until } from './words.js';
+import { adviceOf, badge, degrees, energy, explain, failure, limits, place, plural, satelliteLink, spaced, stationName, stillFailing, storage, time, together, until } from './words.js';
 
 export const endings = ['executed', 'expired', 'cancelled', 'refused'];
 const stages = [['accepted', 'Granted'], ['sealed', 'Sealed'], ['on_board', 'On board'], ['executed', 'Executed']];
@@ -37,11 +37,21 @@ export const stateOf = order => [
   order.data?.state === 'down' && badge('own', 'data down'), order.data?.state === 'lost' && badge('lost', 'data lost'),
 ];
 
+const asked = ['target', 'not_before', 'not_after', 'duration_s', 'energy_j', 'storage_mb', 'acknowledge', 'if_short', 'note', 'label',
+  'sensor', 'min_sun_deg', 'max_off_nadir_deg', 'prefer', 'priority', 'replaces', 'max_borrowed_s'];
+
+// requestOf spells out all that an order asked for.
+const requestOf = order => ({
+  ...Object.fromEntries(asked.map(name => [name, order[name]])),
+  satellite: !order.target || order.on_satellite ? order.satellite : undefined, inherit: order.replaces && false,
+});
+
 // followOrder keeps root showing an order. It returns the function that says
 // which, or none, with a complaint to show above it if there is one.
 export function followOrder(root, signal, onChange) {
   let id, order, complaint, failed, timed;
   let changing; // the form, while it is open
+  let sending; // a way out has been taken
   const [heading, facts, editor] = [h('header'), h('div'), h('div')];
   root.append(heading, h('div.scroll', editor, facts));
 
@@ -87,12 +97,24 @@ export function followOrder(root, signal, onChange) {
   }
 
   function tryAgain() {
-    const { target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt = 0 } = order;
-    const { sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces, max_borrowed_s } = order;
-    const satellite = !target || order.on_satellite ? order.satellite : undefined;
-    const request = { id, satellite, target, not_before, not_after, duration_s, energy_j, storage_mb, acknowledge, if_short, note, attempt: attempt + 1 };
-    write('the new try', 'orders', { ...request, label: order.label, sensor, min_sun_deg, max_off_nadir_deg, prefer, priority, replaces, inherit: replaces && false, max_borrowed_s }, now => now.attempt > attempt);
+    const { attempt = 0 } = order;
+    write('the new try', 'orders', { ...requestOf(order), id, attempt: attempt + 1 }, now => now.attempt > attempt);
   }
+
+  async function take({ priority = order.priority, not_after = order.not_after, hold = [] }) {
+    const about = id, held = hold.map(old => ({ id: outbox.newID(), replaces: [old], acknowledge: 'in_turn' }));
+    if (held.length && !confirm(`Replace ${together(hold)} with ${plural(hold.length, 'order')} that join the lane in turn? Their windows may move.`)) return;
+    sending = true;
+    const answer = await outbox.send('batches', { orders: [...held, { ...requestOf(order), id: outbox.newID(), priority, not_after }] });
+    const { order: saved } = answer?.results?.at(-1) ?? { order: answer };
+    const stuck = answer?.results?.find(result => result.problem)?.problem;
+    if (about === id && (saved || stuck)) watch(saved?.id ?? id, stuck && explain({ message: stuck.detail }));
+    draw();
+  }
+
+  const waysOut = () => mayTask() && !order.all_or_nothing && h('p.actions.ways', order.ways_out?.filter(way => !way.priority || mayHurry()).map(way =>
+    h('button', { 'data-key': `${id} ${Object.keys(way)}`, onclick: () => take(way) },
+      `${way.priority ? 'Order as urgent' : way.hold ? 'Open the lane, and order' : 'Order'} for ${time(way.start)}`)));
 
   function change() {
     const about = id;
@@ -108,12 +130,12 @@ export function followOrder(root, signal, onChange) {
       order?.retryable && !order.all_or_nothing && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
       h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×'));
     if (editor.firstChild !== changing) editor.replaceChildren(changing || ''); // show would lose what is typed
-    show(facts, changing && outbox.describe(), complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order),
+    show(facts, (changing || sending) && outbox.describe(), complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order, order.ways_out && waysOut()),
       order && timed?.id === id && timed.kept && describeTiming(timed.kept));
   }
 
   function watch(next, why) {
-    [id, order, complaint, failed, changing] = [next, null, why, null, null];
+    [id, order, complaint, failed, changing, sending] = [next, null, why, null, null, false];
     if (!next) onChange(null);
     draw();
     hurry();
@@ -128,12 +150,12 @@ function whereabouts({ state, expected, came, partial, why }) {
   return [words, partial && ' (perhaps only in part)'];
 }
 
-function describe(order) {
+function describe(order, actions) {
   const history = order.history ?? [];
   const reached = stages.findLastIndex(([stage]) => history.some(({ state }) => (state === 'held' ? 'accepted' : state) === stage));
   return [
-    h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), plain(order.advice) ?? meanings[order.state],
-      order.satellite_silent && ' Its satellite has stopped answering, so it runs only if that comes back in time.'),
+    h('p.verdict', { role: 'status', 'data-state': order.state }, stateOf(order), adviceOf(order) ?? meanings[order.state],
+      order.satellite_silent && ' Its satellite has stopped answering, so it runs only if that comes back in time.'), actions,
     order.window && h('ol.stages', stages.map(([, name], i) => h('li', { class: i <= reached && 'reached' }, name)),
       order.storage_mb > 0 && h('li', { class: order.data?.state === 'down' && 'reached' }, 'Data down')),
     h('dl.facts',
@@ -159,6 +181,6 @@ function describe(order) {
       order.label && fact('Label', h('bdi', order.label)),
       order.note && fact('Note', h('bdi.note', order.note))),
     h('ol.history', history.map(event => h('li', h('time', time(event.at)), h('b', spaced(event.state)),
-      h('span', `by ${event.by}`, event.pass && `, pass over ${stationName(event.pass.station)}`, event.why !== order.advice && event.why && `. ${plain(event.why)}`)))),
+      h('span', `by ${event.by}`, event.pass && `, pass over ${stationName(event.pass.station)}`, event.why !== order.advice && event.why && `. ${adviceOf({ ...order, advice: event.why })}`)))),
   ];
 }

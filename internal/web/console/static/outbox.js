@@ -18,7 +18,7 @@ const kinds = {
 };
 const partsOf = body => body.orders ?? [body];
 const idOf = body => partsOf(body)[0].id;
-const isRefusal = answer => (answer.results?.[0].order ?? answer).state === 'refused';
+const isRefusal = answer => (answer.results?.at(-1).order ?? answer).state === 'refused';
 
 // The tab keeps what it has sent, so that a reload neither drops a request nor forgets that it was made.
 const sent = () => JSON.parse(sessionStorage.getItem('sent')) ?? [];

@@ -4,7 +4,7 @@ import { submit } from './api.js';
 import { h, keep, show } from './dom.js';
 import { orderLink } from './order.js';
 import * as outbox from './outbox.js';
-import { badge, explain, plain, satelliteName, time } from './words.js';
+import { adviceOf, badge, explain, satelliteName, time } from './words.js';
 
 // openSet returns the function that adds a request to the set.
 export function openSet(root, onOrdered) {
@@ -32,7 +32,7 @@ export function openSet(root, onOrdered) {
   function line(request, i) {
     const { order, problem } = results[i] ?? {};
     return h('p', { 'data-key': request.id }, h('b', `${satelliteName(request.satellite)} at ${time(order?.window?.start ?? request.not_before)} `),
-      order && [order.dry_run && 'would be ', badge(order.state), order.borrowed && badge('borrow', 'borrowed'), ' ', !order.dry_run && orderLink(order), ' ', plain(order.advice)],
+      order && [order.dry_run && 'would be ', badge(order.state), order.borrowed && badge('borrow', 'borrowed'), ' ', !order.dry_run && orderLink(order), ' ', adviceOf(order)],
       problem && h('span.wrong', explain({ message: problem.detail })));
   }
 

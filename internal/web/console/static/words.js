@@ -56,11 +56,11 @@ const labels = {
   max_borrowed_s: '“Borrow at most”',
 };
 
-// plain puts what the node says to programs into the words of the forms. The console draws each order's id itself.
-export const plain = text => text
-  ?.replace(/send the same order again with attempt set to \d+(, in its whole batch)?/, (_, isInSet) => isInSet ? 'order the whole set again' : 'press “Try again”')
-  .replace(/, under (a new id|new ids)(,|(?=\.))/g, '$2').replace(/under (a new id|new ids)/g, 'anew')
-  .replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ/g, time).replace(/\b[a-z]+(_[a-z]+)+\b/g, name => labels[name] ?? name);
+// plain writes the API's times and the names of its fields as the forms do.
+export const plain = text => text?.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ/g, time).replace(/\b[a-z]+(_[a-z]+)+\b/g, name => labels[name] ?? name);
+
+// The console draws each order's id itself, and has a button for the next attempt.
+export const adviceOf = ({ advice, resend = '' }) => plain(advice?.replace(resend, ''));
 export const explain = ({ message }) => sentence(plain(message));
 
 // failure is for a write that failed. Only a 4xx shows that it changed nothing.
