@@ -18,6 +18,14 @@ type OrderFile struct {
 type CheckedFile struct {
 	Orders   []Request    `json:"orders"`
 	Problems []RowProblem `json:"problems"`
+	Saved    []SavedRow   `json:"saved,omitempty" doc:"The rows whose ids the nation has already"`
+}
+
+// A SavedRow is the order that has a row's id.
+type SavedRow struct {
+	Row  int  `json:"row" doc:"Its place among the orders, from 0"`
+	Same bool `json:"same" doc:"It asked for just what the row does, so the row need not be sent"`
+	Result
 }
 
 // A RowProblem is what is wrong with one order of a file.

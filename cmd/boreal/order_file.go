@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/web/orderfile"
@@ -19,56 +21,53 @@ const (
 	badRowsShown = 20
 )
 
-// readOrders returns a file's orders, with the flags as their defaults, only if none is wrong.
-func (d *desk) readOrders(ctx context.Context, f submitFlags, given func(flag string) bool) ([]client.Request, error) {
+// submitFile sends a file's orders, with the flags as their defaults, only if none is wrong. It leaves out those that the nation has already.
+func (d *desk) submitFile(ctx context.Context, f submitFlags, given func(flag string) bool) error {
 	text, err := d.readText(f.file, maxOrderFileBytes)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defaults, err := f.build(ctx, d, given)
 	if err != nil {
-		return nil, err
-	}
-	file := client.OrderFile{Text: string(text), Defaults: &defaults, Ignore: f.ignore}
-	rows, err := orderfile.Read(file, maxFileOrders)
-	if err == nil && d.keepFileTimes(ctx, f, &defaults, rows) {
-		rows, err = orderfile.Read(file, maxFileOrders)
-	}
-	if err == nil {
-		err = d.checkRows(ctx, rows)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("nothing was ordered. %s: %w", f.file, err)
-	}
-	requests := make([]client.Request, len(rows))
-	for i, row := range rows {
-		requests[i] = row.Order
-	}
-	return requests, nil
-}
-
-// keepFileTimes is keepTimes for a file, by the first orders that took each of the flags' times. It reports whether it changed them.
-func (d *desk) keepFileTimes(ctx context.Context, f submitFlags, defaults *client.Request, rows []orderfile.Row) bool {
-	now := *defaults
-	keep := func(f submitFlags, took func(orderfile.Row) bool) client.Request {
-		kept := now
-		if i := slices.IndexFunc(rows, took); i >= 0 && f.notBefore+f.notAfter != "" {
-			if earlier, err := d.Order(ctx, rows[i].Order.ID); err == nil && len(earlier.History) > 0 {
-				f.keepTimes(&kept, earlier, d.status.Speed, d.timeout)
-			}
-		}
-		return kept
-	}
-	defaults.NotBefore = keep(submitFlags{notBefore: f.notBefore}, func(r orderfile.Row) bool { return r.Order.NotBefore.Equal(now.NotBefore) }).NotBefore
-	defaults.NotAfter = keep(submitFlags{notAfter: f.notAfter}, func(r orderfile.Row) bool { return r.Order.NotAfter.Equal(now.NotAfter) }).NotAfter
-	return !defaults.NotBefore.Equal(now.NotBefore) || !defaults.NotAfter.Equal(now.NotAfter)
-}
-
-// checkRows names the bad rows. If all could be read, the node checks them against the fleet and the time.
-func (d *desk) checkRows(ctx context.Context, rows []orderfile.Row) error {
-	if err := badRows(rows); err != nil {
 		return err
 	}
+	var saved map[int]client.SavedRow
+	rows, err := orderfile.Read(client.OrderFile{Text: string(text), Defaults: &defaults, Ignore: f.ignore}, maxFileOrders)
+	if err == nil {
+		saved, err = d.checkRows(ctx, rows)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was ordered. %s: %w", f.file, err)
+	}
+	if len(saved) > 0 {
+		fmt.Fprintf(os.Stderr, "%d of the %d rows were ordered before, and are not ordered again.\n", len(saved), len(rows))
+	}
+	requests, known := make([]client.Request, len(rows)), map[int]client.Result{}
+	for i, row := range rows {
+		requests[i] = row.Order
+		if earlier, is := saved[i]; earlier.Same && !f.allOrNothing {
+			known[i] = earlier.Result
+		} else if is {
+			keepMovingTime(&requests[i].NotBefore, f.notBefore, defaults.NotBefore, earlier.Order.NotBefore)
+			keepMovingTime(&requests[i].NotAfter, f.notAfter, defaults.NotAfter, earlier.Order.NotAfter)
+		}
+	}
+	return d.submitAll(ctx, requests, known, f.sending)
+}
+
+// keepMovingTime gives a row the time that it was saved with, if it has taken a flag such as 2h, which moves with the clock.
+func keepMovingTime(t *time.Time, flag string, flagsTime, saved time.Time) {
+	if later, err := parseWhen(flag, flagsTime.AddDate(1, 0, 0)); err == nil && !later.Equal(flagsTime) && t.Equal(flagsTime) && !saved.IsZero() {
+		*t = saved
+	}
+}
+
+// checkRows names the bad rows. If all could be read, the node checks them against the fleet and the time, and says which it has.
+func (d *desk) checkRows(ctx context.Context, rows []orderfile.Row) (map[int]client.SavedRow, error) {
+	if err := badRows(rows); err != nil {
+		return nil, err
+	}
+	saved := map[int]client.SavedRow{}
 	bar := d.newProgress("checking", len(rows))
 	defer bar.end()
 	for some := range slices.Chunk(rows, client.MaxBatch) {
@@ -76,20 +75,23 @@ func (d *desk) checkRows(ctx context.Context, rows []orderfile.Row) error {
 		for _, row := range some {
 			line, err := row.Order.MarshalJSON()
 			if err != nil {
-				return err
+				return nil, err
 			}
 			text.Write(line)
 		}
 		checked, err := d.CheckFile(ctx, client.OrderFile{Text: text.String()})
 		if err != nil {
-			return err
+			return nil, err
+		}
+		for _, row := range checked.Saved {
+			saved[bar.done+row.Row] = row
 		}
 		for _, problem := range checked.Problems {
 			some[problem.Row].Err = errors.New(problem.Detail)
 		}
 		bar.advance(len(some))
 	}
-	return badRows(rows)
+	return saved, badRows(rows)
 }
 
 func badRows(rows []orderfile.Row) error {
@@ -108,12 +110,27 @@ func badRows(rows []orderfile.Row) error {
 	return errors.New(strings.Join(lines, "\n"))
 }
 
-func (d *desk) submitAll(ctx context.Context, requests []client.Request, how sending) error {
+// submitAll sends the requests whose results are not known, by their places, and shows them all.
+func (d *desk) submitAll(ctx context.Context, requests []client.Request, known map[int]client.Result, how sending) error {
 	d.findReplica(ctx)
-	answers, err := inBatches(d, "ordering", requests, how.atOnce(requests), func(r client.Request) string { return r.ID },
+	var unsent []client.Request
+	for i, r := range requests {
+		if _, is := known[i]; !is {
+			unsent = append(unsent, r)
+		}
+	}
+	fresh, err := inBatches(d, "ordering", unsent, how.atOnce(requests), func(r client.Request) string { return r.ID },
 		func(batch []client.Request, reached func(int)) ([]client.Result, error) {
 			return how.send(ctx, d, batch, reached)
 		})
+	var answers []answered
+	for i, r := range requests {
+		if result, is := known[i]; is {
+			answers = append(answers, answered{r.ID, result})
+		} else if len(fresh) > 0 {
+			answers, fresh = append(answers, fresh[0]), fresh[1:]
+		}
+	}
 	if how.failsWhole(err) {
 		return err
 	} else if err != nil {

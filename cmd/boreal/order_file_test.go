@@ -62,7 +62,7 @@ func TestAnOrderThatIsTurnedAwayIsShownBesideTheRestOfItsFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer d.Close()
-	err = d.submitAll(t.Context(), []client.Request{{ID: "polar"}, {ID: "lost"}}, sending{})
+	err = d.submitAll(t.Context(), []client.Request{{ID: "polar"}, {ID: "lost"}}, nil, sending{})
 	if !strings.Contains(fmt.Sprint(err), "1 of 2 orders") || !regexp.MustCompile(`polar +accepted.*\nlost +id_reused .*choose a new id`).MatchString(out.String()) {
 		t.Errorf("it ended with %v, and printed:\n%s", err, &out)
 	}

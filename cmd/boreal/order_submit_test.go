@@ -133,11 +133,7 @@ func TestATimeoutBoundsEachStepOfALongCommandAndNotTheWhole(t *testing.T) {
 			t.Error("the timeout runs while the file is written")
 		}
 	}()
-	requests, err := d.readOrders(t.Context(), submitFlags{file: fmt.Sprint("/dev/fd/", read.Fd())}, func(string) bool { return false })
-	if err != nil {
-		t.Fatal(err)
-	}
-	err = d.submitAll(t.Context(), requests, sending{})
+	err = d.submitFile(t.Context(), submitFlags{file: fmt.Sprint("/dev/fd/", read.Fd())}, func(string) bool { return false })
 	if err == nil || !strings.Contains(err.Error(), "after 1 orders") || !strings.Contains(out.String(), "refused") {
 		t.Errorf("it ended with %v, and printed:\n%s", err, out.String())
 	}

@@ -23,7 +23,7 @@ const (
 
 func (s *server) mountBulk(r *router) {
 	serveLarge(r, route{pattern: "POST /v1/order-files", id: "check-order-file", role: client.Read, gate: s.areaGate, maxBodyBytes: maxBodyBytes, onlyReads: true, tag: "orders",
-		summary: "Read and check a file of orders", details: "It saves nothing. Send the orders that it returns in batches."},
+		summary: "Read and check a file of orders", details: "It saves nothing. Send the orders that it returns in batches, less those that are saved and the same."},
 		"Its orders, or what is wrong with each bad row", s.checkFile)
 	serve(r, route{pattern: "POST /v1/cancellations", id: "cancel-orders", role: client.Task, gate: s.batchGate, maxBodyBytes: 2 * maxChangeBytes, tag: "orders",
 		summary: "Cancel up to 1,000 orders", details: "Each gets the result that it would by itself. After an error, send them all again."}, s.cancelOrders)
@@ -40,9 +40,14 @@ func (s *server) checkFile(ctx context.Context, file *client.OrderFile) (checked
 	}
 	err = s.browse(ctx, func(archive ledger.Archive) error {
 		in := intake{s, archive, map[string]*ledger.Request{}}
+		checked = client.CheckedFile{}
 		for i, row := range rows {
 			if row.Err == nil {
-				row.Err = in.checkRow(ctx, row.Order)
+				var saved *client.SavedRow
+				if saved, row.Err = in.checkRow(ctx, &row.Order); saved != nil {
+					saved.Row = i
+					checked.Saved = append(checked.Saved, *saved)
+				}
 			}
 			if checked.Orders = append(checked.Orders, row.Order); row.Err != nil {
 				checked.Problems = append(checked.Problems, client.RowProblem{Row: i, Where: row.Where, Detail: row.Err.Error()})
@@ -51,21 +56,25 @@ func (s *server) checkFile(ctx context.Context, file *client.OrderFile) (checked
 		return nil
 	})
 	if checked.Problems != nil {
-		checked.Orders = nil
+		checked.Orders, checked.Saved = nil, nil
 	}
 	return checked, err
 }
 
-// checkRow lets an order that is saved pass, though its time has: its file may be being sent again.
-func (in intake) checkRow(ctx context.Context, order client.Request) error {
-	request, wrong := in.check(ctx, order)
+// checkRow returns the order that has a row's id, if any. Such a row passes though its time has, since its file may be being sent again.
+func (in intake) checkRow(ctx context.Context, order *client.Request) (*client.SavedRow, error) {
+	request, wrong := in.check(ctx, *order)
 	if wrong != nil {
-		return wrong
+		return nil, wrong
 	}
-	if err := request.CheckTimely(in.node.Now(), in.charter.HorizonS); err != nil && in.archive.Find(order.ID) == nil {
-		return err
+	saved := in.archive.Find(order.ID)
+	if saved == nil {
+		return nil, request.CheckTimely(in.node.Now(), in.charter.HorizonS)
+	} else if !saved.Answers(request) {
+		return nil, nil
 	}
-	return nil
+	view := in.shown(saved, viewOrder(saved, in.nation, in.node.Now()))
+	return &client.SavedRow{Same: saved.AskedFor(request, in.node.Edition()), Result: client.Result{Status: statusOf(&view), Order: &view}}, nil
 }
 
 var errNotCancelled = alreadyDone.say("this write has ended, and did not cancel this order: send a new one")

@@ -34,6 +34,15 @@ func (r *Request) SameOrder(other *Request) bool {
 	return bytes.Equal(msg.Encode(r), msg.Encode(other))
 }
 
+// AskedFor reports whether an order's request was a given one, apart from the batch, campaign or replacement that it came by.
+func (o *Order) AskedFor(r *Request, c *charter.Charter) bool {
+	own := o.Request.withSources(c).clone()
+	if own.Id, own.Batch, own.Scene = r.Id, 0, nil; r.Replaces == nil {
+		own.Replaces, own.Orphan = nil, false
+	}
+	return own.SameOrder(r)
+}
+
 // withoutDefaults returns a request less the amounts that were filled in for it.
 func (r *Request) withoutDefaults() *Request {
 	r = r.clone()

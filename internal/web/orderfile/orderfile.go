@@ -31,11 +31,14 @@ type Row struct {
 	fields fields // only those that the file gives
 }
 
+// stemBytes makes it unlikely that two of a nation's rows share an id: one in 20 million, among 300 million rows.
+const stemBytes = 10
+
 // fields are an order's, by the API's names.
 type fields map[string]jsontext.Value
 
 // Read returns an error only if the file as a whole can't be read. An order without an id gets one that is
-// made from all the file's orders and the default label, so sending the file again orders nothing twice.
+// made from its own row and the default label, so sending the file again orders only the rows that are new.
 func Read(file client.OrderFile, mostRows int) (rows []Row, err error) {
 	text := strings.TrimPrefix(file.Text, "\ufeff")
 	switch start := strings.TrimSpace(text); {
@@ -58,19 +61,17 @@ func Read(file client.OrderFile, mostRows int) (rows []Row, err error) {
 			delete(defaults, "duration_s")
 		}
 	}
-	digest := sha256.New()
-	digest.Write(defaults["label"])
-	for _, row := range rows {
-		digest.Write(encode(row.fields))
-	}
-	stem, first := fmt.Sprintf("%.6x", digest.Sum(nil)), map[string]*Row{}
+	first, alike := map[string]*Row{}, map[[stemBytes]byte]int{}
 	for i := range rows {
 		row := &rows[i]
 		if row.Err == nil {
 			row.Err = row.decode(defaults)
 		}
 		if row.fields["id"] == nil {
-			row.Order.ID = fmt.Sprint(stem, "-", i+1)
+			digest := sha256.Sum256(slices.Concat(defaults["label"], encode(row.fields)))
+			stem := [stemBytes]byte(digest[:])
+			alike[stem]++
+			row.Order.ID = fmt.Sprintf("%x-%d", stem, alike[stem])
 		} else if other := first[row.Order.ID]; other == nil {
 			first[row.Order.ID] = row
 		} else if row.Err == nil && !reflect.DeepEqual(other.Order, row.Order) {

@@ -42,12 +42,15 @@ export function openBulk(root, filter, openStates) {
     } catch {
       throw new Error('that file is not Unicode text; save it as UTF-8');
     }
-    const { orders, problems } = await submit('order-files', { text, defaults: { label: file_label.value, ...ways[way.value], ...borrowingOf(tools) }, ignore: ignore.value.split(',') });
+    const { orders, problems, saved = [] } = await submit('order-files', { text, defaults: { label: file_label.value, ...ways[way.value], ...borrowingOf(tools) }, ignore: ignore.value.split(',') });
     if (problems.length) {
       return [h('p.wrong', `Nothing was ordered, because of ${plural(problems.length, 'bad row')}.`),
         problems.slice(0, problemsShown).map(({ where, detail }) => h('p', sentence(`${where}: ${detail}`)))];
     }
-    return confirm(`Send the ${plural(orders.length, 'order')} in ${chosen.name}?`) && inBatches(orders, some => submit('batches', { orders: some }));
+    const known = new Set(saved.filter(({ same }) => same).map(({ row }) => row)), fresh = orders.filter((_, row) => !known.has(row));
+    const before = known.size > 0 && h('p', `${count(known.size)} of the ${plural(orders.length, 'row')} had been ordered before, and stay as they are.`);
+    if (!fresh.length) return before;
+    return confirm(`Send the ${plural(fresh.length, before ? 'new order' : 'order')} in ${chosen.name}?`) && [await inBatches(fresh, some => submit('batches', { orders: some })), before];
   }
 
   async function cancelAll() {
