@@ -83,6 +83,9 @@ func (d *desk) checkRows(ctx context.Context, rows []orderfile.Row) (map[int]cli
 		if err != nil {
 			return nil, err
 		}
+		for i, order := range checked.Orders {
+			some[i].Order.ID = order.ID // a scene of an export gets another
+		}
 		for _, row := range checked.Saved {
 			saved[bar.done+row.Row] = row
 		}
@@ -124,9 +127,9 @@ func (d *desk) submitAll(ctx context.Context, requests []client.Request, known m
 			return how.send(ctx, d, batch, reached)
 		})
 	var answers []answered
-	for i, r := range requests {
+	for i := range requests {
 		if result, is := known[i]; is {
-			answers = append(answers, answered{r.ID, result})
+			answers = append(answers, answered{result.Order.ID, result})
 		} else if len(fresh) > 0 {
 			answers, fresh = append(answers, fresh[0]), fresh[1:]
 		}

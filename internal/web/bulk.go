@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json"
@@ -63,11 +64,18 @@ func (s *server) checkFile(ctx context.Context, file *client.OrderFile) (checked
 
 // checkRow returns the order that has a row's id, if any. Such a row passes though its time has, since its file may be being sent again.
 func (in intake) checkRow(ctx context.Context, order *client.Request) (*client.SavedRow, error) {
+	exported := order.ID
+	order.ID = strings.Replace(order.ID, "~", ".", 1) // only a campaign may make an order with a tilde
 	request, wrong := in.check(ctx, *order)
 	if wrong != nil {
 		return nil, wrong
 	}
 	saved := in.archive.Find(order.ID)
+	if exported != order.ID {
+		if scene := in.archive.Find(exported); scene != nil && scene.AskedFor(request, in.node.Edition()) {
+			saved = scene
+		}
+	}
 	if saved == nil {
 		return nil, request.CheckTimely(in.node.Now(), in.charter.HorizonS)
 	} else if !saved.Answers(request) {

@@ -1,14 +1,12 @@
 package web
 
 import (
+	"cmp"
 	"context"
-	"encoding/csv"
-	"fmt"
 	"io"
 	"iter"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -16,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/web/orderfile"
 )
 
 type exportQuery struct {
@@ -48,7 +47,8 @@ func (s *server) export(ctx context.Context, to route, q *exportQuery) (*huma.St
 	}
 	return &huma.StreamResponse{Body: func(stream huma.Context) {
 		_, w := humago.Unwrap(stream)
-		write, contentType := writeCSV, "text/csv; charset=utf-8"
+		stationName := func(station int) string { return cmp.Or(s.node.Edition().Station(station).Name, strconv.Itoa(station)) }
+		write, contentType := func(w io.Writer, orders iter.Seq[client.Order]) { orderfile.WriteCSV(w, orders, stationName) }, "text/csv; charset=utf-8"
 		if q.Format == client.GeoJSON {
 			write, contentType = writeGeoJSON, "application/geo+json"
 		}
@@ -91,49 +91,4 @@ func writeGeoJSON(w io.Writer, orders iter.Seq[client.Order]) {
 		}
 	}
 	io.WriteString(w, "\n]}\n")
-}
-
-const csvHeader = "id,label,state,reason,ran,data,satellite,latitude,longitude,start,end,not_before,not_after,duration_s,energy_j,storage_mb,borrowed,desk,campaign,note"
-
-func writeCSV(w io.Writer, orders iter.Seq[client.Order]) {
-	io.WriteString(w, "\ufeff"+csvHeader+"\n") // without the mark, Excel takes UTF-8 for something else
-	sheet := csv.NewWriter(w)
-	for o := range orders {
-		var data, satellite, lat, lon string
-		var window client.Window
-		if o.Data != nil {
-			data = string(o.Data.State)
-		}
-		if o.Satellite != nil {
-			satellite = strconv.Itoa(*o.Satellite)
-		}
-		if o.Target != nil {
-			lat, lon = strconv.FormatFloat(o.Target[1], 'f', -1, 64), strconv.FormatFloat(o.Target[0], 'f', -1, 64)
-		}
-		if o.Window != nil {
-			window = *o.Window
-		}
-		_ = sheet.Write([]string{ // if the client has gone, the next page fails
-			o.ID, textCell(o.Label), string(o.State), o.Reason, string(o.Ran), data, satellite, lat, lon,
-			timeCell(window.Start), timeCell(window.End), timeCell(o.NotBefore), timeCell(o.NotAfter),
-			fmt.Sprint(o.DurationS), fmt.Sprint(o.EnergyJ), fmt.Sprint(o.StorageMB), fmt.Sprint(o.Borrowed), o.Desk, o.Campaign, textCell(o.Note),
-		})
-	}
-	sheet.Flush()
-	io.WriteString(w, "\n") // an empty line shows that nothing is missing, and readers of CSV pass over it
-}
-
-// textCell puts an apostrophe before what a spreadsheet would run as a formula.
-func textCell(text string) string {
-	if strings.IndexAny(strings.TrimSpace(text), "=+-@＝＋－＠") == 0 {
-		return "'" + text
-	}
-	return text
-}
-
-func timeCell(t time.Time) string {
-	if t.IsZero() {
-		return ""
-	}
-	return t.Format(time.RFC3339)
 }

@@ -19,12 +19,9 @@ import (
 
 // types has every field that a column can hold. A target takes two columns, since a pair could be in either order.
 var types = func() map[string]reflect.Type {
-	types := map[string]reflect.Type{"lon": reflect.TypeFor[*float64](), "lat": reflect.TypeFor[*float64]()}
-	for _, field := range reflect.VisibleFields(reflect.TypeFor[client.Request]()) {
-		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" && name != "-" && name != "target" {
-			types[name] = field.Type
-		}
-	}
+	types := fieldTypes[client.Request]()
+	delete(types, "target")
+	types["lon"], types["lat"] = reflect.TypeFor[*float64](), reflect.TypeFor[*float64]()
 	return types
 }()
 
@@ -43,50 +40,73 @@ func fieldOf(heading string) string {
 	return cmp.Or(aliases[name], name)
 }
 
-// A header has each column's field. That is empty if the column has no name.
-type header []string
+type header struct {
+	fields   []string // each column's, or nothing if the column has no name
+	exported bool
+	guarded  bool // its text is as textCell wrote it
+}
 
 const ignored = "-"
 
 func readHeader(names, ignore []string) (columns header, _ error) {
+	columns.exported = isExport(names)
 	for _, name := range names {
 		field := fieldOf(name)
 		switch {
-		case field == "":
+		case field == "", columns.exported && name == onSatellite:
+		case columns.exported && outcomes[name]:
+			field = ignored
 		case slices.ContainsFunc(ignore, func(other string) bool { return word(other) == word(name) }):
 			field = ignored
 		case field == "target":
-			return nil, errors.New("give a target in two columns, latitude and longitude")
+			return columns, errors.New("give a target in two columns, latitude and longitude")
 		case types[field] == nil:
-			return nil, fmt.Errorf("an order has no field %.40q: rename that column, or list it among those to ignore", name)
-		case slices.Contains(columns, field):
-			return nil, fmt.Errorf("two columns give the %s: %.40q and %.40q", field, names[slices.Index(columns, field)], name)
+			return columns, fmt.Errorf("an order has no field %.40q: rename that column, or list it among those to ignore", name)
+		case slices.Contains(columns.fields, field):
+			return columns, fmt.Errorf("two columns give the %s: %.40q and %.40q", field, names[slices.Index(columns.fields, field)], name)
 		}
-		columns = append(columns, field)
+		columns.fields = append(columns.fields, field)
 	}
 	return columns, nil
 }
 
-// read leaves out the fields whose cells are empty.
-func (columns header) read(cells []string) (fields, error) {
-	order := fields{}
-	for i, cell := range cells {
-		switch cell = strings.TrimSpace(cell); {
-		case cell == "":
-		case i >= len(columns) || columns[i] == "":
-			return nil, fmt.Errorf("%.40q is in column %d, which has no name; a cell that holds the separator needs quotes", cell, i+1)
-		case columns[i] != ignored:
-			value, err := readCell(withSign(cell, columns[i]), types[columns[i]])
-			if err != nil {
-				return nil, fmt.Errorf("%s: %.40q %w", columns[i], cell, err)
+// read leaves out the fields whose cells are empty. The target may be nil, if the cells give it or there is none.
+func (columns header) read(cells []string, target []any) (fields, error) {
+	order, named := fields{}, false
+	for i, whole := range cells {
+		var field string
+		if i < len(columns.fields) {
+			field = columns.fields[i]
+		}
+		switch cell := strings.TrimSpace(whole); {
+		case columns.exported && (field == "note" || field == "label") && whole != "":
+			if columns.guarded {
+				whole = cellsText(whole)
 			}
-			order[columns[i]] = encode(value)
+			order[field] = encode(whole)
+		case cell == "", field == ignored:
+		case field == "":
+			return nil, fmt.Errorf("%.40q is in column %d, which has no name; a cell that holds the separator needs quotes", cell, i+1)
+		case field == onSatellite:
+			named = strings.EqualFold(cell, "true")
+		default:
+			value, err := readCell(withSign(cell, field), types[field])
+			if err != nil {
+				return nil, fmt.Errorf("%s: %.40q %w", field, cell, err)
+			}
+			order[field] = encode(value)
 		}
 	}
 	if lon, lat := order["lon"], order["lat"]; (lon == nil) != (lat == nil) {
 		return nil, errors.New("give both a latitude and a longitude, or neither")
 	} else if lon != nil {
 		order["target"] = encode([]jsontext.Value{lon, lat})
+	}
+	if target != nil {
+		order["target"] = encode(target)
+	}
+	if columns.exported && order["target"] != nil && !named {
+		delete(order, "satellite")
 	}
 	delete(order, "lon")
 	delete(order, "lat")

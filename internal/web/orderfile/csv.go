@@ -21,6 +21,7 @@ func readCSV(text string, ignore []string, mostRows int) (rows []Row, _ error) {
 	if line, _ := reader.FieldPos(0); err != nil {
 		return nil, fmt.Errorf("line %d: %w", line, err)
 	}
+	columns.guarded = columns.exported
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) || len(rows) > mostRows {
@@ -33,7 +34,7 @@ func readCSV(text string, ignore []string, mostRows int) (rows []Row, _ error) {
 		}
 		line, _ := reader.FieldPos(0)
 		row := Row{Where: fmt.Sprint("line ", line)}
-		row.fields, row.Err = columns.read(cells)
+		row.fields, row.Err = columns.read(cells, nil)
 		rows = append(rows, row)
 	}
 }

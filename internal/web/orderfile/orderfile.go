@@ -157,10 +157,12 @@ func (f feature) read(ignore []string) (fields, error) {
 	var point client.Geometry
 	err := json.Unmarshal(f.Geometry, &point)
 	position, _ := point.Coordinates.([]any)
-	if err != nil || point.Type != "Point" || len(position) < 2 {
+	names, cells := slices.Sorted(maps.Keys(f.Properties)), []string{}
+	if err == nil && point.Type == "Point" && len(position) >= 2 {
+		position = position[:2]
+	} else if position = nil; f.Geometry.Kind() != 'n' || !isExport(names) { // an export has orders without a target too
 		return nil, errors.New("its geometry is not a Point; an area is ordered as a campaign")
 	}
-	names, cells := slices.Sorted(maps.Keys(f.Properties)), []string{}
 	for _, name := range names {
 		cell, isText := f.Properties[name].(string)
 		if !isText && f.Properties[name] != nil {
@@ -172,9 +174,5 @@ func (f feature) read(ignore []string) (fields, error) {
 	if err != nil {
 		return nil, err
 	}
-	order, err := columns.read(cells)
-	if err == nil {
-		order["target"] = encode(position[:2])
-	}
-	return order, err
+	return columns.read(cells, position)
 }

@@ -1,9 +1,12 @@
 package orderfile
 
 import (
+	"encoding/csv"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"accord.example/boreal/client"
 )
@@ -70,6 +73,23 @@ func TestWhatIsWrongIsNamedByItsLine(t *testing.T) {
 	} {
 		if got := read(client.OrderFile{Text: text}); !strings.Contains(got, want) {
 			t.Errorf("%q gave %s, want %s", text, got, want)
+		}
+	}
+}
+
+func TestAnExportSaysHowAnImageWasTakenAndWhereItCameDown(t *testing.T) {
+	var text strings.Builder
+	WriteCSV(&text, slices.Values([]client.Order{{
+		ID: "a", Priority: client.Urgent, View: &client.View{OffNadirDeg: 12.5, SunElevationDeg: -3},
+		Data: &client.Data{State: client.DataDown, Came: &client.Downlink{Station: 7, At: time.Unix(60, 0).UTC()}},
+	}}), func(station int) string { return fmt.Sprint("Cape ", station) })
+	sheet, err := csv.NewReader(strings.NewReader(text.String())).ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]string{"priority": "urgent", "off_nadir_deg": "12.5", "sun_elevation_deg": "-3", "down_station": "Cape 7", "down_at": "1970-01-01T00:01:00Z"} {
+		if got := sheet[1][slices.Index(sheet[0], name)]; got != want {
+			t.Errorf("%s is %q, want %q", name, got, want)
 		}
 	}
 }
