@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -49,6 +50,54 @@ type Cancellations struct {
 func (c *Client) CancelBatch(ctx context.Context, ids []string) ([]Result, error) {
 	answer, err := fetch[Results](ctx, c, call{method: http.MethodPost, path: "/v1/cancellations", body: Cancellations{ids}, bulk: true})
 	return answer.Results, err
+}
+
+// A CancelPlan is what cancelling by a filter would hit.
+type CancelPlan struct {
+	Orders       []Order // in the order in which to cancel them
+	SparedScenes int     // the open orders of campaigns that match too, and are left out
+	Incomplete   string  // as in a Page
+}
+
+// IDs are for CancelBatch, up to MaxBatch at a time.
+func (p CancelPlan) IDs() (ids []string) {
+	for _, o := range p.Orders {
+		ids = append(ids, o.ID)
+	}
+	return ids
+}
+
+// PlanCancellation finds the open orders that a filter matches, and changes nothing. A campaign never orders a cancelled scene
+// again, so its orders are taken only with scenes, or if the filter names it. afterPage, which may be nil, is told of progress.
+func (c *Client) PlanCancellation(ctx context.Context, filter OrderFilter, scenes bool, afterPage func()) (plan CancelPlan, _ error) {
+	if filter.States == nil {
+		filter.States = []State{Queued, Held, Accepted, Sealed, OnBoard}
+	}
+	var granted []Order // they go last, or the queued ones would be granted what they free
+	for filter.Paging = (Paging{Limit: MaxPage}); ; {
+		page, err := c.Orders(ctx, filter)
+		if err != nil {
+			return CancelPlan{}, err
+		}
+		for _, o := range page.Items {
+			switch {
+			case o.State.Ended():
+			case o.Campaign != "" && !scenes && filter.Campaign == "":
+				plan.SparedScenes++
+			case o.State == Queued:
+				plan.Orders = append(plan.Orders, o)
+			default:
+				granted = append(granted, o)
+			}
+		}
+		if plan.Incomplete = cmp.Or(plan.Incomplete, page.Incomplete); afterPage != nil {
+			afterPage()
+		}
+		if filter.Cursor = page.Next; page.Next == "" {
+			plan.Orders = append(plan.Orders, granted...)
+			return plan, nil
+		}
+	}
 }
 
 // A Format is one in which orders can be exported.

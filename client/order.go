@@ -228,6 +228,7 @@ type OrderFilter struct {
 	Satellite *int
 	States    []State
 	Campaign  string
+	NoScenes  bool // leaves out the orders that campaigns made
 	Label     string
 	Note      string // any part of it, in any case
 	Desk      string
@@ -239,7 +240,7 @@ type OrderFilter struct {
 }
 
 func (f OrderFilter) query() query {
-	q := query{}.number("satellite", f.Satellite).states(f.States).span(f.From, f.To).flag("newest", f.Newest).
+	q := query{}.number("satellite", f.Satellite).states(f.States).span(f.From, f.To).flag("newest", f.Newest).flag("no_scenes", f.NoScenes).
 		text("campaign", f.Campaign).text("label", f.Label).text("note", f.Note).text("desk", f.Desk)
 	if f.Box != nil {
 		q.text("box", f.Box.String())

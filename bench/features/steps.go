@@ -22,7 +22,7 @@ func (d *desk) steps(orders int) []step {
 		d.command(5, "order submit --satellite 17 --acknowledge in_turn", nil),
 		d.command(5, "order submit --target 12.5,41.9 --priority urgent", nil),
 		d.request("/stapi/products/imaging/orders", d.stapiRequest),
-		d.command(1, "order cancel --label sheet", nil),
+		d.command(1, "order cancel --label sheet --yes", nil),
 		{"today's plan, and 5 s for the forecast", 1, func(ctx context.Context) (string, error) { return d.planToday(ctx, min(orders, 20_000)) }},
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -78,9 +79,41 @@ func TestALedgerThatMayLackOrdersStillExportsListsAndCancels(t *testing.T) {
 		}
 	}))
 	defer replica.Close()
-	for cmd, args := range map[*cobra.Command][]string{orderExportCommand(): nil, campaignListCommand(): nil, orderCancelCommand(): {"--label", "ports"}} {
+	for cmd, args := range map[*cobra.Command][]string{orderExportCommand(): nil, campaignListCommand(): nil, orderCancelCommand(): {"--label", "ports", "--yes"}} {
 		if out, err := runAt(t, replica, cmd, args...); err != nil || !strings.Contains(out, "kept") {
 			t.Errorf("%s ended with %v, and printed %q", cmd.Name(), err, out)
+		}
+	}
+}
+
+func TestCancellingByAFilterShowsWhatItHitsAndAsks(t *testing.T) {
+	var cancelled atomic.Value
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var batch client.Cancellations
+		if json.UnmarshalRead(r.Body, &batch) != nil {
+			io.WriteString(w, `{"items":[{"id":"port","state":"sealed"},{"id":"c~0","campaign":"c","state":"held"},{"id":"road","state":"queued"}]}`)
+			return
+		}
+		cancelled.Store(strings.Join(batch.IDs, " "))
+		json.MarshalWrite(w, client.Results{Results: slices.Repeat([]client.Result{{Status: 200, Order: &client.Order{State: client.Cancelled, Ran: client.RanNo}}}, len(batch.IDs))})
+	}))
+	defer replica.Close()
+	for _, test := range []struct{ flags, typed, says, cancels string }{
+		{"--label a", "", "Cancel 2 in all (1 queued; 1 sealed, which may still run)?", ""},
+		{"--label a", "no\n", "stay without --scenes: 1", ""},
+		{"--label a", "Y\n", "road  queued", "road port"},
+		{"--label a --dry-run", "y\n", "port  sealed", ""},
+		{"--label a --scenes --yes", "", "c~0", "road port c~0"},
+		{"--campaign c", "yes", "Cancel 3 in all", "road port c~0"},
+	} {
+		cancelled.Store("")
+		var asked strings.Builder
+		cmd := orderCancelCommand()
+		cmd.SetIn(strings.NewReader(test.typed))
+		cmd.SetErr(&asked)
+		out, err := runAt(t, replica, cmd, strings.Fields(test.flags)...)
+		if declined := test.cancels == "" && !strings.Contains(test.flags, "dry"); cancelled.Load() != test.cancels || !strings.Contains(asked.String()+out, test.says) || (err != nil) != declined {
+			t.Errorf("%+v cancelled %q, ended with %v, and printed\n%s%s", test, cancelled.Load(), err, &asked, out)
 		}
 	}
 }

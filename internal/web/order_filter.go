@@ -14,6 +14,7 @@ import (
 type OrderFilterQuery struct {
 	Satellite pick   `query:"satellite"`
 	Campaign  string `query:"campaign" maxLength:"128" doc:"Made by the campaign with this id"`
+	NoScenes  bool   `query:"no_scenes" doc:"Made by no campaign"`
 	Label     string `query:"label" maxLength:"128" doc:"With exactly this label"`
 	Note      string `query:"note" maxLength:"512" doc:"With this somewhere in the note, in any case"`
 	Desk      string `query:"desk" maxLength:"128" doc:"Sent with the token of this name"`
@@ -37,7 +38,7 @@ func (s *server) searchFor(q OrderFilterQuery) (ledger.Search, *problem) {
 	search.Also = func(o *ledger.Order) bool {
 		r := o.Request
 		return (q.Campaign == "" || q.Campaign == campaign.Of(r.Id)) && (q.Label == "" || q.Label == r.Label) && (q.Desk == "" || q.Desk == o.Desk()) &&
-			(note == "" || strings.Contains(strings.ToLower(r.Note), note)) &&
+			(!q.NoScenes || r.Scene == nil) && (note == "" || strings.Contains(strings.ToLower(r.Note), note)) &&
 			(q.Box == "" || r.Target != nil && box.Contains(client.Point{r.Target.LonDeg, r.Target.LatDeg}))
 	}
 	return search, cmp.Or(wrong, q.Satellite.check("satellite", len(s.node.Edition().Satellites)))

@@ -36,6 +36,8 @@ func TestASpreadsheetIsOrderedFoundExportedAndCancelled(t *testing.T) {
 	b.press(t, "#csv", kb.Enter)
 	b.see(t, ".outcome", "may be incomplete: a keeper is unread")
 	b.press(t, "#cancel-all", kb.Enter)
+	b.see(t, ".doomed", "ports · harbour")
+	b.press(t, "#cancel-these", kb.Enter)
 	b.see(t, ".outcome", "2 cancel")
 	b.expect(t, "trouble", "")
 }

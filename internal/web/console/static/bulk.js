@@ -4,23 +4,23 @@ import { getExport, list, pause, post, submit } from './api.js';
 import { field, form, h, select, show } from './dom.js';
 import { borrowingField, borrowingOf } from './imaging.js';
 import { mayHurry, mayTask } from './live.js';
-import { count, doubt, meter, plural, sentence, spaced } from './words.js';
+import { count, doubt, meter, plural, sentence, spaced, time, together } from './words.js';
 
 const batchSize = 200;
 const triesABatch = 10;
-const problemsShown = 20;
+const problemsShown = 20, doomedShown = 8;
 const ways = { 'by policy': {}, 'in turn': { acknowledge: 'in_turn' }, 'urgent': { priority: 'urgent' } };
 
 // openBulk fills root with the tools. filter returns what the list is narrowed to, and openStates are those that can be cancelled.
 export function openBulk(root, filter, openStates) {
   const outcome = h('div.outcome', { role: 'status' });
   const file = h('input', { type: 'file', accept: '.csv,.tsv,.txt,.geojson,.json,.jsonl', hidden: true, onchange: () => act(sendFile) });
-  const button = (id, label, onclick) => h('button', { id, type: 'button', onclick }, label);
+  const button = (id, label, onclick) => h('button', { id, 'data-key': id, type: 'button', onclick }, label);
   const tools = form('tools', () => {},
     mayTask() && [
       button('send-file', 'Order from a file…', () => file.click()), file, field('with the label', h('input', { name: 'file_label', size: 12 })),
       select({ name: 'way', 'aria-label': 'How the file’s orders join their lanes' }, Object.keys(ways).filter(way => way !== 'urgent' || mayHurry()).map(way => [way, way])),
-      borrowingField(), field('ignoring the columns', h('input', { name: 'ignore', size: 12 })), button('cancel-all', 'Cancel all that match', () => act(cancelAll)),
+      borrowingField(), field('ignoring the columns', h('input', { name: 'ignore', size: 12 })), button('cancel-all', 'Cancel all that match…', () => act(findDoomed)),
     ],
     h('span.end'), button('csv', 'Export CSV', () => act(() => save('csv'))), button('geojson', 'Export GeoJSON', () => act(() => save('geojson'))));
   root.append(outcome, tools);
@@ -53,14 +53,28 @@ export function openBulk(root, filter, openStates) {
     return confirm(`Send the ${plural(fresh.length, before ? 'new order' : 'order')} in ${chosen.name}?`) && [await inBatches(fresh, some => submit('batches', { orders: some })), before];
   }
 
-  async function cancelAll() {
+  async function findDoomed() {
     let incomplete;
     const wanted = filter(), onPage = page => incomplete ??= page.incomplete;
     const found = await list('orders', { ...wanted, state: wanted.state || openStates.join(), limit: 10000 }, { onPage });
     // The queued go first, or they would be granted what the others free.
-    const ids = openStates.flatMap(open => found.filter(({ state }) => state === open).map(({ id }) => id));
-    if (!ids.length) return h('p', 'No open order matches.', doubt(incomplete));
-    return confirm(`Cancel ${plural(ids.length, 'open order')}?`) && [await inBatches(ids, some => post('cancellations', { ids: some })), doubt(incomplete)];
+    const open = openStates.flatMap(word => found.filter(({ state }) => state === word));
+    return [open.length ? ask(open, Boolean(wanted.campaign), incomplete) : h('p', 'No open order matches.'), doubt(incomplete)];
+  }
+
+  // A campaign never orders a cancelled scene again, so its orders are taken only if the desk says so.
+  function ask(open, withScenes, incomplete) {
+    const scenes = open.filter(({ campaign }) => campaign), doomed = withScenes ? open : open.filter(({ campaign }) => !campaign);
+    const cancel = async () => [await inBatches(doomed.map(({ id }) => id), ids => post('cancellations', { ids })), doubt(incomplete)];
+    const states = [...Map.groupBy(doomed, ({ state }) => state)].map(([state, some]) => `${count(some.length)} ${spaced(state)}`);
+    return h('div.doomed',
+      doomed.length > 0 && h('p', `This would cancel ${together(states)}. `, doomed.some(({ state }) => ['sealed', 'on_board'].includes(state)) && 'One that is sealed or on board may still run.'),
+      doomed.slice(0, doomedShown).map(o => h('p.dim', [o.id, o.window && time(o.window.start), o.priority, o.desk, o.label, o.note].filter(Boolean).join(' · '))),
+      doomed.length > doomedShown && h('p.dim', `and ${count(doomed.length - doomedShown)} more`),
+      scenes.length > 0 && h('p', `Campaigns have ${plural(scenes.length, 'order')} that ${withScenes ? 'would go, and whose scenes would be given up' : 'would stay'}.`),
+      h('p.actions', doomed.length > 0 && button('cancel-these', `Cancel ${plural(doomed.length, 'order')}`, () => act(cancel)),
+        scenes.length > 0 && !withScenes && button('with-scenes', 'Take the campaigns’ orders too', () => show(outcome, ask(open, true, incomplete), doubt(incomplete))),
+        button('keep-these', 'Keep them', () => show(outcome))));
   }
 
   async function inBatches(items, send) {
