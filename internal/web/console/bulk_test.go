@@ -41,3 +41,27 @@ func TestASpreadsheetIsOrderedFoundExportedAndCancelled(t *testing.T) {
 	b.see(t, ".outcome", "2 cancel")
 	b.expect(t, "trouble", "")
 }
+
+func TestASheetGrowsAndItsCancellationSparesACampaign(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, `import('./api.js').then(api => api.post('campaigns', { id: 'c', label: 'ports', min_sun_deg: 0, geometry: { type: 'Point', coordinates: [15, 80] } }))`)
+	b.eval(t, "location.hash = 'orders?label=ports'")
+	b.see(t, ".list td.id", "c~")
+	b.set(t, "file_label", "ports")
+	b.set(t, "max_borrowed_s", "0")
+	b.upload(t, "ports.csv", "Satellite,Duration\n1,4\n2,300\n")
+	b.see(t, ".outcome", "1 accepted, 1 refused")
+	b.see(t, ".list", "borrowing capped")
+	b.upload(t, "ports.csv", "Satellite,Duration\n3,4\n1,4\n2,300\n")
+	b.see(t, ".outcome", "1 accepted2 of the 3 rows had been ordered before")
+
+	b.press(t, "#cancel-all", kb.Enter)
+	b.see(t, ".doomed", "Campaigns have 1 order that would stay")
+	b.press(t, "#cancel-these", kb.Enter)
+	b.see(t, ".outcome", "2 cancel")
+	b.press(t, "#cancel-all", kb.Enter)
+	b.press(t, "#with-scenes", kb.Enter)
+	b.press(t, "#cancel-these", kb.Enter)
+	b.see(t, ".outcome", "1 cancel")
+	b.expect(t, "trouble", "")
+}

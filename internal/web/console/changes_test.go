@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 )
 
@@ -31,5 +32,45 @@ func TestTheDeskHurriesChangesAndPairsOrders(t *testing.T) {
 	b.press(t, ".set [data-key='Order all or none']", kb.Enter)
 	b.see(t, ".set p + p a", "console-")
 	b.expect(t, fmt.Sprintf("import('./api.js').then(api => api.get('orders/%s')).then(order => order.replaced_by)", far), b.eval(t, "document.querySelector('.set a').textContent"))
+	b.expect(t, "trouble", "")
+}
+
+const (
+	farOrders = `Promise.all([import('./api.js'), import('./live.js')]).then(async ([{ post }, { now, stamp }]) => {
+		await post('orders', { id: 'far', satellite: 1, not_before: stamp(now() + 50 * 3600), label: 'plan', note: 'survey' });
+		await post('orders', { id: 'near', satellite: 1, not_before: stamp(now() + 20 * 3600), not_after: stamp(now() + 24 * 3600) });
+	})`
+	shownID = "document.querySelector('.readout.id').textContent"
+)
+
+func TestTheDeskChangesOneFieldOfAnOrderAndTakesAWayOut(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, farOrders)
+	b.eval(t, "location.hash = 'orders?order=near'")
+	b.see(t, ".ways button:nth-child(2)", "Order as urgent for")
+	b.press(t, ".ways button:nth-child(3)", kb.Enter)
+	b.see(t, "[data-state=accepted]", "")
+
+	b.eval(t, "import('./api.js').then(api => api.get('orders/far')).then(order => location.hash = 'orders?order=' + order.replaced_by)")
+	b.see(t, "[data-state=held]", "")
+	held := b.eval(t, shownID)
+	b.press(t, ".order .edit", kb.Enter)
+	b.press(t, ".change [name=max_borrowed_s]", "0")
+	b.press(t, ".change [name=duration_s]", "3"+kb.Enter)
+	b.see(t, ".facts", "Replaces"+held)
+	for _, fact := range []string{"for 3 s", "Labelplan", "Notesurvey", "never borrows"} {
+		b.see(t, ".facts", fact)
+	}
+	b.expect(t, "trouble", "")
+}
+
+func TestTheConsoleOffersNoUrgencyToATokenWithoutThatRight(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, farOrders)
+	b.eval(t, `import('./api.js').then(async api => api.token.set((await api.post('tokens', { name: 'night', role: 'task' })).secret))`)
+	b.eval(t, "location.hash = 'map?order=near'")
+	b.do(t, chromedp.Reload())
+	b.see(t, ".ways button + button", "Open the lane")
+	b.expect(t, "document.querySelectorAll('.ways button').length + ' ' + document.querySelector('option[value=urgent]').disabled", "2 true")
 	b.expect(t, "trouble", "")
 }

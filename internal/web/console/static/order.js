@@ -129,7 +129,7 @@ export function followOrder(root, signal, onChange) {
       isOpen && [h('button', { 'data-key': id, onclick: cancel }, 'Cancel order'), h('button.edit', { 'data-key': `change ${id}`, onclick: change }, 'Change')],
       order?.retryable && !order.all_or_nothing && mayTask() && h('button.again', { 'data-key': `again ${id}`, onclick: tryAgain }, 'Try again'),
       h('button', { onclick: () => watch(null), 'aria-label': 'Close' }, '×'));
-    if (editor.firstChild !== changing) editor.replaceChildren(changing || ''); // show would lose what is typed
+    if (editor.firstChild !== changing) editor.replaceChildren(...changing ? [changing] : []); // show would lose what is typed
     show(facts, (changing || sending) && outbox.describe(), complaint && h('p.wrong', { role: 'alert' }, complaint), order && describe(order, order.ways_out && waysOut()),
       order && timed?.id === id && timed.kept && describeTiming(timed.kept));
   }
