@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"rules/control"},
 	{"rules/lending", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
-	{"rules/ledger/access", "rules/ledger/witness", "rules/ledger/missiontime", "rules/ledger/flight", "rules/ledger/allowance"}, // the ledger's parts, which can't import it
+	{"rules/ledger/access", "rules/ledger/witness", "rules/ledger/missiontime", "rules/ledger/flight", "rules/ledger/governance", "rules/ledger/allowance"}, // the ledger's parts, which can't import it
 	{"rules/ledger/keyspace", "rules/ledger/input"},
 	{"rules/roster", "rules/campaign"},
 	{"rules/fleet"},

@@ -68,7 +68,7 @@ func TestAFailedHandOverRefusesNothingThatTheSiblingCouldSendUp(t *testing.T) {
 		}
 		setKey(private)
 		grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 2, Key: public}
-		leader.look(func(l *ledger.Ledger) { grant = l.Propose(grant, true, false) })
+		leader.look(func(l *ledger.Ledger) { grant = l.Governance().Propose(grant, true, false) })
 		certificate := &msg.Certificate{Votes: []*msg.Signed{leader.accord.Sign(keys.Nations[0], &msg.Vote{Motion: grant})}} // as if the others had since lost the key
 		until(t, "the new key is granted", func() bool {
 			_, _ = leader.Do(t.Context(), &ledger.Command{Does: &ledger.Command_Certificate{Certificate: certificate}})

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/governance"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -25,7 +26,7 @@ func TestAVoteForANewKeyWaitsUntilMostReplicasHoldIt(t *testing.T) {
 	public, private := charter.NewKey()
 	grant := &msg.Motion{Kind: msg.Motion_GRANT, Key: public}
 	until(t, "the motion is worded", func() bool {
-		return group[0].Read(t.Context(), func(l *ledger.Ledger) error { grant = l.Propose(grant, false, false); return nil }) == nil
+		return group[0].Read(t.Context(), func(l *ledger.Ledger) error { grant = l.Governance().Propose(grant, false, false); return nil }) == nil
 	})
 	giveKey(private, group[1])
 	until(t, "the vote is refused", func() bool {
@@ -55,16 +56,16 @@ func TestOfRivalVotesThatAreSentAtOnceOnlyOneIsCast(t *testing.T) {
 			for i, n := range group {
 				desks.Go(func() {
 					grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: mandate, Key: keys[i]}
-					n.look(func(l *ledger.Ledger) { grant = l.Propose(grant, true, false) })
+					n.look(func(l *ledger.Ledger) { grant = l.Governance().Propose(grant, true, false) })
 					answers[i] = n.Vote(t.Context(), grant, "")
 				})
 			}
 			desks.Wait()
 			return slices.Contains(answers, nil)
 		})
-		var motions []*ledger.Motion
+		var motions []*governance.Motion
 		until(t, "the ledger can be read", func() bool {
-			return group[0].Read(t.Context(), func(l *ledger.Ledger) error { motions = l.Motions(); return nil }) == nil
+			return group[0].Read(t.Context(), func(l *ledger.Ledger) error { motions = l.Governance().Motions(); return nil }) == nil
 		})
 		if cast := len(motions) - int(mandate-2); cast != 1 {
 			t.Fatalf("the nation has voted mandate %d to %d keys", mandate, cast)

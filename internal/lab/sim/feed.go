@@ -112,7 +112,7 @@ func (n *nation) showCertificates(partner *nation) {
 	if n.down || n.ledger.Halted() != "" {
 		return
 	}
-	for _, m := range n.ledger.Motions() {
+	for _, m := range n.ledger.Governance().Motions() {
 		if m.Ruling != nil && int(m.Motion.Nation) == partner.index {
 			shown := &ledger.Command{Does: &ledger.Command_Certificate{Certificate: m.Ruling.Certificate}}
 			n.send(n.index, partner.index, partner.whileUp(func() { partner.propose(shown, nil) }), nil)

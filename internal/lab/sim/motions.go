@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/governance"
 	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -134,10 +135,10 @@ func (w *world) collectVotes(motion *msg.Motion, votes int) {
 func (n *nation) vote(motion *msg.Motion) {
 	saved := false
 	if !n.down {
-		ballot, err := n.ledger.Ballot(motion)
+		ballot, err := n.ledger.Governance().Ballot(motion)
 		must(err)
 		n.propose(&ledger.Command{Does: &ledger.Command_Vote{Vote: escrow.SignVote(n.accord, ballot, n.key, n.ownVoices()...)}}, func(r ledger.Result) {
-			if saved = !errors.Is(r.Err, ledger.ErrNoVoice) && !errors.Is(r.Err, ledger.ErrHalted); saved {
+			if saved = !errors.Is(r.Err, governance.ErrNoVoice) && !errors.Is(r.Err, ledger.ErrHalted); saved {
 				must(r.Err)
 			}
 		})

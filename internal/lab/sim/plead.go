@@ -88,7 +88,7 @@ func (n *nation) mayStayPending(d *escrow.Deed) bool {
 	return d.ID.Giver == n.index && (!live || !n.hasQuorum(func(w *nation) bool {
 		stopped := !n.whole(w.index) && (n.marked || w.ledger.Halted() != "")
 		// The witness's ledger is on trial too, so its word is not enough.
-		opposes := w.ledger.Opposes(n.index, d.Satellite) && slices.ContainsFunc(n.record.Votes, func(v record.Vote) bool {
+		opposes := w.ledger.Governance().Opposes(n.index, d.Satellite) && slices.ContainsFunc(n.record.Votes, func(v record.Vote) bool {
 			return v.Voter == w.index && v.Motion.Revokes && v.Motion.Nation == n.index &&
 				(len(v.Motion.Satellites) == 0 || slices.Contains(v.Motion.Satellites, d.Satellite))
 		})

@@ -156,7 +156,7 @@ func (n *nation) loseDisks() {
 		n.start()
 		n.Tally["nations that lost their disks"]++
 		life := &msg.Motion{Kind: msg.Motion_GRANT, Nation: int32(n.index), Mandate: escrow.FirstMandate + 1, Key: public(key), Life: number}
-		n.collectVotes(n.treachery.witness.twin.Propose(life, false, false), len(n.nations)-1)
+		n.collectVotes(n.treachery.witness.twin.Governance().Propose(life, false, false), len(n.nations)-1)
 	}))
 }
 

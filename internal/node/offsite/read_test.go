@@ -31,9 +31,9 @@ func (r *rig) voteLifeAs(life uint64, mandate uint32) {
 	var ballot *msg.Vote
 	var err error
 	r.locked(func() {
-		motion := r.ledger.Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: public, Life: life}, false, false)
+		motion := r.ledger.Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: public, Life: life}, false, false)
 		motion.Mandate = max(motion.Mandate, mandate)
-		ballot, err = r.ledger.Ballot(motion)
+		ballot, err = r.ledger.Governance().Ballot(motion)
 	})
 	r.must(err)
 	r.must(r.commit(&ledger.Command{Does: &ledger.Command_Vote{Vote: escrow.SignVote(r.charter.Fingerprint(), ballot, r.keys.Nations[0], key)}}))

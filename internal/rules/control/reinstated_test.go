@@ -11,7 +11,7 @@ import (
 
 // voteUnheard has a nation vote, and returns the vote, of which nobody else hears.
 func (a *accord) voteUnheard(voter int, motion *msg.Motion) *msg.Signed {
-	ballot, err := a.Nations[voter].Ledger.Ballot(motion)
+	ballot, err := a.Nations[voter].Ledger.Governance().Ballot(motion)
 	if err != nil {
 		a.T.Fatal(err)
 	}

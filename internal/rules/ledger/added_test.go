@@ -45,7 +45,7 @@ func TestARevokedNationStaysRevokedOnAddedSatellites(t *testing.T) {
 					}
 					motion.Key = key
 				}
-				motion = mandates.Bind(w.nations[1].Propose(motion, false, reinstates))
+				motion = mandates.Bind(w.nations[1].Governance().Propose(motion, false, reinstates))
 				lifts, liftsOnAdded, revokesOnAdded := mandates.Lifts(motion), mandates.LiftsOn(motion, mandates.Added()), mandates.RevokesOnAdded(motion)
 				w.carryAmong(motion, everyone)
 
@@ -105,7 +105,7 @@ func TestAGrantThatAnEarlierReleaseWouldRefuseWaitsForEveryNation(t *testing.T) 
 		w.putGrant(key, []int32{founder}, inTouch[1:]...)
 		w.meet(inTouch...)
 	}
-	change := w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: w.newKey(0)}, false, false)
+	change := w.nations[1].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: w.newKey(0)}, false, false)
 	if w.tryVote(1, change, w.possession(change, 0, 1)) == nil {
 		t.Fatal("it took a vote that nation 4 may be unable to read")
 	}

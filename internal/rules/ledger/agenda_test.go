@@ -41,7 +41,7 @@ func (w *world) possession(grant *msg.Motion, replicas ...int) *msg.Possession {
 
 // tryVote votes as a node does, with every check.
 func (w *world) tryVote(n int, motion *msg.Motion, possession *msg.Possession) error {
-	ballot, err := w.nations[n].Ballot(motion)
+	ballot, err := w.nations[n].Governance().Ballot(motion)
 	w.must(err)
 	if possession != nil {
 		ballot.Possession = possession
@@ -51,7 +51,7 @@ func (w *world) tryVote(n int, motion *msg.Motion, possession *msg.Possession) e
 
 // putGrant has the first voter word a grant to nation 0, and all of them vote for it without hearing each other.
 func (w *world) putGrant(key []byte, satellites []int32, voters ...int) *msg.Motion {
-	grant := w.nations[voters[0]].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: key, Satellites: satellites}, false, false)
+	grant := w.nations[voters[0]].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: key, Satellites: satellites}, false, false)
 	for _, n := range voters {
 		w.must(w.tryVote(n, grant, w.possession(grant, 0, 1)))
 	}
@@ -79,7 +79,7 @@ func (w *world) meet(nations ...int) {
 
 func (w *world) revokeAmong(of int, voters ...int) {
 	for _, n := range voters {
-		w.must(w.tryVote(n, w.nations[n].Propose(w.motion(msg.Motion_REVOKE, of), false, false), nil))
+		w.must(w.tryVote(n, w.nations[n].Governance().Propose(w.motion(msg.Motion_REVOKE, of), false, false), nil))
 	}
 	w.meet(voters...)
 }
@@ -121,7 +121,7 @@ func TestTwoReinstatementsThatCrossLeaveTheNewKeyInCommand(t *testing.T) {
 		failed := w.nations[1].Mandates().Newest(0) == same.Mandate
 		if winners[failed] = true; failed {
 			w.expectCommanding(0, old)
-			if !w.nations[1].Failed(change) || w.tryVote(0, change, nil) == nil {
+			if !w.nations[1].Governance().Failed(change) || w.tryVote(0, change, nil) == nil {
 				t.Fatal("the grant that came second is still open")
 			}
 			w.putGrant(key, nil, 1, 2, 3)
@@ -138,7 +138,7 @@ func TestThreeGrantsThatCrossBringNoOldKeyBack(t *testing.T) {
 	one, two := w.newKey(0), w.newKey(0)
 	w.putGrant(one, []int32{0}, 1, 2, 3)
 	w.putGrant(two, []int32{0}, 1, 2, 3)
-	again := w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: one, Satellites: []int32{0}}, false, false)
+	again := w.nations[1].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: one, Satellites: []int32{0}}, false, false)
 	for n := 1; n <= 3; n++ {
 		w.must(w.tryVote(n, again, w.possession(again, 0, 1)))
 	}
@@ -153,8 +153,8 @@ func TestThreeGrantsThatCrossBringNoOldKeyBack(t *testing.T) {
 	w.putGrant(third, []int32{0}, 1, 2, 3)
 	w.meet(0, 1, 2, 3)
 	w.expectCommanding(0, third)
-	back := w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: rulings[0].Motion.Key, Satellites: []int32{0}}, false, false)
-	if w.nations[1].CheckVote(back) == nil {
+	back := w.nations[1].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: rulings[0].Motion.Key, Satellites: []int32{0}}, false, false)
+	if w.nations[1].Governance().CheckVote(back) == nil {
 		t.Error("nation 1 would vote the replaced key back")
 	}
 }
@@ -182,7 +182,7 @@ func TestAChangeOfKeyInTheSequenceKeepsARevocation(t *testing.T) {
 
 func TestNoNationVotesForAKeyThatMostReplicasLack(t *testing.T) {
 	for _, w := range []*world{newWorld(t), newLargerWorld(t, 4)} {
-		grant := w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: w.newKey(0)}, false, false)
+		grant := w.nations[1].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: w.newKey(0)}, false, false)
 		spoilt := func(spoil func(*msg.Possession)) *msg.Possession { p := w.possession(grant, 0, 1); spoil(p); return p }
 		for name, p := range map[string]*msg.Possession{
 			"no word at all":         nil,
@@ -209,7 +209,7 @@ func TestNoNationVotesForAKeyThatMostReplicasLack(t *testing.T) {
 func TestAReplacedKeyCompletesNoMotionFromBeforeTheGrant(t *testing.T) {
 	w := newLargerWorld(t, 4)
 	revocation := w.motion(msg.Motion_REVOKE, 1)
-	grant := w.nations[2].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: 1, Key: w.newKey(1)}, false, false)
+	grant := w.nations[2].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: 1, Key: w.newKey(1)}, false, false)
 	var certificates [][]*msg.Signed
 	for _, motion := range []*msg.Motion{grant, revocation} {
 		w.voteFor(2, motion)
@@ -289,7 +289,7 @@ func TestAGrantFromBeforeTheSequenceKeepsItsEffect(t *testing.T) {
 	w.tick(0)
 	w.reboot(onboard.Disk{})
 	w.expectToRun(0, 1, 2, 0)
-	if w.nations[1].CheckVote(late) == nil {
+	if w.nations[1].Governance().CheckVote(late) == nil {
 		t.Error("nation 1 would vote for another grant outside the sequence")
 	}
 

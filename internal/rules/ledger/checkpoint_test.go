@@ -33,7 +33,7 @@ func TestAPartnerThatSkipsToACheckpointMissesNothingInForce(t *testing.T) {
 		policy := ledger.DefaultPolicy()
 		policy.ReservePercent = 50
 		w.must(w.do(1, &ledger.Command{Does: &ledger.Command_Policy{Policy: policy}}).Err)
-		ballot, err := w.nations[1].Ballot(w.motion(msg.Motion_REVOKE, 2))
+		ballot, err := w.nations[1].Governance().Ballot(w.motion(msg.Motion_REVOKE, 2))
 		w.must(err)
 		w.must(w.vote(1, ballot))
 		w.tick(0)
@@ -57,7 +57,7 @@ func TestAPartnerThatSkipsToACheckpointMissesNothingInForce(t *testing.T) {
 		}
 		// With the longest horizon, the log outlasts the vote.
 		lapsed := w.now-w.start > 30*dayS
-		if motions := behind.Motions(); lapsed && len(motions) > 0 {
+		if motions := behind.Governance().Motions(); lapsed && len(motions) > 0 {
 			t.Errorf("a lapsed vote is taken for open: %v", motions)
 		} else if !lapsed && (len(motions) != 1 || motions[0].Votes[1] == nil) {
 			t.Errorf("the open vote is missed: %v", motions)

@@ -13,6 +13,7 @@ import (
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/ledger/flight"
+	"accord.example/boreal/internal/rules/ledger/governance"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -122,11 +123,9 @@ func beginCopy(l *Ledger) {
 		c.noteTimetable(hour)
 		c.flush(l.store, l.totals, nil)
 	}
-	for signed := range records[msg.Signed](scan(l.store, votePrefix)) {
-		if int(decode(signed.Body, new(msg.Vote)).Voter) == l.self {
-			c.noteVote(signed)
-			c.flush(l.store, l.totals, nil)
-		}
+	for signed := range governance.StoredVotes(l.store, l.self) {
+		c.noteVote(signed)
+		c.flush(l.store, l.totals, nil)
 	}
 	var open []*Order
 	for k := range scan(l.store, livePrefix) {
@@ -251,7 +250,7 @@ func (l *Ledger) takeRecords(piece *Records) {
 	l.restoreFlight(piece)
 	l.restoreCampaigns(piece)
 	for _, vote := range piece.Votes {
-		if m, _ := l.tally(l.self, vote); m != nil { // it fails only for one that no longer counts
+		if m, _ := l.Governance().Tally(l.store, l.self, vote); m != nil { // it fails only for one that no longer counts
 			l.copier.noteVote(vote)
 		}
 	}

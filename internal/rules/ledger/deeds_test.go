@@ -42,7 +42,7 @@ func (w *world) forgeCertificate(liar int, honest *msg.Vote, laterHours int64) {
 
 // castBallot casts a nation's vote, and returns it.
 func (w *world) castBallot(n int, motion *msg.Motion) *msg.Vote {
-	ballot, err := w.nations[n].Ballot(motion)
+	ballot, err := w.nations[n].Governance().Ballot(motion)
 	w.must(err)
 	w.must(w.vote(n, ballot))
 	return ballot

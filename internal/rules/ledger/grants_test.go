@@ -15,25 +15,25 @@ func TestAReinstatementOnAllSatellitesBringsNoReplacedKeyBack(t *testing.T) {
 	w.carry(w.motion(msg.Motion_REVOKE, 0))
 	change, reinstatement := w.proposeGrant(2), w.proposeGrant(3)
 	reinstatement.Key = w.charter.Nations[0].Key
-	w.must(w.nations[1].CheckVote(reinstatement))
+	w.must(w.nations[1].Governance().CheckVote(reinstatement))
 	w.carry(change)
-	if w.nations[1].CheckVote(reinstatement) == nil {
+	if w.nations[1].Governance().CheckVote(reinstatement) == nil {
 		t.Error("nation 1 would vote to give the replaced key every satellite again")
 	}
-	w.must(w.nations[1].CheckVote(w.proposeGrant(3)))
+	w.must(w.nations[1].Governance().CheckVote(w.proposeGrant(3)))
 }
 
 func TestNoNationVotesToUseUpTheNumbersOfMandates(t *testing.T) {
 	w := worldWithOneRevocation(t)
 	revocation := &msg.Motion{Kind: msg.Motion_REVOKE, Mandate: math.MaxInt32}
 	for _, motion := range []*msg.Motion{w.proposeGrant(math.MaxInt32, 0), revocation} {
-		if w.nations[1].CheckVote(motion) == nil {
+		if w.nations[1].Governance().CheckVote(motion) == nil {
 			t.Errorf("nation 1 would vote to %v a mandate that no other can follow", motion.Kind)
 		}
 	}
 	for _, mandate := range []uint32{60_000, 120_000} { // the limit moves on with the rulings
 		grant := w.proposeGrant(mandate)
-		w.must(w.nations[1].CheckVote(grant))
+		w.must(w.nations[1].Governance().CheckVote(grant))
 		w.carry(grant)
 	}
 }

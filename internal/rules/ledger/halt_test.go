@@ -309,7 +309,7 @@ func TestARestoredLedgerKeepsTheTimetablesThatItMustPlanOnFrom(t *testing.T) {
 func TestAHaltedNationCastsNoVote(t *testing.T) {
 	w := newWorld(t)
 	w.restoreMarked(0, w.nations[0].store)
-	ballot, err := w.nations[0].Ballot(w.motion(msg.Motion_REVOKE, 2))
+	ballot, err := w.nations[0].Governance().Ballot(w.motion(msg.Motion_REVOKE, 2))
 	w.must(err)
 	if err := w.vote(0, ballot); !errors.Is(err, ledger.ErrHalted) || len(w.nations[0].OpenVotes()) > 0 {
 		t.Errorf("the vote got %v, and the ledger has %d", err, len(w.nations[0].OpenVotes()))

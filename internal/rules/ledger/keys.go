@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"iter"
 
 	"accord.example/boreal/internal/platform/store"
@@ -27,7 +26,6 @@ const (
 	retriedPrefix     = '$' // serial: the number of the refusal whose place that attempt took
 	actPrefix         = 'a' // number: Act
 	aboardPrefix      = 'b' // hour, satellite: DeedsHeld by the lane's boot
-	rulingPrefix      = 'c' // record: Certificate
 	deedPrefix        = 'd' // hour, satellite, record, the time if that is known, and asideMark if it is set aside: Signed deed
 	endedPrefix       = 'e' // serial: Order
 	giftPrefix        = 'g' // id: Gift
@@ -43,7 +41,6 @@ const (
 	termsPrefix       = 'p' // nation: Terms
 	waitingPrefix     = 'q' // turn: Waiting
 	lastTurnPrefix    = 'O' // the last turn that an order has had
-	nearMissPrefix    = 'A' // motion: a Certificate with too few votes, until a renewal has voided them
 	rosterPrefix      = 'Y' // nation: its whole RosterChain. Alone: the fleet's
 	recorderPrefix    = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix        = 'C' // nothing: CopyProgress
@@ -56,8 +53,6 @@ const (
 	sealingPrefix     = 's' // start, satellite, station: Sealing
 	awaitedPrefix     = '0' // hour, satellite: nothing; a deed was set aside there while one of the nation's own was pending
 	unsignedPrefix    = 'u' // number: the key of an own deed that is not published yet
-	votePrefix        = 'v' // motion, voter: Signed vote
-	lapsedPrefix      = 'w' // motion: the nation's own lapsed Signed vote, until it is known not to have carried
 	enquiryPrefix     = 'x' // satellite, start, serial: the Command of a sealed order that was given up
 	dayPrefix         = 'y' // day, serial: a glance at an ended order that touches the day
 )
@@ -81,10 +76,6 @@ func records[T any, R interface {
 	msg.Record
 }](values iter.Seq2[[]byte, []byte]) iter.Seq[R] {
 	return keyspace.Records[T, R](values)
-}
-
-func voteKey(motion msg.Digest, voter int) []byte {
-	return binary.BigEndian.AppendUint64(append(key(votePrefix), motion[:]...), uint64(voter))
 }
 
 // AppendReads adds keys that applying the batch is sure to look up, so that a store

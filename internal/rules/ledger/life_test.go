@@ -63,7 +63,7 @@ func (w *world) askForLife(n int, number uint64) *msg.Motion {
 	motion := w.motion(msg.Motion_GRANT, n)
 	motion.Key = lifeKey.Public().(ed25519.PublicKey)
 	motion.Life, w.nations[n].keys = number, [][]byte{motion.Key}
-	return w.nations[(n+1)%nations].Propose(motion, false, false)
+	return w.nations[(n+1)%nations].Governance().Propose(motion, false, false)
 }
 
 // newLife takes a halted nation through the partners' vote. Each then reads the others' logs.

@@ -18,7 +18,7 @@ func (w *world) poll(n, from int) {
 			w.must(w.do(n, &ledger.Command{Does: &ledger.Command_Certificate{Certificate: ruling.Certificate}}).Err)
 		}
 	}
-	for _, vote := range w.nations[n].NewVotes(partner.OpenVotes()) {
+	for _, vote := range w.nations[n].Governance().NewVotes(partner.OpenVotes()) {
 		w.must(w.do(n, &ledger.Command{Does: &ledger.Command_PartnerVote{PartnerVote: vote}}).Err)
 	}
 	for _, assents := range partner.Sequence().Known() {
@@ -54,7 +54,7 @@ func (w *world) loseLedger(n int, voters ...int) {
 	if w.askForLife(n, lifeNumber); len(w.nations[n].OpenVotes()) > 0 {
 		w.t.Fatalf("a halted ledger passes on a vote that is for no new life")
 	}
-	grant := w.nations[voters[0]].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: int32(n), Key: w.newKey(n), Life: lifeNumber}, false, false)
+	grant := w.nations[voters[0]].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: int32(n), Key: w.newKey(n), Life: lifeNumber}, false, false)
 	for _, voter := range append(voters, n) {
 		w.must(w.tryVote(voter, grant, w.possession(grant, 0, 1)))
 	}
@@ -95,11 +95,11 @@ func TestLostNationsSignNoRivalOfARulingThatTheyHaveForgotten(t *testing.T) {
 		w.askForLife(n, lifeNumber)
 	}
 	for n := range backups {
-		grant := w.nations[2].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: int32(n), Key: w.newKey(n), Life: lifeNumber}, false, false)
+		grant := w.nations[2].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: int32(n), Key: w.newKey(n), Life: lifeNumber}, false, false)
 		for _, voter := range []int{2, n} {
 			w.must(w.tryVote(voter, grant, w.possession(grant, 0, 1)))
 		}
-		ballot, err := w.nations[2].Ballot(grant)
+		ballot, err := w.nations[2].Governance().Ballot(grant)
 		w.must(err)
 		ballot.Voter = 3 // and nothing else of its gets through
 		w.must(w.do(2, &ledger.Command{Does: &ledger.Command_PartnerVote{PartnerVote: w.accord.Sign(w.keys.Nations[3], ballot)}}).Err)

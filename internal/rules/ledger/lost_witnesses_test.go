@@ -49,7 +49,7 @@ func TestANewLifeStaysClearedWhenItsWitnessLosesItsDisks(t *testing.T) {
 		t.Fatalf("it says %v", o)
 	}
 
-	change := w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: 0, Key: w.newKey(0)}, false, false)
+	change := w.nations[1].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Nation: 0, Key: w.newKey(0)}, false, false)
 	for _, voter := range []int{1, 2} {
 		w.must(w.tryVote(voter, change, w.possession(change, 0, 1)))
 	}

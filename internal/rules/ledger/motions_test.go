@@ -12,7 +12,7 @@ import (
 )
 
 func (w *world) voteFor(n int, motion *msg.Motion) {
-	ballot, err := w.nations[n].Ballot(motion)
+	ballot, err := w.nations[n].Governance().Ballot(motion)
 	w.must(err)
 	w.must(w.vote(n, ballot))
 }
@@ -38,12 +38,12 @@ func TestVotesThatNeverCarryLapse(t *testing.T) {
 	w.voteFor(0, w.motion(msg.Motion_REVOKE, 1))
 
 	w.wait(w.start + 29*dayS)
-	if motions := w.nations[0].Motions(); len(motions) != 3 {
+	if motions := w.nations[0].Governance().Motions(); len(motions) != 3 {
 		t.Errorf("after 29 days there are %d motions, want one carried and the two with true dates", len(motions))
 	}
 	w.wait(w.start + 31*dayS)
 	for _, l := range []*ledger.Ledger{w.nations[0].Ledger, w.load(0, w.nations[0].store)} {
-		if motions := l.Motions(); len(motions) != 1 || motions[0].Ruling == nil {
+		if motions := l.Governance().Motions(); len(motions) != 1 || motions[0].Ruling == nil {
 			t.Errorf("after 31 days there are %d motions, want only the one that carried", len(motions))
 		}
 	}
@@ -139,12 +139,12 @@ func TestALapsedVoteRevokesNobody(t *testing.T) {
 	motion := w.motion(msg.Motion_REVOKE, 0)
 	w.voteFor(1, motion)
 	w.must(w.hear(2, 1, false))
-	kept := w.nations[2].Motions()[0].Votes[1]
+	kept := w.nations[2].Governance().Motions()[0].Votes[1]
 	w.wait(w.start + 200*dayS)
-	if len(w.nations[1].Motions()) != 0 {
+	if len(w.nations[1].Governance().Motions()) != 0 {
 		t.Fatal("the vote has not lapsed")
 	}
-	ballot, err := w.nations[2].Ballot(motion)
+	ballot, err := w.nations[2].Governance().Ballot(motion)
 	w.must(err)
 	_ = certify(w, 0, kept, w.accord.Sign(w.keys.Nations[2], ballot))
 	if _, live := w.nations[0].Mandates().Current(0, 0); !live {
@@ -184,19 +184,19 @@ func TestOnlyVotersThatKnowOfARevocationLiftIt(t *testing.T) {
 func TestANationVotesAMandateToOneKeyAndLiftsNoUnknownRevocation(t *testing.T) {
 	w := newWorld(t)
 	l, first, second := w.nations[1], w.motion(msg.Motion_GRANT, 0), w.motion(msg.Motion_GRANT, 0)
-	if l.CheckVote(first) == nil {
+	if l.Governance().CheckVote(first) == nil {
 		t.Error("it would vote to lift a revocation that there is not")
 	}
-	first = l.Propose(first, false, false)
-	w.must(l.CheckVote(first))
+	first = l.Governance().Propose(first, false, false)
+	w.must(l.Governance().CheckVote(first))
 	w.voteFor(1, first)
 
 	second.Key = w.charter.Nations[0].Key
-	if l.CheckVote(l.Propose(second, true, false)) == nil {
+	if l.Governance().CheckVote(l.Governance().Propose(second, true, false)) == nil {
 		t.Error("it would vote mandate 2 to a second key")
 	}
-	if second = l.Propose(second, false, false); second.Mandate != first.Mandate+1 || l.CheckVote(second) != nil {
-		t.Errorf("it proposes the second key for mandate %d: %v", second.Mandate, l.CheckVote(second))
+	if second = l.Governance().Propose(second, false, false); second.Mandate != first.Mandate+1 || l.Governance().CheckVote(second) != nil {
+		t.Errorf("it proposes the second key for mandate %d: %v", second.Mandate, l.Governance().CheckVote(second))
 	}
 }
 
@@ -206,16 +206,16 @@ func TestAVoteIsCheckedAgainAsItIsApplied(t *testing.T) {
 	l, otherKey := w.nations[1], w.motion(msg.Motion_GRANT, 0)
 	otherKey.Key = w.charter.Nations[0].Key
 	var votes []*ledger.Command
-	for _, motion := range []*msg.Motion{l.Propose(w.motion(msg.Motion_GRANT, 0), true, false), l.Propose(otherKey, true, false)} {
-		w.must(l.CheckVote(motion))
-		ballot, err := l.Ballot(motion)
+	for _, motion := range []*msg.Motion{l.Governance().Propose(w.motion(msg.Motion_GRANT, 0), true, false), l.Governance().Propose(otherKey, true, false)} {
+		w.must(l.Governance().CheckVote(motion))
+		ballot, err := l.Governance().Ballot(motion)
 		w.must(err)
 		ballot.Possession = w.possession(motion, 0, 1)
 		votes = append(votes, &ledger.Command{Does: &ledger.Command_CheckedVote{CheckedVote: escrow.SignVote(w.accord, ballot, w.keys.Nations[1], w.voices(1)...)}})
 	}
 	results := w.apply(1, votes[0], votes[1], votes[0])
-	if results[0].Err != nil || results[1].Err == nil || results[2].Err != nil || len(l.Motions()) != 1 {
-		t.Errorf("a vote got %v, its rival %v and its repeat %v, and there are %d motions", results[0].Err, results[1].Err, results[2].Err, len(l.Motions()))
+	if results[0].Err != nil || results[1].Err == nil || results[2].Err != nil || len(l.Governance().Motions()) != 1 {
+		t.Errorf("a vote got %v, its rival %v and its repeat %v, and there are %d motions", results[0].Err, results[1].Err, results[2].Err, len(l.Governance().Motions()))
 	}
 	w.compareTwins()
 }
@@ -251,15 +251,15 @@ func TestAGrantPassesOverMandatesThatAreRevokedAlready(t *testing.T) {
 	}
 	revoke.Mandate = grant().Mandate
 	w.voteFor(1, revoke)
-	if got := l.Propose(grant(), false, true).Mandate; got != revoke.Mandate+1 {
+	if got := l.Governance().Propose(grant(), false, true).Mandate; got != revoke.Mandate+1 {
 		t.Errorf("to reinstate after its own vote, it proposes mandate %d", got)
 	}
 	w.carry(revoke)
-	if l.CheckVote(l.Propose(grant(), true, false)) == nil {
+	if l.Governance().CheckVote(l.Governance().Propose(grant(), true, false)) == nil {
 		t.Error("it would vote for a mandate that is revoked")
 	}
-	next := l.Propose(grant(), false, false)
-	w.must(l.CheckVote(next))
+	next := l.Governance().Propose(grant(), false, false)
+	w.must(l.Governance().CheckVote(next))
 	w.carry(next)
 	if mandate, live := l.Mandates().Current(0, 0); !live {
 		t.Errorf("the grant has carried, and mandate %d is revoked", mandate)
@@ -297,14 +297,14 @@ func TestNoNationVotesForARevocationThatAReinstatementOutlives(t *testing.T) {
 	w.must(w.hear(2, 1, false))
 	w.voteFor(2, w.motion(msg.Motion_GRANT, 0))
 	for n := 1; n <= 2; n++ {
-		if w.nations[n].CheckVote(again()) == nil {
+		if w.nations[n].Governance().CheckVote(again()) == nil {
 			t.Errorf("nation %d would vote for a revocation that ends nothing", n)
 		}
-		w.must(w.nations[n].CheckVote(w.motion(msg.Motion_REVOKE, 0))) // a repeat
+		w.must(w.nations[n].Governance().CheckVote(w.motion(msg.Motion_REVOKE, 0))) // a repeat
 	}
-	motion := w.nations[1].Propose(again(), false, false)
-	w.must(w.nations[1].CheckVote(motion))
-	w.must(w.nations[2].CheckVote(motion))
+	motion := w.nations[1].Governance().Propose(again(), false, false)
+	w.must(w.nations[1].Governance().CheckVote(motion))
+	w.must(w.nations[2].Governance().CheckVote(motion))
 	w.carry(motion)
 	if mandate, live := w.nations[2].Mandates().Current(0, 0); live {
 		t.Errorf("the revocation has carried, and nation 0 commands under mandate %d", mandate)
@@ -317,14 +317,14 @@ func TestAChangeOfKeyUndoesNoReinstatementThatWasOpenBesideIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := worldWithOneRevocation(t)
 			motions := []*msg.Motion{w.proposeGrant(2, 0), w.proposeGrant(3)}
-			w.must(w.nations[1].CheckVote(motions[first]))
+			w.must(w.nations[1].Governance().CheckVote(motions[first]))
 			w.carry(motions[first])
 			second := motions[1-first]
-			if w.nations[1].CheckVote(second) == nil {
+			if w.nations[1].Governance().CheckVote(second) == nil {
 				t.Error("nation 1 would vote for a motion that leaves nation 0 revoked in spite of its reinstatement")
 			}
 			again := w.proposeGrant(4, second.Satellites...)
-			w.must(w.nations[1].CheckVote(again))
+			w.must(w.nations[1].Governance().CheckVote(again))
 			w.carry(again)
 			if mandate, live := w.nations[1].Mandates().Current(0, 0); !live {
 				t.Errorf("mandate %d is revoked", mandate)
@@ -339,7 +339,7 @@ func TestAChangeOfKeyUndoesNoReinstatementAcrossACut(t *testing.T) {
 	reinstatement, change := w.proposeGrant(2, 0), w.proposeGrant(3)
 	for n, motions := range [][]*msg.Motion{{reinstatement, change}, {reinstatement}, {change}} {
 		for _, motion := range motions {
-			if w.nations[n].CheckVote(motion) == nil {
+			if w.nations[n].Governance().CheckVote(motion) == nil {
 				w.voteFor(n, motion)
 			}
 		}
@@ -357,13 +357,13 @@ func TestAReinstatementUndoesNoChangeOfKeyThatWasOpenBesideIt(t *testing.T) {
 			w := worldWithOneRevocation(t)
 			motions := []*msg.Motion{w.proposeGrant(2), w.proposeGrant(3, 0)}
 			motions[1].Key = w.charter.Nations[0].Key
-			w.must(w.nations[1].CheckVote(motions[first]))
+			w.must(w.nations[1].Governance().CheckVote(motions[first]))
 			w.carry(motions[first])
 			second := motions[1-first]
-			if w.nations[1].CheckVote(second) == nil {
+			if w.nations[1].Governance().CheckVote(second) == nil {
 				t.Error("nation 1 would vote for a motion that leaves satellite 0 to the replaced key")
 			}
-			w.must(w.nations[1].CheckVote(w.proposeGrant(4, second.Satellites...)))
+			w.must(w.nations[1].Governance().CheckVote(w.proposeGrant(4, second.Satellites...)))
 		})
 	}
 }
@@ -381,5 +381,5 @@ func worldWithOneRevocation(t *testing.T) *world {
 func (w *world) proposeGrant(mandate uint32, satellites ...int32) *msg.Motion {
 	grant := w.motion(msg.Motion_GRANT, 0)
 	grant.Mandate, grant.Satellites, grant.Continues = mandate, satellites, nil
-	return w.nations[1].Propose(grant, false, false)
+	return w.nations[1].Governance().Propose(grant, false, false)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/ledger/flight"
+	"accord.example/boreal/internal/rules/ledger/governance"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -60,8 +61,8 @@ func (l *Ledger) GrantMayBeUnheard(to int, isCurrent func(partner int) bool) boo
 			current++
 		}
 	}
-	return current < l.charter.Majority() || slices.ContainsFunc(l.Motions(), func(m *Motion) bool {
-		return m.Ruling == nil && m.Motion.Kind == msg.Motion_GRANT && int(m.Motion.Nation) == to && !l.Failed(m.Motion)
+	return current < l.charter.Majority() || slices.ContainsFunc(l.governance.Motions(), func(m *governance.Motion) bool {
+		return m.Ruling == nil && m.Motion.Kind == msg.Motion_GRANT && int(m.Motion.Nation) == to && !l.Governance().Failed(m.Motion)
 	})
 }
 

@@ -118,7 +118,7 @@ func (w *walk) step(t *rapid.T, n int) {
 		motion := w.motion(msg.Motion_Kind(rapid.IntRange(0, 1).Draw(t, "kind")), nations-n-partner)
 		w.nations[motion.Nation].keys = [][]byte{laterKey.Public().(ed25519.PublicKey)}
 		for _, voter := range []int{partner, n} {
-			vote, err := w.nations[voter].Ballot(motion)
+			vote, err := w.nations[voter].Governance().Ballot(motion)
 			w.must(cmp.Or(err, w.vote(voter, vote)))
 		}
 		w.must(w.hear(n, partner, false))

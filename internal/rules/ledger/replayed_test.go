@@ -113,7 +113,7 @@ func TestANewKeyHidesNoRollbackFromALedgerThatIsYetToBeChecked(t *testing.T) {
 		w.restore(0, old)
 		motion := w.motion(msg.Motion_GRANT, 0)
 		motion.Key = lifeKey.Public().(ed25519.PublicKey)
-		w.carry(w.nations[1].Propose(motion, false, false))
+		w.carry(w.nations[1].Governance().Propose(motion, false, false))
 		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{MayBeOld: mayBeOld}}})
 		if w.do(0, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}}); (w.nations[0].Halted() != "") != mayBeOld {
 			t.Errorf("unchecked: %v; after a head under the former key it is halted: %q", mayBeOld, w.nations[0].Halted())

@@ -60,9 +60,9 @@ func TestOneVoterCannotMakeEndlessRulings(t *testing.T) {
 	w := newWorld(t)
 	motion := w.motion(msg.Motion_REVOKE, 0)
 	w.voteFor(1, motion)
-	honest := w.nations[1].Motions()[0].Votes[1]
+	honest := w.nations[1].Governance().Motions()[0].Votes[1]
 	l, saved := w.nations[1].Ledger, w.nations[1].store
-	ballot, err := l.Ballot(motion)
+	ballot, err := l.Governance().Ballot(motion)
 	w.must(err)
 	before, _ := authority(1).End(saved)
 	for i := range int64(reissues) {

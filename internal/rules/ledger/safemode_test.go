@@ -144,7 +144,7 @@ func TestARevocationOutlivesTheSatellitesDiskAndTheVote(t *testing.T) {
 	w.order(0, &ledger.Request{NotBefore: w.now + hourS, DurationS: 1})
 	w.passes(0, 1)
 	w.wait(w.now + 3*hourS)
-	if w.compareTwins(); len(w.nations[1].Motions()) > 0 || logged[onboard.Loaded] == 0 || logged[onboard.Executed] > 0 {
+	if w.compareTwins(); len(w.nations[1].Governance().Motions()) > 0 || logged[onboard.Loaded] == 0 || logged[onboard.Executed] > 0 {
 		t.Errorf("of a mandate that the satellite had known to be revoked, it logged %v", logged)
 	}
 }

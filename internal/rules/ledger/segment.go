@@ -274,7 +274,7 @@ func (l *Ledger) votesToEnd(ln *lane) (votes []*msg.OpenVote) {
 	if ln.Boot == 0 {
 		return nil // no boot has been heard of, so none will take this segment
 	}
-	for _, m := range l.mayHaveCarried() {
+	for _, m := range l.Governance().MayHaveCarried(l.sequence.Locked()) {
 		would, nation := escrow.Ruling{Motion: m.Motion}, int(m.Motion.Nation)
 		current, _ := l.mandates.Current(nation, ln.satellite)
 		if !l.mandates.MayEnd(m.Motion, ln.satellite, current) && !l.mandates.TakesKey(m.Motion, ln.satellite, current) {
@@ -288,7 +288,7 @@ func (l *Ledger) votesToEnd(ln *lane) (votes []*msg.OpenVote) {
 		if several {
 			votes[i].Mandate, votes[i].Motion = max(votes[i].Mandate, ends), nil
 		} else {
-			votes = slices.Insert(votes, i, &msg.OpenVote{Nation: m.Motion.Nation, Mandate: ends, Motion: m.ID[:], Lapsed: l.lapsed[m.ID] == m})
+			votes = slices.Insert(votes, i, &msg.OpenVote{Nation: m.Motion.Nation, Mandate: ends, Motion: m.ID[:], Lapsed: l.governance.Lapsed(m)})
 		}
 	}
 	return votes

@@ -20,7 +20,7 @@ import (
 func TestAnAnswerToAnOldBootBringsTheNewOneItsRulings(t *testing.T) {
 	w := newWorld(t)
 	for n := range 2 {
-		ballot, err := w.nations[n].Ballot(w.motion(msg.Motion_REVOKE, 2))
+		ballot, err := w.nations[n].Governance().Ballot(w.motion(msg.Motion_REVOKE, 2))
 		w.must(err)
 		w.must(w.vote(n, ballot))
 	}
@@ -163,7 +163,7 @@ func TestAnEmptySatelliteLearnsMoreRulingsThanASegmentHoldsBeforeItRunsAnything(
 	rule := func(motion *msg.Motion) {
 		certificate := new(msg.Certificate)
 		for voter := range 2 {
-			ballot, err := w.nations[voter].Ballot(motion)
+			ballot, err := w.nations[voter].Governance().Ballot(motion)
 			w.must(err)
 			certificate.Votes = append(certificate.Votes, w.accord.Sign(w.keys.Nations[voter], ballot))
 		}

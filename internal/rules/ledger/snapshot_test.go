@@ -170,7 +170,7 @@ func (w *world) inForce(r reader) (facts []string) {
 		say("nation %d: mandate %d, live %t, key %x, terms %v", n, mandate, live, key, r.Terms(n))
 		say("nation %d has given %d deeds", n, r.DeedsGiven(n))
 	}
-	for _, m := range r.Motions() {
+	for _, m := range r.Governance().Motions() {
 		if m.Ruling != nil {
 			say("ruling %v", m.Motion)
 		} else {

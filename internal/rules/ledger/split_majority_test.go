@@ -15,7 +15,7 @@ func TestAVoteThatIsCastAgainDoesNotSplitALaterMajority(t *testing.T) {
 	}{{0, 0}, {2, 1}, {31, 0}, {33, 0}, {33, 1}, {33, 2}} {
 		w.wait(w.start + vote.day*dayS)
 		w.meet(0, 1, 2)
-		w.must(w.tryVote(vote.nation, w.nations[vote.nation].Propose(w.motion(msg.Motion_REVOKE, 3), false, false), nil))
+		w.must(w.tryVote(vote.nation, w.nations[vote.nation].Governance().Propose(w.motion(msg.Motion_REVOKE, 3), false, false), nil))
 		w.meet(0, 1, 2)
 	}
 	w.expectMandate(0, 3, 1, false)

@@ -123,7 +123,7 @@ func (s *story) step(a args) error {
 		}
 		s.forge(n, msg.Encode(&msg.Notice{About: &msg.Notice_Deed{Deed: deed}}))
 	case "certify": // with nation 0's vote, and one of its own that it doesn't publish
-		honest, _ := s.nations[0].Ballot(s.motion(msg.Motion_REVOKE, int(a.number("of", 0))))
+		honest, _ := s.nations[0].Governance().Ballot(s.motion(msg.Motion_REVOKE, int(a.number("of", 0))))
 		lie := &msg.Vote{Motion: honest.Motion, Voter: int32(n), LastHour: honest.LastHour}
 		certificate := &msg.Certificate{Votes: []*msg.Signed{s.accord.Sign(s.keys.Nations[0], honest), s.accord.Sign(s.keys.Nations[n], lie)}}
 		s.forge(n, msg.Encode(&msg.Notice{About: &msg.Notice_Certificate{Certificate: certificate}}))
@@ -223,7 +223,7 @@ func (s *story) tellGift(n int, a args) error {
 
 func (s *story) tellVote(n int, a args) error {
 	kind := msg.Motion_Kind(msg.Motion_Kind_value[strings.ToUpper(a.Cmd)])
-	vote, err := s.nations[n].Ballot(s.motion(kind, int(a.number("of", 0))))
+	vote, err := s.nations[n].Governance().Ballot(s.motion(kind, int(a.number("of", 0))))
 	if err != nil {
 		return err
 	}

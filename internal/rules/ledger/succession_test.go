@@ -22,8 +22,8 @@ func (w *world) put(key []byte, satellites ...int32) *msg.Motion {
 			grant.Mandate = max(grant.Mandate, current+1)
 		}
 	}
-	grant = l.Propose(grant, false, false)
-	w.must(l.CheckVote(grant))
+	grant = l.Governance().Propose(grant, false, false)
+	w.must(l.Governance().CheckVote(grant))
 	w.voteFor(1, grant)
 	return grant
 }
@@ -112,7 +112,7 @@ func TestARevocationReachesAChangeOfKeyThatAwaitsAReinstatement(t *testing.T) {
 func TestARevocationIsNumberedPastAnOpenChangeOfKeyThatAwaitsOne(t *testing.T) {
 	w := worldWithOneRevocation(t)
 	change := w.put(someKey(1))
-	if got := w.nations[1].Propose(w.motion(msg.Motion_REVOKE, 0), false, false).Mandate; got != change.Mandate {
+	if got := w.nations[1].Governance().Propose(w.motion(msg.Motion_REVOKE, 0), false, false).Mandate; got != change.Mandate {
 		t.Errorf("it proposes to revoke mandate %d, not %d", got, change.Mandate)
 	}
 }
@@ -126,8 +126,8 @@ func TestNoNationVotesForAGrantThatMisstatesWhatItKnowsOrReplaces(t *testing.T) 
 	} {
 		w := worldWithOneRevocation(t)
 		grant := w.proposeGrant(2)
-		w.must(w.nations[2].CheckVote(grant))
-		if misstate(grant); w.nations[2].CheckVote(grant) == nil {
+		w.must(w.nations[2].Governance().CheckVote(grant))
+		if misstate(grant); w.nations[2].Governance().CheckVote(grant) == nil {
 			t.Errorf("nation 2 would vote for a grant though %s", name)
 		}
 	}
@@ -141,7 +141,7 @@ func TestAKeyThatIsReplacedOnOneSatelliteDoesNotGetItBack(t *testing.T) {
 	w.completeLate(change)
 	for _, satellites := range [][]int32{nil, {0}} {
 		grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: old, Satellites: satellites}
-		if l := w.nations[1]; l.CheckVote(l.Propose(grant, false, false)) == nil {
+		if l := w.nations[1]; l.Governance().CheckVote(l.Governance().Propose(grant, false, false)) == nil {
 			t.Errorf("nation 1 would vote to grant the old key %v again", satellites)
 		}
 	}
@@ -156,7 +156,7 @@ func TestAKeyOfOneSatelliteDoesNotComeBackOnceItIsReplaced(t *testing.T) {
 	w.completeLate(w.put(someKey(1), 0))
 	w.completeLate(w.put(someKey(2)))
 	grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: someKey(1), Satellites: []int32{0}}
-	if l := w.nations[1]; l.CheckVote(l.Propose(grant, false, false)) == nil {
+	if l := w.nations[1]; l.Governance().CheckVote(l.Governance().Propose(grant, false, false)) == nil {
 		t.Error("nation 1 would vote to grant it again")
 	}
 }
@@ -167,7 +167,7 @@ func TestAKeyThatNoGrantNamesAsReplacedDoesNotGetASatelliteBack(t *testing.T) {
 	w.completeLate(w.put(someKey(1), 0), w.put(someKey(2), 0))
 	w.expectCommanding(0, someKey(2))
 	grant := &msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: someKey(1), Satellites: []int32{0}}
-	if l := w.nations[1]; l.CheckVote(l.Propose(grant, false, false)) == nil {
+	if l := w.nations[1]; l.Governance().CheckVote(l.Governance().Propose(grant, false, false)) == nil {
 		t.Error("nation 1 would vote to grant it again")
 	}
 }
@@ -180,7 +180,7 @@ func TestAReplacedKeyStaysOutThoughTheSatelliteHasLostItsDisk(t *testing.T) {
 			logged := w.logged(0)
 			w.carry(w.motion(msg.Motion_REVOKE, 0))
 			change := w.put(someKey(1))
-			late := w.nations[2].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: change.Mandate + 1, Key: w.charter.Nations[0].Key}, false, false)
+			late := w.nations[2].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: change.Mandate + 1, Key: w.charter.Nations[0].Key}, false, false)
 			w.voteFor(2, late)
 			w.must(w.hear(0, 2, false))
 			w.voteFor(0, late)
@@ -206,7 +206,7 @@ func TestNoNationVotesForAChangeOfKeyThatHasBeenPassedOver(t *testing.T) {
 	mistake := w.put(someKey(6), 0)
 	w.completeLate(w.put(present, 0))
 	w.must(w.hear(2, 1, false))
-	if w.nations[2].CheckVote(mistake) == nil {
+	if w.nations[2].Governance().CheckVote(mistake) == nil {
 		t.Error("nation 2 would vote for it, and leave nobody in command")
 	}
 	w.completeLate(w.put(someKey(1), 0))
@@ -218,12 +218,12 @@ func TestNoNationVotesForAChangeOfKeyThatHasBeenPassedOver(t *testing.T) {
 func TestAmongThreeNationsTheLastOfGrantsThatCrossCommands(t *testing.T) {
 	w := newWorldOfTwoSatellites(t)
 	first, second := w.put(someKey(1), 0), w.put(someKey(2), 0)
-	again := w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: someKey(1), Satellites: []int32{0}}, false, false)
-	w.must(w.nations[1].CheckVote(again))
+	again := w.nations[1].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: someKey(1), Satellites: []int32{0}}, false, false)
+	w.must(w.nations[1].Governance().CheckVote(again))
 	w.voteFor(1, again)
 	w.completeLate(first)
 	w.must(w.hear(2, 1, false))
-	if w.nations[2].CheckVote(second) == nil || w.nations[2].CheckVote(again) == nil {
+	if w.nations[2].Governance().CheckVote(second) == nil || w.nations[2].Governance().CheckVote(again) == nil {
 		t.Error("nation 2 would vote for another, though it has seen the first carry")
 	}
 	w.completeLate(second, again)
@@ -250,8 +250,8 @@ func TestAmongThreeNationsGrantsThatCrossBringNoOldKeyBack(t *testing.T) {
 	}
 	w := newWorldOfTwoSatellites(t)
 	first, second := w.put(someKey(1), 0), w.put(someKey(2), 0)
-	again := w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: someKey(1), Satellites: []int32{0}}, false, false)
-	w.must(w.nations[1].CheckVote(again))
+	again := w.nations[1].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Mandate: 4, Key: someKey(1), Satellites: []int32{0}}, false, false)
+	w.must(w.nations[1].Governance().CheckVote(again))
 	w.voteFor(1, again)
 	w.completeLate(first, second, again)
 	if slices.ContainsFunc(w.commanding(0), func(key []byte) bool { return bytes.Equal(key, first.Key) }) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/governance"
 	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -100,7 +101,7 @@ func (l *Ledger) noteReinstatement(ln *lane) {
 
 // boundSuspicion waits for the turn of an hour, since a ruling may come while the ledger's time is days old.
 func (l *Ledger) boundSuspicion(ln *lane) {
-	if reached := l.horizon()/escrow.HourS + witness.SlackHours + clockSlackHours; ln.SuspectToHour > reached {
+	if reached := l.horizon()/escrow.HourS + witness.SlackHours + governance.ClockSlackHours; ln.SuspectToHour > reached {
 		ln.SuspectToHour = reached
 		l.saveLane(ln)
 	}

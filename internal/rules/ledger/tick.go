@@ -237,7 +237,7 @@ func (l *Ledger) turnHour(was int64) {
 	}
 	l.lapseVotes()
 	l.forgetLapsed()
-	l.findOpposition()
+	l.governance.FindOpposition()
 	l.countAgain()
 	if was/24 != l.hour()/24 {
 		l.republishFleet()

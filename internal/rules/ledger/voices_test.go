@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/governance"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -37,7 +38,7 @@ func (w *world) hearThief(n int, notices ...*msg.Notice) error {
 }
 
 func (w *world) voteOf(n, voter int, motion *msg.Motion) *msg.Signed {
-	for _, m := range w.nations[n].Motions() {
+	for _, m := range w.nations[n].Governance().Motions() {
 		if m.ID == escrow.MotionID(motion) {
 			return m.Votes[voter]
 		}
@@ -68,7 +69,7 @@ func TestAReplacedKeyCompletesNoMajority(t *testing.T) {
 			}
 		}
 	}
-	if err := w.do(0, &ledger.Command{Does: &ledger.Command_Vote{Vote: stolen}}).Err; !errors.Is(err, ledger.ErrNoVoice) {
+	if err := w.do(0, &ledger.Command{Does: &ledger.Command_Vote{Vote: stolen}}).Err; !errors.Is(err, governance.ErrNoVoice) {
 		t.Errorf("its own vote without the new key got %v", err)
 	}
 
@@ -91,7 +92,7 @@ func TestACertificateOutlivesItsVotersKeys(t *testing.T) {
 	w.voteFor(1, motion)
 	w.must(w.hear(1, 0, false))
 	w.replaceKey()
-	late, err := w.nations[2].Ballot(motion)
+	late, err := w.nations[2].Governance().Ballot(motion)
 	w.must(err)
 	late.LastHour--
 	judge := w.nations[1].Mandates().Clone()
@@ -266,7 +267,7 @@ func TestAReplacedKeyHaltsNobodyThroughAnAccomplice(t *testing.T) {
 	if w.wait(w.now + 2*dayS); halts(0) {
 		t.Fatal("the accomplice halted the nation")
 	}
-	w.carry(w.nations[1].Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: w.newKey(0)}, false, false))
+	w.carry(w.nations[1].Governance().Propose(&msg.Motion{Kind: msg.Motion_GRANT, Key: w.newKey(0)}, false, false))
 	if w.expectMandate(0, 0, 3, true); halts(0) {
 		t.Fatal("the accomplice halted the nation after its next change of key")
 	}
@@ -297,7 +298,7 @@ func TestAVoteThatNamesALostKeyCanBeCastAgain(t *testing.T) {
 func TestALiarCannotStrikeOutVotesByNamingLostKeys(t *testing.T) {
 	w := newWorld(t)
 	motion := w.motion(msg.Motion_REVOKE, 2)
-	lie, err := w.nations[2].Ballot(motion)
+	lie, err := w.nations[2].Governance().Ballot(motion)
 	w.must(err)
 	for of := range 2 {
 		lost, next := w.motion(msg.Motion_GRANT, of), w.motion(msg.Motion_GRANT, of)

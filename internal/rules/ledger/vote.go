@@ -1,9 +1,10 @@
 package ledger
 
+// The commands that bring a vote: the nation's own, and a partner's that has overtaken its log.
+
 import (
 	"cmp"
 
-	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -14,14 +15,11 @@ func (l *Ledger) checkAndVote(signed *msg.Signed, by string) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(l.CheckVote(vote.Motion), l.checkLifeMotion(vote.Motion)); err != nil {
+	if err := cmp.Or(l.Governance().CheckVote(vote.Motion), l.checkLifeMotion(vote.Motion)); err != nil {
 		return err
 	}
-	known, replicas := l.motions[escrow.MotionID(vote.Motion)], l.rosters.ReplicaKeys(int(vote.Motion.Nation))
-	if (known == nil || known.Ruling == nil) && l.mandates.NeedsPossession(vote.Motion) && !escrow.Possessed(l.charter, replicas, vote.Motion, vote.Possession) {
-		grantee := l.charter.Nations[vote.Motion.Nation]
-		return invalid("key", "%d of the %d replicas of %s have said that they hold that key, and most must: put it in the --mandate-keys folder of each, readable only by its owner, and see that they can be reached",
-			escrow.Holders(l.charter, replicas, vote.Motion, vote.Possession), len(grantee.Replicas), grantee.Name)
+	if err := l.Governance().CheckPossession(vote); err != nil {
+		return err
 	}
 	return l.vote(signed, by)
 }
@@ -32,11 +30,30 @@ func (l *Ledger) vote(signed *msg.Signed, by string) error {
 	if l.halted() && !l.votesForOwnLife(signed) {
 		return l.Ready()
 	}
-	m, err := l.tally(l.self, signed)
+	m, err := l.Governance().Tally(l.store, l.self, signed)
 	if m != nil {
 		l.copier.noteVote(signed)
 		l.publish(&msg.Notice{About: &msg.Notice_Vote{Vote: signed}})
-		l.note(by, "vote", "to %s", l.describe(m.Motion))
+		l.note(by, "vote", "to %s", l.Governance().Describe(m.Motion))
+		l.count(m)
+	}
+	return err
+}
+
+// OpenVotes returns the votes that the nation passes on to its partners, ahead of their voters' logs.
+func (l *Ledger) OpenVotes() []*msg.Signed { return l.Governance().OpenVotes(l.halted()) }
+
+// takeVote takes in a vote that has overtaken its voter's log.
+func (l *Ledger) takeVote(signed *msg.Signed) error {
+	vote, err := l.Governance().PartnersVote(signed)
+	if err != nil {
+		return err
+	}
+	if !l.timed {
+		return errUntimed
+	}
+	m, err := l.Governance().Tally(l.store, int(vote.Voter), signed)
+	if m != nil {
 		l.count(m)
 	}
 	return err

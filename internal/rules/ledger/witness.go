@@ -64,6 +64,6 @@ func (l *Ledger) mayRecord(r store.Reader, w *witness.Witness, d *witness.Pleade
 // signsIn reports whether the nation would record any new deed of a giver's in a slot.
 func (l *Ledger) signsIn(giver int, slot escrow.Slot) bool {
 	_, live := l.mandates.Current(giver, slot.Satellite)
-	return live && !l.Opposes(giver, slot.Satellite) && l.usage.bytes[witnessedFor.of(giver)] < roomsByShare(l.charter, giver)*loanBytesADay &&
+	return live && !l.Governance().Opposes(giver, slot.Satellite) && l.usage.bytes[witnessedFor.of(giver)] < roomsByShare(l.charter, giver)*loanBytesADay &&
 		slot.Hour >= max(l.totals.KeptFromHour, l.life.WitnessFromHour(l.charter.HorizonS)) && slot.Hour <= l.horizon()/escrow.HourS+witness.SlackHours
 }

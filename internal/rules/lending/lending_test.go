@@ -323,7 +323,7 @@ func TestAPlanThatIsTypedInHourByHourIsNoFlood(t *testing.T) {
 func TestANationThatCanGiveNothingBackBorrowsNothingAhead(t *testing.T) {
 	a := newAccord(t)
 	for voter := 1; voter <= 3; voter++ {
-		ballot, err := a.Nations[voter].Ledger.Ballot(&msg.Motion{Kind: msg.Motion_REVOKE, Mandate: escrow.FirstMandate})
+		ballot, err := a.Nations[voter].Ledger.Governance().Ballot(&msg.Motion{Kind: msg.Motion_REVOKE, Mandate: escrow.FirstMandate})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -347,7 +347,7 @@ func TestANationDoesNotBorrowFromOneThatItHasVotedToRevoke(t *testing.T) {
 	a := newAccord(t)
 	asked := func() bool { return a.asksFor(0, a.Request(1, 6*shareJ+1))[1] != nil }
 	vote := func(voter int) {
-		ballot, err := a.Nations[voter].Ledger.Ballot(&msg.Motion{Kind: msg.Motion_REVOKE, Nation: 1, Mandate: escrow.FirstMandate})
+		ballot, err := a.Nations[voter].Ledger.Governance().Ballot(&msg.Motion{Kind: msg.Motion_REVOKE, Nation: 1, Mandate: escrow.FirstMandate})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -360,10 +360,10 @@ func TestANationDoesNotBorrowFromOneThatItHasVotedToRevoke(t *testing.T) {
 		t.Fatal("it asked for quota that its own vote would void")
 	}
 	reloaded, err := ledger.Load(a.Charter, 0, a.Nations[0].Store)
-	if err != nil || !reloaded.Opposes(1, 0) {
+	if err != nil || !reloaded.Governance().Opposes(1, 0) {
 		t.Fatalf("a restart forgets its vote: %v", err)
 	}
-	if a.Wait(25 * escrow.HourS); a.Nations[0].Ledger.Opposes(1, 0) {
+	if a.Wait(25 * escrow.HourS); a.Nations[0].Ledger.Governance().Opposes(1, 0) {
 		t.Error("a vote that nobody joined still costs it a lender after a day")
 	}
 }

@@ -70,7 +70,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		}
 		room := v.likelyHeadroom(Source{partner, slot})
 		// One that is borrowing itself, or is near its floor, is troubled only for an order that waits.
-		if !v.lends(partner, self, slot.Satellite) || l.Opposes(partner, slot.Satellite) || s.ahead && (st.borrowing.Has(partner) || room != nil) {
+		if !v.lends(partner, self, slot.Satellite) || l.Governance().Opposes(partner, slot.Satellite) || s.ahead && (st.borrowing.Has(partner) || room != nil) {
 			continue
 		}
 		st.willing.Add(partner)

@@ -1,5 +1,9 @@
 package flight
 
+// A pilot closes a satellite for a blackout, and a nation one of its stations for an outage. Either publishes the whole
+// list for that satellite or station in its authority log. Every nation's lists are kept, but a satellite's blackouts are only
+// those of pilot.Closers. So it doesn't matter whether a list or the ruling that changes the pilot comes first.
+
 import (
 	"cmp"
 	"iter"
@@ -12,10 +16,6 @@ import (
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
-
-// A pilot closes a satellite for a blackout, and a nation one of its stations for an outage. Either publishes the whole
-// list for that satellite or station in its authority log. Every nation's lists are kept, but a satellite's blackouts are only
-// those of pilot.Closers. So it doesn't matter whether a list or the ruling that changes the pilot comes first.
 
 // Closures has every nation's lists. Each is replaced and never changed.
 type Closures struct {

@@ -1,5 +1,7 @@
 package flight
 
+// After each contact a station says whether the satellite answered. One that keeps missing its contacts is silent.
+
 import (
 	"slices"
 
@@ -8,8 +10,6 @@ import (
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
-
-// After each contact a station says whether the satellite answered. One that keeps missing its contacts is silent.
 
 // silentAfter is how many contacts in a row a satellite must miss to count as silent. One may be the station's fault.
 const silentAfter = 2

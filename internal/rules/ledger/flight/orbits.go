@@ -1,5 +1,9 @@
 package flight
 
+// A nation plans by the charter's elements until an administrator loads fresher ones, or the satellite's pilot publishes
+// some. The ledger only keeps them, and compares their epochs. What follows from them takes floating point, on which
+// replicas might differ, so the leader works that out (package tracking), and commits it as replans and rechecks.
+
 import (
 	"bytes"
 	"iter"
@@ -12,10 +16,6 @@ import (
 	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/orbit"
 )
-
-// A nation plans by the charter's elements until an administrator loads fresher ones, or the satellite's pilot publishes
-// some. The ledger only keeps them, and compares their epochs. What follows from them takes floating point, on which
-// replicas might differ, so the leader works that out (package tracking), and commits it as replans and rechecks.
 
 // Orbits has the elements that are not the charter's, and the sky that flies them.
 type Orbits struct {

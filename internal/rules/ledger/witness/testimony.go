@@ -1,5 +1,17 @@
 package witness
 
+// Before a revocation, a thief can have had deeds countersigned that its victim knows nothing of. They count for good.
+// So at each ruling a witness publishes what it has recorded in that nation's name, and a reinstated nation uses a slot
+// only once a quorum has named nothing there but the nation's own. Any deed that counts is in a quorum's records, and two
+// quorums share an honest witness.
+//
+// The newest deed of a slot stands for all. Once the nation has published that, any other with a lower number
+// is in its own chain, or is a rival and has no quorum. A deed that is still pending shows nothing about lower numbers, since
+// a witness records it even after a thief's. So a witness also hashes the unbroken run of deeds that ends in its newest.
+// If those are all the nation's own, and reach back to what it has published, there is no room for a thief's.
+//
+// A witness in a new life has lost its record, and testifies only for the hours that its former life could not reach.
+
 import (
 	"bytes"
 	"cmp"
@@ -12,18 +24,6 @@ import (
 	"accord.example/boreal/internal/rules/ledger/keyspace"
 	"accord.example/boreal/internal/world/msg"
 )
-
-// Before a revocation, a thief can have had deeds countersigned that its victim knows nothing of. They count for good.
-// So at each ruling a witness publishes what it has recorded in that nation's name, and a reinstated nation uses a slot
-// only once a quorum has named nothing there but the nation's own. Any deed that counts is in a quorum's records, and two
-// quorums share an honest witness.
-//
-// The newest deed of a slot stands for all. Once the nation has published that, any other with a lower number
-// is in its own chain, or is a rival and has no quorum. A deed that is still pending shows nothing about lower numbers, since
-// a witness records it even after a thief's. So a witness also hashes the unbroken run of deeds that ends in its newest.
-// If those are all the nation's own, and reach back to what it has published, there is no room for a thief's.
-//
-// A witness in a new life has lost its record, and testifies only for the hours that its former life could not reach.
 
 // The testimonies' part of the ledger's store.
 const (

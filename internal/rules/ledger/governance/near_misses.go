@@ -1,4 +1,6 @@
-package ledger
+package governance
+
+// A near miss is a motion to revoke whose votes lapsed just short of a majority. This file keeps those until they are voided.
 
 import (
 	"cmp"
@@ -8,6 +10,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/keyspace"
 	"accord.example/boreal/internal/rules/sequence"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -45,10 +48,10 @@ func laterMissKey(motion msg.Digest) []byte { return append(nearMissKey(motion),
 
 func loadNearMisses(c *charter.Charter, self int, mandates *escrow.Mandates, r store.Reader) *nearMisses {
 	n := &nearMisses{c, self, mandates, map[msg.Digest]nearMiss{}}
-	for _, value := range scan(r, nearMissPrefix) {
-		miss, err := n.open(decode(value, new(msg.Certificate)))
+	for _, value := range keyspace.Scan(r, nearMissPrefix) {
+		miss, err := n.open(keyspace.Decode(value, new(msg.Certificate)))
 		if err != nil {
-			damaged(err)
+			keyspace.Damaged(err)
 		}
 		n.keep(miss)
 	}
@@ -104,7 +107,7 @@ func (n *nearMisses) add(w store.Store, votes *msg.Certificate, hour int64) (*ms
 	id := escrow.MotionID(miss.motion)
 	known, isKnown := n.byMotion[id]
 	carried := slices.ContainsFunc(n.mandates.Concerning(int(miss.motion.Nation)), func(r *escrow.Ruling) bool { return r.ID == id })
-	if isKnown && miss.ownHour <= known.voidHour || carried || n.mandates.Void(miss.motion) || miss.lastHour > hour+clockSlackHours {
+	if isKnown && miss.ownHour <= known.voidHour || carried || n.mandates.Void(miss.motion) || miss.lastHour > hour+ClockSlackHours {
 		return nil, nil
 	}
 	if n.keep(miss); isKnown {
@@ -147,4 +150,17 @@ func (n *nearMisses) all() (misses []nearMiss) {
 		misses = append(misses, n.byMotion[id])
 	}
 	return misses
+}
+
+// TakeNearMiss notes votes that a liar could yet make a certificate of. It returns them if they are news, since the partners may not have seen them.
+func (g Council) TakeNearMiss(s store.Store, votes *msg.Certificate) (*msg.Certificate, error) {
+	return g.nearMisses.add(s, votes, g.horizonHour())
+}
+
+// NearMisses returns the votes of each, by motion.
+func (g *State) NearMisses() (votes []*msg.Certificate) {
+	for _, miss := range g.nearMisses.all() {
+		votes = append(votes, miss.votes)
+	}
+	return votes
 }

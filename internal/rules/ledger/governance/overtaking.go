@@ -1,4 +1,6 @@
-package ledger
+package governance
+
+// Nations pass open votes on to each other directly, so that a vote need not wait for its voter's log.
 
 import (
 	"cmp"
@@ -6,11 +8,9 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/keyspace"
 	"accord.example/boreal/internal/world/msg"
 )
-
-// A vote may lie behind any number of deeds in its voter's log. So nations also pass the open votes
-// round by themselves. They are signed, and may be taken from anyone and in any order.
 
 // MostOpenVotes bounds the votes that are passed on at one time.
 const MostOpenVotes = 256
@@ -18,16 +18,16 @@ const MostOpenVotes = 256
 // OpenVotes returns every nation's votes for motions that have not carried. Nations take turns,
 // newest first, so that no flood of votes from one crowds out another's. A halted ledger shows only those
 // for new lives, since the ledger that goes on may never learn of its other votes.
-func (l *Ledger) OpenVotes() (votes []*msg.Signed) {
+func (g Council) OpenVotes(halted bool) (votes []*msg.Signed) {
 	type dated struct {
 		vote     *msg.Signed
 		lastHour int64
 	}
-	byVoter := make([][]dated, len(l.charter.Nations))
-	for _, m := range l.Motions() {
+	byVoter := make([][]dated, len(g.charter.Nations))
+	for _, m := range g.Motions() {
 		for voter, signed := range m.Votes {
-			if signed != nil && m.Ruling == nil && (!l.halted() || m.Motion.Life != 0) {
-				byVoter[voter] = append(byVoter[voter], dated{signed, decode(signed.Body, new(msg.Vote)).LastHour})
+			if signed != nil && m.Ruling == nil && (!halted || m.Motion.Life != 0) {
+				byVoter[voter] = append(byVoter[voter], dated{signed, keyspace.Decode(signed.Body, new(msg.Vote)).LastHour})
 			}
 		}
 	}
@@ -45,18 +45,18 @@ func (l *Ledger) OpenVotes() (votes []*msg.Signed) {
 }
 
 // NewVotes returns those of some partners' votes that the ledger lacks and would keep. It checks no signature.
-func (l *Ledger) NewVotes(votes []*msg.Signed) (news []*msg.Signed) {
+func (g Council) NewVotes(votes []*msg.Signed) (news []*msg.Signed) {
 	open := map[int32]int{} // by voter
 	for _, signed := range votes[:min(len(votes), MostOpenVotes)] {
-		vote, err := l.partnersVote(signed)
-		if err != nil || !l.stands(vote, l.hour()) || !l.voiced(vote) {
+		vote, err := g.PartnersVote(signed)
+		if err != nil || !g.stands(vote, g.hour()) || !g.voiced(vote) {
 			continue
 		}
-		if m := l.motions[escrow.MotionID(vote.Motion)]; m != nil && m.Votes[vote.Voter] != nil {
+		if m := g.motions[escrow.MotionID(vote.Motion)]; m != nil && m.Votes[vote.Voter] != nil {
 			continue
 		}
 		if _, counted := open[vote.Voter]; !counted {
-			open[vote.Voter] = l.openVotes(int(vote.Voter))
+			open[vote.Voter] = g.openVotes(int(vote.Voter))
 		}
 		if open[vote.Voter]++; open[vote.Voter] <= maxOpenVotes {
 			news = append(news, signed.Bare())
@@ -65,29 +65,13 @@ func (l *Ledger) NewVotes(votes []*msg.Signed) (news []*msg.Signed) {
 	return news
 }
 
-// partnersVote decodes a vote. One in this nation's own name is refused: only its administrators cast those.
-func (l *Ledger) partnersVote(signed *msg.Signed) (*msg.Vote, error) {
+// PartnersVote decodes a vote. One in this nation's own name is refused: only its administrators cast those.
+func (g Council) PartnersVote(signed *msg.Signed) (*msg.Vote, error) {
 	const mostBytes = 64 << 10 // far more than a motion that names every satellite
 	vote := new(msg.Vote)
 	if len(signed.GetBody()) > mostBytes || vote.UnmarshalVT(signed.GetBody()) != nil || vote.Motion == nil ||
-		vote.Voter < 0 || int(vote.Voter) >= len(l.charter.Nations) || int(vote.Voter) == l.self {
+		vote.Voter < 0 || int(vote.Voter) >= len(g.charter.Nations) || int(vote.Voter) == g.self {
 		return nil, errors.New("it is not a partner's vote")
 	}
 	return vote, nil
-}
-
-// takeVote takes in a vote that has overtaken its voter's log.
-func (l *Ledger) takeVote(signed *msg.Signed) error {
-	vote, err := l.partnersVote(signed)
-	if err != nil {
-		return err
-	}
-	if !l.timed {
-		return errUntimed
-	}
-	m, err := l.tally(int(vote.Voter), signed)
-	if m != nil {
-		l.count(m)
-	}
-	return err
 }
