@@ -46,3 +46,23 @@ func TestRemovalsAndTheEndOfAFolder(t *testing.T) {
 		{defines: "REMOVES_IN_HALT", violates: "dropped"},
 	})
 }
+
+func TestChangesOfTheKeepers(t *testing.T) {
+	const lost = "confirmed"
+	checkModel(t, "keepers.pml", []check{
+		{defines: "ENTRIES=2"},
+		{defines: "ENTRIES=4", long: true},
+		{defines: "ENTRIES=3 WIPE", long: true},
+		{defines: "ENTRIES=2 SITES=3", byHand: true},
+		{defines: "ENTRIES=5", byHand: true},
+		{defines: "ENTRIES=3 NO_JOINT", violates: lost},
+		{defines: "ENTRIES=3 HASTY_END", violates: lost},
+		{defines: "ENTRIES=3 NEW_ONLY", violates: lost},
+		{defines: "ENTRIES=3 SPARES_COUNT", violates: lost},
+		{defines: "ENTRIES=3 KEEPS_OWN_SET", violates: lost},
+		{defines: "ENTRIES=3 WIPE ALL_KEEPERS", violates: lost},
+		{defines: "ENTRIES=4 OLD_ONLY", violates: lost, long: true},
+		{defines: "ENTRIES=5 ABORT", violates: lost, byHand: true},
+		{defines: "ENTRIES=4 REACH", violates: "found_rank", long: true},
+	})
+}
