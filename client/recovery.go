@@ -8,12 +8,12 @@ import (
 
 // Copy says how far the copy of the nation's records at its stations and partners lags.
 type Copy struct {
-	Keepers int    `json:"keepers" doc:"How many stations and partners keep it"`
+	Keepers int    `json:"keepers" doc:"How many stations and partners are sent it"`
 	Reached int    `json:"reached" doc:"How many of them are taking it"`
-	Unsent  uint64 `json:"unsent" doc:"How many commits most of the stations lack. Nobody is told of those yet"`
+	Unsent  uint64 `json:"unsent" doc:"How many commits most of the keepers lack. Nobody is told of those yet"`
 	LagS    int64  `json:"lag_s" doc:"Mission time since the first of those"`
 	Unread  int    `json:"unread,omitzero" doc:"How many keepers may hold orders of a former life that the new one has yet to read"`
-	Missing []int  `json:"missing,omitempty" doc:"The nation's stations that don't take it, if the others are no majority. The nation then confirms nothing"`
+	Missing []int  `json:"missing,omitempty" doc:"The nation's keepers that don't take it, if the others are no majority. The nation then confirms nothing"`
 }
 
 // Life says how a nation stands that has halted, or has come back from a halt.

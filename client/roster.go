@@ -18,8 +18,9 @@ type Roster struct {
 
 // Listed is one replica or station of a roster.
 type Listed struct {
-	Number int    `json:"number"`
-	Name   string `json:"name,omitempty"`
+	Number    int    `json:"number"`
+	Name      string `json:"name,omitempty"`
+	NoAntenna bool   `json:"no_antenna,omitzero" doc:"It is a station that only keeps its nation's copy"`
 	Listing
 }
 

@@ -40,6 +40,7 @@ type Status struct {
 
 	Raft      Raft       `json:"raft"`
 	Copy      Copy       `json:"copy"`
+	Keepers   Keepers    `json:"keepers,omitzero"`
 	Life      Life       `json:"life,omitzero"`
 	Feeds     Feeds      `json:"feeds" doc:"What this nation has published"`
 	Partners  []Partner  `json:"partners"`

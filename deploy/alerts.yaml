@@ -63,7 +63,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Most of the nation's stations lack its newest records, so it confirms no order.
+          summary: Most of the nation's keepers lack its newest records, so it confirms no order.
           runbook: docs/recovery.md#too-few-stations
 
       - alert: BorealRevoked

@@ -65,6 +65,7 @@ func charterNewCommand() *cobra.Command {
 	flags.IntVar(&size.Replicas, "replicas", 3, "replicas a nation: 1, 3 or 5")
 	flags.IntVar(&size.Stations, "stations", 60, "how many stations, dealt to the nations in turn")
 	flags.IntVar(&size.Antennas, "antennas", 0, "antennas a station (default satellites over stations, rounded up)")
+	flags.IntVar(&size.Keepers, "keepers", 0, keepersUsage)
 	flags.IntVar(&size.Satellites, "satellites", 240, "how many reference satellites; 0 to add only your own")
 	flags.Var((*fleetFlag)(&size.Physical), "fleet", fleetHelp)
 	offerWords(cmd, "fleet", "physical", "reference")
@@ -84,7 +85,8 @@ func draftCharter(size charter.Size, names []string) (*charter.Charter, error) {
 		c.Nations[i].Name = name
 	}
 	for i, station := range c.Stations {
-		c.Stations[i].Name = fmt.Sprintf("%s-%d", c.Nations[station.Nation].Name, i/len(c.Nations)+1)
+		_, rest, _ := strings.Cut(station.Name, "-")
+		c.Stations[i].Name = c.Nations[station.Nation].Name + "-" + rest
 	}
 	if err := c.ValidateDraft(); err != nil {
 		return nil, err
@@ -94,6 +96,8 @@ func draftCharter(size charter.Size, names []string) (*charter.Charter, error) {
 	}
 	return c, nil
 }
+
+const keepersUsage = "how many stations with no antenna each nation has besides, as keepers of its copy; two are advised"
 
 const piecesNote = "Some shares are too small to use in every hour, so the charter has `small_shares: pieces`: they get larger pieces of fewer hours."
 
@@ -227,11 +231,11 @@ func charterCheckCommand() *cobra.Command {
 			if asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{
 					"name": c.Name, "fingerprint": fingerprint, "warnings": append([]string{}, warnings...),
-					"nations": len(c.Nations), "stations": len(c.Stations), "satellites": len(c.Satellites),
+					"nations": len(c.Nations), "stations": c.CountStations(), "satellites": len(c.Satellites),
 				})
 			}
 			cmd.Printf("%s is valid and signed by all.\nNations %d, stations %d, satellites %d.\nFingerprint %s\n",
-				c.Name, len(c.Nations), len(c.Stations), len(c.Satellites), fingerprint)
+				c.Name, len(c.Nations), c.CountStations(), len(c.Satellites), fingerprint)
 			for _, warning := range warnings {
 				cmd.Printf("Warning: %s.\n", warning)
 			}

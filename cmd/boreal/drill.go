@@ -31,6 +31,7 @@ type drillFlags struct {
 	profile, charter  string
 	asJSON, again     bool
 	inService         bool
+	keepers           int
 	spread            spreadFlags
 }
 
@@ -64,6 +65,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.Float64SliceVar(&f.score, "score", nil, "score only orders sent in these mission seconds: `FROM,TO`")
 	flags.Float64Var(&f.speed, "speed", 0, "run the mission clock this many times as fast as the wall clock")
 	flags.BoolVar(&f.inService, "in-service", false, inServiceUsage)
+	flags.IntVar(&f.keepers, "keepers", 0, keepersUsage+" (default the workload's)")
 	flags.BoolVar(&f.asJSON, "json", false, "print only the report, as JSON")
 	flags.StringVar(&f.out, "out", "", "keep the record, the page of plots and every process's output in `DIR`")
 	flags.StringVar(&f.options.DataDir, "data", "", "put the Accord's disks under `DIR` while it runs (default: the temporary folder)")
@@ -80,7 +82,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	cmd.MarkFlagsRequiredTogether("profile", "charter")
 	cmd.MarkFlagsMutuallyExclusive("profile", "speed")
 	cmd.MarkFlagsMutuallyExclusive("profile", "pin")
-	for _, name := range []string{"seed", "ends", "score", "speed", "in-service", "out", "profile"} {
+	for _, name := range []string{"seed", "ends", "score", "speed", "in-service", "keepers", "out", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("audit", name)
 	}
 	return cmd
@@ -103,6 +105,9 @@ func (f *drillFlags) workload(cmd *cobra.Command, name string) (*workload.Worklo
 	}
 	if f.inService {
 		w.Header.InService()
+	}
+	if cmd.Flags().Changed("keepers") {
+		w.Header.Keepers = f.keepers
 	}
 	if cmd.Flags().Changed("ends") {
 		if w.Header.Ends = f.ends; !(f.ends > 0) || math.IsInf(f.ends, 0) {

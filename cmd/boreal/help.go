@@ -12,7 +12,7 @@ var helpGroups = []struct{ title, commands string }{
 	{"Try it out:", "up lab drill workload host simulate"},
 	{"Order images and relays:", "order campaign opportunities"},
 	{"See how things stand:", "status quota balance deeds partners satellites stations passes blackouts outages mandates audit"},
-	{"Administer a nation:", "token policy lend orbits close open roster backup restore recover set-time upgrade pprof"},
+	{"Administer a nation:", "token policy lend orbits close open roster keepers backup restore recover set-time upgrade pprof"},
 	{"Decide with the other nations:", "motion vote fleet"},
 	{"Found an Accord, and run its processes:", "charter keys node station satellite"},
 }

@@ -83,7 +83,7 @@ func nationKeySlots(c *charter.Charter, number int) []keySlot {
 		holder, file := fmt.Sprintf("replica %d of %s", i, nation.Name), fmt.Sprintf("nation-%d-replica-%d.key", number, i)
 		slots = append(slots, keySlot{holder, file, &nation.Replicas[i].Key, nil})
 	}
-	for i, station := range c.StationsInService() {
+	for i, station := range c.Sites() {
 		if station.Nation == number {
 			slots = append(slots, keySlot{"station " + station.Name, fmt.Sprintf("station-%d.key", i), &station.Key, nil})
 		}

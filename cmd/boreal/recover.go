@@ -95,6 +95,9 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 	default:
 		add("copy", "at %d of %d keepers; up to date", kept.Reached, kept.Keepers)
 	}
+	if status.Keepers.Stations != nil {
+		add("keepers", "%s", printable(describeKeepers(status.Keepers)))
+	}
 	if kept.Unread > 0 {
 		add("former life", "%d keepers are unread, and may hold more of its orders; if they are up, see the leader's log for a missing key", kept.Unread)
 	}

@@ -56,7 +56,7 @@ func (d *desk) showRoster(r client.Roster, err error) error {
 		if i < len(r.Replicas) {
 			role = "replica"
 		}
-		sheet.row(fmt.Sprint(role, " ", l.Number), l.Name, l.Address, l.API, base64.StdEncoding.EncodeToString(l.Key))
+		sheet.row(fmt.Sprint(role, " ", l.Number), l.Name+wordIf(l.NoAntenna, " (no antenna)"), l.Address, l.API, base64.StdEncoding.EncodeToString(l.Key))
 	}
 	err = sheet.Flush()
 	for i, change := range r.Changes {

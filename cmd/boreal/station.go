@@ -22,7 +22,10 @@ func stationCommand() *cobra.Command {
 		Short: "Run a simulated ground station",
 		Long: `A station takes each nation's signed commands, seals a plan at the cutoff before
 every contact, and carries it up to the satellite. It needs no care: a station
-with an empty disk is told everything again.`,
+with an empty disk is told everything again.
+
+It also keeps a copy of its nation's records. One that has no antenna does only
+that: see "boreal keepers".`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if config.Clock, err = clock.Open(cmd.Context(), clockPath); err != nil {
@@ -69,7 +72,7 @@ with an empty disk is told everything again.`,
 
 // stationWithKey is FindStation, but tells namesakes of different nations apart by a key.
 func stationWithKey(c *charter.Charter, name string, key ed25519.PrivateKey) (int, error) {
-	for number, s := range c.StationsInService() {
+	for number, s := range c.Sites() {
 		if isNamed(name, s.Name, number) && s.Key.Equal(key.Public()) {
 			return number, nil
 		}

@@ -46,7 +46,7 @@ func welcome(ctx context.Context, accord *launch.Accord, labURL, program string,
 	if accord.Resumed {
 		how = "resumed"
 	}
-	fmt.Fprintf(&text, "\nThe Accord is ready, %s with %d nations, %d stations and %d satellites.\n", how, len(c.Nations), len(c.Stations), len(c.Satellites))
+	fmt.Fprintf(&text, "\nThe Accord is ready, %s with %d nations, %d stations and %d satellites.\n", how, len(c.Nations), c.CountStations(), len(c.Satellites))
 	fmt.Fprintf(&text, "Mission time is %s, and runs at %g times real speed.\n\n", setting.Mission.Format(time.RFC3339), setting.Speed)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, access := range profile.Nations {

@@ -11,7 +11,7 @@ import (
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/node"
-	"accord.example/boreal/internal/wire"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/world/release"
 )
 
@@ -49,7 +49,7 @@ func (d *desk) checkStationsForUpgrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	keepers := slices.DeleteFunc(own.Stations[:min(len(own.Stations), wire.KeepingStations)], func(s client.Listed) bool { return s.Address == "" })
+	keepers := slices.DeleteFunc(own.Stations[:min(len(own.Stations), keeperset.MostKeepers)], func(s client.Listed) bool { return s.Address == "" })
 	var silent []int
 	for _, keeper := range keepers {
 		if slices.ContainsFunc(all, func(s client.Station) bool { return s.Station == keeper.Number && !s.Reachable }) {

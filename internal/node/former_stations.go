@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -24,10 +25,10 @@ func (n *Node) tellMovedStations(ctx context.Context) {
 		if last = n.endpoint.Charter(); last == was {
 			return
 		}
-		stations, _ := wire.Quorum(was, n.Nation())
-		present, _ := wire.Quorum(last, n.Nation())
-		for _, station := range stations {
-			if slices.Contains(present, station) && last.Station(station.Index).Address == was.Station(station.Index).Address {
+		present := keeperset.Stations(last, n.Nation())
+		for _, number := range keeperset.Stations(was, n.Nation()) {
+			station := wire.Identity{Role: wire.Station, Nation: n.Nation(), Index: int(number)}
+			if slices.Contains(present, number) && last.Station(station.Index).Address == was.Station(station.Index).Address {
 				continue
 			}
 			telling.Go(func() {

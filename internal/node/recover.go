@@ -16,6 +16,7 @@ import (
 
 	"accord.example/boreal/internal/node/offsite"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -45,7 +46,8 @@ func (n *Node) newCopy() *offsite.Copy {
 			return has
 		},
 		Halted: n.halted, ShowDeeds: n.showDeeds,
-		Gate: &n.machine.gate, HearClock: func(station int, clockS int64) { n.time.hearStationClock(station, clockS) },
+		Keeping: func() keeperset.State { return *n.machine.keepers.Load() },
+		Gate:    &n.machine.gate, HearClock: func(station int, clockS int64) { n.time.hearStationClock(station, clockS) },
 		Line: func(station int) grpc.ClientConnInterface { return lineConn{n, station} },
 		Wants: func(keeper int32) bool {
 			wants := true // until there is a ledger to say

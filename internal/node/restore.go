@@ -22,7 +22,6 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -142,8 +141,7 @@ func (r *replay) waitsForStations(l *ledger.Ledger) bool {
 	if l == nil || len(r.charter.Nations[r.nation].Replicas) == 1 {
 		return false
 	}
-	_, needed := wire.Quorum(l.Charter(), r.nation)
-	return needed > 0 && l.Halted() == ""
+	return len(l.Keepers().Set.Quorum(l.Charter(), r.nation).Everyone) > 0 && l.Halted() == ""
 }
 
 func (r *replay) run(s store.Store, entries []compat.Entry, after func(*ledger.Ledger)) (err error) {

@@ -57,7 +57,9 @@ func (n *Node) ChangeRoster(ctx context.Context, change *msg.RosterChange, by st
 		return nil // a repeat of the change that replaced it
 	}
 	for {
-		if err := k.change(ctx, change, by); !errors.Is(err, roster.ErrOutranked) {
+		if err := k.change(ctx, change, by); err == nil {
+			return n.dropKeeper(ctx, change)
+		} else if !errors.Is(err, roster.ErrOutranked) {
 			return err
 		}
 	}

@@ -62,7 +62,7 @@ func (n *Node) compareRosters(ctx context.Context, enough func([]Heard) bool) (a
 			all = append(all, Heard{Identity: wire.Identity{Role: wire.Replica, Nation: nation, Index: replica}})
 		}
 	}
-	for number, station := range rosters.Charter().StationsInService() {
+	for number, station := range rosters.Charter().Sites() {
 		all = append(all, Heard{Identity: wire.Identity{Role: wire.Station, Nation: station.Nation, Index: number}})
 	}
 	ctx, cancel := context.WithTimeout(ctx, compareRostersWithin)

@@ -74,7 +74,7 @@ func (s *stations) runLines(ctx context.Context) {
 		}
 		rosterKeeper{node: s.node}.publish() // a line dials through the endpoint
 		for station, line := range s.lines {
-			if stop, out := stops[station], c.Station(station).OutOfService; out && stop != nil {
+			if stop, out := stops[station], !s.node.calls(c.Station(station)); out && stop != nil {
 				stop()
 				delete(stops, station)
 			} else if !out && stop == nil {
@@ -100,7 +100,7 @@ func (s *stations) watch() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.detector.Tick(s.now())
-	for station, listed := range s.node.Rosters().Charter().StationsInService() {
+	for station, listed := range s.node.Rosters().Charter().Sites() {
 		s.detector.Measured(station, partners[listed.Nation].RoundTrip)
 		if news := &s.lines[station].news; news.inflow != nil {
 			if at := news.inflow.HeardAt(news.at); at.After(news.at) {

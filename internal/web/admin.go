@@ -19,6 +19,7 @@ import (
 
 func (s *server) mountAdministration(r *router) {
 	s.mountRecovery(r)
+	s.mountKeepers(r)
 	serve(r, route{pattern: "GET /v1/whoami", id: "whoami", role: client.Read, tag: "administration",
 		summary: "Describe the caller's token"},
 		func(ctx context.Context, _ *struct{}) (client.Token, error) {

@@ -12,7 +12,7 @@ var (
 	// Asking for a new life halts the ledger, which then sends no copy.
 	unheldRoutes = []string{"status", "list-claims", "get-claim", "versions", "upgrade", "recover", "list-stations", "list-rosters", "signed-rosters", "roster-heard"}
 	// stationRoutes change who makes the quorum, which may be had only afterwards. Every handshake passes such a change on.
-	stationRoutes = []string{"add-station", "change-station", "remove-station"}
+	stationRoutes = []string{"add-station", "add-keeper", "change-station", "remove-station"}
 	// urgentRoutes take effect even while they can't be confirmed.
 	urgentRoutes = []string{"revoke-token", "set-time", "change-replica"}
 	// haltRoutes are the writes that a halted ledger answers for itself. It takes a vote only for its own new life, which is of no use

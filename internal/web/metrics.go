@@ -32,7 +32,16 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "ready", "Whether this replica can answer.", one[status.Ready], nil)
 	emit(gauge, "awaits_stations", "Whether this replica has its majority, but is not ready for want of the nation's stations.", one[c.node.Status().AwaitsStations], nil)
 	emit(gauge, "halted", "Whether the nation has stopped granting.", one[status.Halted != ""], nil)
-	emit(gauge, "copy_lag_seconds", "Mission time since the first commit that most stations' copies lack.", float64(status.Copy.LagS), nil)
+	emit(gauge, "copy_lag_seconds", "Mission time since the first commit that most keepers' copies lack.", float64(status.Copy.LagS), nil)
+	emit(gauge, "keepers_can_lose", "How many more keepers may fail at once without stopping the nation.", float64(status.Keepers.CanLose), nil)
+	if ms := status.Keepers.QuorumMs; ms != nil {
+		emit(gauge, "quorum_round_trip_seconds", "From the leader to the quickest majority of the keepers.", float64(*ms)/1000, nil)
+	}
+	for _, k := range status.Keepers.Stations {
+		labels := prometheus.Labels{"station": k.Name}
+		emit(gauge, "keeper", "Whether one of the nation's stations is a keeper, and not a spare.", one[k.Role == "keeper"], labels)
+		emit(gauge, "keeper_level", "Whether a keeper or spare holds all that was safe a few seconds ago.", one[k.State == "level"], labels)
+	}
 	emit(gauge, "raft_paired", "Whether this replica has paired up with others, while the rest are away.", one[status.Raft.Pair != nil], nil)
 	emit(gauge, "revoked_satellites", "On how many satellites the nation's mandate is revoked.", float64(status.RevokedOn), nil)
 	emit(gauge, "silent_satellites", "How many satellites have stopped answering the stations.", float64(len(status.SilentSatellites)), nil)

@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/roster"
@@ -78,6 +79,9 @@ func explain(err error) *problem {
 	}
 	if wrong, ok := errors.AsType[*roster.InvalidError](err); ok {
 		return invalid.about(wrong.Field, "%s", wrong.Why)
+	}
+	if wrong, ok := errors.AsType[*keeperset.InvalidError](err); ok {
+		return invalid.about("stations", "%s", wrong.Why)
 	}
 	if wrong, ok := errors.AsType[*campaign.InvalidError](err); ok {
 		return invalid.about(wrong.Field, "%s", wrong.Why)

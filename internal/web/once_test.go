@@ -110,6 +110,7 @@ func lateCopies(c *charter.Charter) []lateCopy {
 	const cancelCampaign = "POST /v1/campaigns/a/cancel"
 	addStation := fmt.Sprintf(`POST /v1/roster/stations {"name":"New","position":[10,70],"mask_deg":5,"antennas":1,"address":"127.0.0.1:9","key":%q}`,
 		base64.StdEncoding.EncodeToString([]byte(strings.Repeat("k", 32))))
+	addKeeper := fmt.Sprintf(`POST /v1/roster/keepers {"name":"New","address":"127.0.0.1:9","key":%q}`, base64.StdEncoding.EncodeToString([]byte(strings.Repeat("k", 32))))
 	moveStation := func(port int) string {
 		return fmt.Sprintf(`PUT /v1/roster/stations/0 {"address":"127.0.0.1:%d"}`, port)
 	}
@@ -136,6 +137,8 @@ func lateCopies(c *charter.Charter) []lateCopy {
 		{"change-station", nil, moveStation(7), 200, []string{moveStation(8)}},
 		{"change-station", []string{moveStation(7)}, moveStation(7), 200, []string{moveStation(8)}}, // it found nothing to change
 		{"add-station", nil, addStation, 200, []string{"DELETE /v1/roster/stations/4"}},
+		{"add-keeper", nil, addKeeper, 200, []string{"DELETE /v1/roster/stations/4"}},
+		{"choose-keepers", nil, `PUT /v1/keepers {"stations":[]}`, 200, []string{moveStation(7), `PUT /v1/keepers {"stations":[0]}`}},
 		{"remove-station", nil, "DELETE /v1/roster/stations/4", 422, []string{addStation}},
 		{"propose", nil, revoke, 200, []string{grant}},
 		{"recover", nil, "POST /v1/recover", 409, []string{revoke}},

@@ -70,9 +70,9 @@ func viewRoster(rosters *roster.Set, nation int) client.Roster {
 	for i, r := range rosters.Charter().Nations[nation].Replicas {
 		view.Replicas = append(view.Replicas, client.Listed{Number: i, Listing: client.Listing{Key: r.Key, Address: r.Address, API: r.API}})
 	}
-	for i, station := range rosters.Charter().StationsInService() {
+	for i, station := range rosters.Charter().Sites() {
 		if station.Nation == nation {
-			view.Stations = append(view.Stations, client.Listed{Number: i, Name: station.Name, Listing: client.Listing{Key: station.Key, Address: station.Address}})
+			view.Stations = append(view.Stations, client.Listed{Number: i, Name: station.Name, NoAntenna: !station.HasAntenna(), Listing: client.Listing{Key: station.Key, Address: station.Address}})
 		}
 	}
 	for i, station := range rosters.Charter().Stations {

@@ -78,7 +78,7 @@ func (s *server) viewStatus() client.Status {
 		},
 		Feeds: client.Feeds{Authority: own.Authority.Position, Claims: own.Claims.Position},
 	}
-	status.Copy = s.viewCopy()
+	status.Copy, status.Keepers = s.viewCopy(), s.viewKeepers()
 	if now.AllPaired {
 		status.Raft.Pair = now.Pair()
 	}

@@ -118,7 +118,7 @@ func callerIn(c *charter.Charter, state tls.ConnectionState) (caller Identity, k
 			consider(Identity{Replica, n, r}, c.Nations[n].Replicas[r].Key)
 		}
 	}
-	for i, station := range c.StationsInService() {
+	for i, station := range c.Sites() {
 		consider(Identity{Station, station.Nation, i}, station.Key)
 	}
 	for i := range c.Satellites {

@@ -33,14 +33,14 @@ const (
 	// keptBytes is when an answer to Kept is full.
 	keptBytes = 256 << 10
 
-	// KeepingStations is how many of a nation's stations keep its copy, at most.
-	KeepingStations, keepingPartners = 9, 2
+	keepingPartners = 2
 )
 
-// Keepers returns who keeps a nation's copy: its first stations, and one replica each of the nations after it in the charter.
+// Keepers returns who is sent a nation's copy: all its stations, and one replica each of the nations after it in the charter.
+// Package keeperset says which of the stations count.
 func Keepers(c *charter.Charter, nation int) (stations, partners []Identity) {
-	for i, station := range c.StationsInService() {
-		if station.Nation == nation && len(stations) < KeepingStations {
+	for i, station := range c.Sites() {
+		if station.Nation == nation {
 			stations = append(stations, Identity{Role: Station, Nation: nation, Index: i})
 		}
 	}

@@ -6,17 +6,15 @@ import (
 
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/lab/workload"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/world/charter"
 )
 
 // howCounted is printed with the table. Change it with the code below.
 const howCounted = "An answer needs a round trip from the desk, and one save. A save is a flush and a round trip to the farther of another replica and " +
-	"the nearest majority of the nation's stations, as if both went side by side. A grant that awaited a loan also needs, for the farthest of its lenders: " +
+	"the nearest majority of the keepers that a leader would choose, as if both went side by side. A grant that awaited a loan also needs, for the farthest of its lenders: " +
 	"the way there and its save, and the quickest quorum of witnesses, each with the way to it, its save and the way back. " +
 	"A refusal needs no lender. Computing, bandwidth and faults count as nothing. A loan that was already on its way can beat the limit."
-
-// countedStations is how many of a nation's stations have a part in the majority that must flush a change.
-const countedStations = 9
 
 // limits counts the least time that an order's links and flushes allow.
 type limits struct {
@@ -52,14 +50,19 @@ func (l *limits) farthestCopy(h workload.Header, c *charter.Charter, nation int)
 	if len(c.Nations[nation].Replicas) > 1 {
 		trip = *l.roundTrip + h.ReplicaRoundTrip()
 	}
-	var stations []time.Duration
-	for i, station := range c.Stations {
-		if station.Nation == nation && len(stations) < countedStations {
-			stations = append(stations, *l.roundTrip+h.StationRoundTrip(i))
+	preferred, size := (*keeperset.Set)(nil).Preferred(c, nation)
+	var keepers, others []time.Duration
+	for i, station := range c.Sites() {
+		if away := *l.roundTrip + h.StationRoundTrip(i); slices.Contains(preferred, int32(i)) {
+			keepers = append(keepers, away)
+		} else if station.Nation == nation {
+			others = append(others, away)
 		}
 	}
-	if slices.Sort(stations); len(stations) > 0 {
-		trip = max(trip, stations[len(stations)/2])
+	slices.Sort(others)
+	if keepers = append(keepers, others...)[:size]; size > 0 {
+		slices.Sort(keepers)
+		trip = max(trip, keepers[size/2])
 	}
 	return trip
 }

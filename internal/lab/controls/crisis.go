@@ -57,7 +57,7 @@ func (p *Panel) startCrisis(_ context.Context, r Request) (string, error) {
 	}
 	speed := a.Clock().Speed()
 	w, hot := workload.Rush(workload.Header{
-		Nations: len(a.Charter.Nations), Stations: len(a.Charter.Stations), Satellites: len(a.Charter.Satellites),
+		Nations: len(a.Charter.Nations), Stations: a.Charter.CountStations(), Satellites: len(a.Charter.Satellites),
 		Speed: speed, Ends: crisisLasts.Seconds() * speed,
 	}, hungry, float64(ordersPerCoreS*min(16, runtime.GOMAXPROCS(0))), rand.Uint64())
 	slices.Sort(hot)

@@ -104,7 +104,7 @@ func (d *drill) book(ctx context.Context, events []workload.Event) error {
 
 // awaitTimetables gives a new nation time to plan its contacts for two days, as it would have long ago.
 func (d *drill) awaitTimetables(ctx context.Context, k *desk) {
-	if k.nation >= len(d.charter.Stations) {
+	if k.nation >= d.charter.CountStations() {
 		return
 	}
 	last := client.PassFilter{Station: &k.nation, From: d.charter.Start.Add(46 * time.Hour), To: d.charter.Start.Add(49 * time.Hour), Paging: client.Paging{Limit: 1}}

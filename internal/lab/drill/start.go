@@ -180,9 +180,9 @@ func roundTrip(h workload.Header) time.Duration { return conditions(workload.Lin
 // administer token for every nation. The record lacks the satellites' and
 // stations' logs until the caller adds them.
 func Running(ctx context.Context, w *workload.Workload, c *charter.Charter, profile client.Profile, options Options) (*Result, error) {
-	if h := w.Header; h.Nations != len(c.Nations) || h.Satellites != len(c.Satellites) || h.Stations != len(c.Stations) {
+	if h := w.Header; h.Nations != len(c.Nations) || h.Satellites != len(c.Satellites) || h.Stations != c.CountStations() {
 		return nil, fmt.Errorf("the workload is for %d nations, %d satellites and %d stations, but the charter has %d, %d and %d",
-			h.Nations, h.Satellites, h.Stations, len(c.Nations), len(c.Satellites), len(c.Stations))
+			h.Nations, h.Satellites, h.Stations, len(c.Nations), len(c.Satellites), c.CountStations())
 	}
 	if len(w.History()) > 0 {
 		return nil, errors.New("the workload has events before 0, and the drill can load those only into an Accord whose clock it starts")

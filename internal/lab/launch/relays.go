@@ -31,7 +31,7 @@ func (a *Accord) startRelays() error {
 		}
 	}
 	var cmds []*exec.Cmd
-	for range relaysNeeded(len(c.Nations), len(c.Nations[0].Replicas), len(c.Stations), replicasHere, socket.MostFiles()) {
+	for range relaysNeeded(len(c.Nations), len(c.Nations[0].Replicas), c.CountStations(), replicasHere, socket.MostFiles()) {
 		const threads = 2
 		cmd := exec.Command(a.config.Binary, "relay")
 		cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threads)), os.Stderr

@@ -86,7 +86,8 @@ func differs(c *charter.Charter, size charter.Size) string {
 	}{
 		{"nations", len(c.Nations), size.Nations},
 		{"replicas a nation", len(c.Nations[0].Replicas), size.Replicas},
-		{"stations", len(c.Stations), size.Stations},
+		{"stations", c.CountStations(), size.Stations},
+		{"keepers a nation", (len(c.Stations) - c.CountStations()) / len(c.Nations), size.Keepers},
 		{"satellites", len(c.Satellites), size.Satellites},
 		{"antennas a station", c.Stations[0].Antennas, size.Antennas},
 	} {

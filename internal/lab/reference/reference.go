@@ -43,9 +43,9 @@ type Plan struct {
 // the header's Ends are not played.
 func Schedule(c *charter.Charter, w *workload.Workload, mode Mode) (*Plan, error) {
 	h := w.Header
-	if h.Nations != len(c.Nations) || h.Satellites != len(c.Satellites) || h.Stations != len(c.Stations) {
+	if h.Nations != len(c.Nations) || h.Satellites != len(c.Satellites) || h.Stations != c.CountStations() {
 		return nil, fmt.Errorf("the workload is for %d nations, %d satellites and %d stations, and the charter has %d, %d and %d",
-			h.Nations, h.Satellites, h.Stations, len(c.Nations), len(c.Satellites), len(c.Stations))
+			h.Nations, h.Satellites, h.Stations, len(c.Nations), len(c.Satellites), c.CountStations())
 	}
 	s := newScheduler(c, h, mode)
 	for _, event := range w.Events {

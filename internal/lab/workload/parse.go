@@ -74,6 +74,7 @@ func (h Header) check() error {
 		within("stations", h.Stations, 1, maxStations),
 		within("replicas", h.Replicas, 0, maxReplicas),
 		within("antennas", h.Antennas, 0, maxSatellites),
+		within("keepers", h.Keepers, 0, 5),
 		h.checkLinks(),
 		h.checkDistances(),
 		h.SmallShares.Check(),
@@ -260,7 +261,7 @@ func (f *faultLine) checkProcess(h Header) error {
 	case count(f.Replica != nil, f.Station != nil, f.Satellite != nil) != 1 || (f.Nation != nil) != (f.Replica != nil):
 		return fmt.Errorf("%s needs one process: a nation and replica, a station, or a satellite", f.Do)
 	case f.Station != nil:
-		return within("station", *f.Station, 0, h.Stations-1)
+		return within("station", *f.Station, 0, h.Stations+h.Keepers*h.Nations-1)
 	case f.Satellite != nil:
 		return within("satellite", *f.Satellite, 0, h.Satellites-1)
 	case int(*f.Replica) >= h.Replicas:

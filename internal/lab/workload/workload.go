@@ -43,6 +43,7 @@ type Header struct {
 	Shares     []int   `json:"shares,omitempty"`
 	Replicas   int     `json:"replicas,omitempty"`
 	Antennas   int     `json:"antennas,omitempty"` // a station
+	Keepers    int     `json:"keepers,omitempty"`  // a nation: stations with no antenna, numbered after the others
 	Fleet      string  `json:"fleet,omitempty"`    // Physical, or else the reference fleet
 	// Regions, if given, has each nation's region, and RegionRTTMs takes the place of RTTMs. See Link.
 	Regions     []int        `json:"regions,omitempty"`
@@ -93,7 +94,7 @@ func (h Header) Size() charter.Size {
 	for _, share := range h.Shares {
 		size.Shares = append(size.Shares, int64(share))
 	}
-	size.SmallShares = h.SmallShares
+	size.SmallShares, size.Keepers = h.SmallShares, h.Keepers
 	if h.Regions != nil || h.SlowNations != nil {
 		size.RoundTrip = h.RoundTrip
 	}

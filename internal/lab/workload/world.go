@@ -88,7 +88,8 @@ func (w World) shares() []int {
 func (w World) header() Header {
 	h := Header{
 		Nations: w.Nations, Satellites: w.Satellites, Stations: w.Stations, Speed: w.Speed, RTTMs: 80, MbitS: 100, Ends: w.Ends,
-		Shares: w.shares(), RegionRTTMs: worldRTTMs, SlowNations: []SlowNation{{Nation: w.Nations * 2 / 3, RTTMs: 600, MbitS: 10}},
+		Keepers: 2, // as docs/deploy.md advises
+		Shares:  w.shares(), RegionRTTMs: worldRTTMs, SlowNations: []SlowNation{{Nation: w.Nations * 2 / 3, RTTMs: 600, MbitS: 10}},
 	}
 	for nation := range w.Nations {
 		h.Regions = append(h.Regions, worldRegions[nation%len(worldRegions)])

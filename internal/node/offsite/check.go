@@ -13,6 +13,7 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/health"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -21,11 +22,11 @@ import (
 // Checked is closed once Check has heard all that it waits for. Until then the replica must decide and deny nothing.
 func (c *Copy) Checked() <-chan struct{} { return c.checked }
 
-// HeardEnough reports whether this start has compared the ledger with a quorum of the counted keepers, and with every other
+// HeardEnough reports whether this start has compared the ledger with a quorum of the keepers, and with every other
 // keeper and partner within reach. One of those has each change that the nation has confirmed.
 func (c *Copy) HeardEnough() bool { return c.heardEnough.Load() || c.Keepers() == 0 }
 
-// HeardEvery reports whether it has been compared with every counted keeper. Until then one of them may hold an order that the ledger lacks.
+// HeardEvery reports whether it has been compared with every keeper and spare. Until then one of them may hold an order that the ledger lacks.
 func (c *Copy) HeardEvery() bool { return c.heardEvery.Load() || c.Keepers() == 0 }
 
 // ReadSinceStart reports whether a halted ledger's word that it has read its copy can be believed. Disks from the middle of a halt
@@ -65,39 +66,63 @@ type answer struct {
 
 // A poll is how far a start has got.
 type poll struct {
-	unheard        map[*keeper]bool // true if it has refused a call
-	heard, counted int              // of the counted keepers
-	whole          int              // of those that are heard
-	partners       bool             // the counted keepers are partners, for which no write waits
+	keepers *keeperList
+	unheard map[*keeper]bool       // true if it has refused a call
+	whole   map[wire.Identity]bool // by those that are heard
+	absent  map[wire.Identity]bool
 	// returning says that one has answered which had refused. The others that did may be about to, as when a site gets its power back.
 	returning bool
 }
 
-func (p *poll) take(a answer, counts bool) {
+func newPoll(keepers *keeperList) *poll {
+	return &poll{keepers: keepers, unheard: map[*keeper]bool{}, whole: map[wire.Identity]bool{}, absent: map[wire.Identity]bool{}}
+}
+
+func (p *poll) take(a answer) {
 	if a.refused {
 		p.unheard[a.from] = true
 		return
 	}
 	p.returning = p.returning || p.unheard[a.from]
-	if delete(p.unheard, a.from); counts && a.absent {
-		p.counted--
-	} else if counts {
-		if p.heard++; a.whole {
-			p.whole++
-		}
-	}
+	delete(p.unheard, a.from)
+	p.whole[a.from.Identity], p.absent[a.from.Identity] = a.whole, a.absent
+}
+
+// A tally is what some answers come to.
+type tally struct {
+	whole bool // a quorum of them has kept its disks
+	all   bool // no other can hold a confirmed change
 }
 
 // hasQuorum wants a majority, since half of an even number could miss what was confirmed just before a station was removed.
 // One that is empty doesn't count, even for a new ledger: both may have lost their disks. But once all are heard, there is no more to learn.
-func (p *poll) hasQuorum() bool {
-	return p.isWhole() || p.heard == p.counted || p.partners && 2*p.heard >= p.counted
+func (t tally) hasQuorum() bool { return t.whole || t.all }
+
+// tally counts stations by the ledger's present set. heard says, of each that has answered, whether it is whole.
+func (c *Copy) tally(heard map[wire.Identity]bool) tally {
+	q := c.quorum()
+	unheard := func(station int32) bool { _, ok := heard[c.identity(station)]; return !ok }
+	return tally{q.MetBy(func(station int32) bool { return heard[c.identity(station)] }), !slices.ContainsFunc(q.Everyone, unheard)}
 }
 
-func (p *poll) isWhole() bool { return 2*p.whole > p.counted }
+func (c *Copy) identity(station int32) wire.Identity {
+	return wire.Identity{Role: wire.Station, Nation: c.changes.Nation, Index: int(station)}
+}
 
-func newPoll(counted []*keeper) *poll {
-	return &poll{unheard: map[*keeper]bool{}, counted: len(counted), partners: len(counted) > 0 && counted[0].Role == wire.Replica}
+// count is tally for a start. A nation that has no station goes by half of the partners that keep its copy, though no write waits for them.
+func (c *Copy) count(p *poll) tally {
+	if len(p.keepers.stations) > 0 {
+		return c.tally(p.whole)
+	}
+	heard, unheard := 0, 0
+	for _, k := range p.keepers.partners {
+		if absent, ok := p.absent[k.Identity]; !ok {
+			unheard++
+		} else if !absent {
+			heard++
+		}
+	}
+	return tally{heard >= unheard, unheard == 0}
 }
 
 // expectsMore reports whether any that is unheard may be within reach.
@@ -117,10 +142,10 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	asked := c.withAllPartners(keepers.all)
-	p, answers := newPoll(keepers.counted), make(chan answer, 2*len(asked))
+	p, answers := newPoll(keepers), make(chan answer, 2*len(asked))
 	for _, k := range asked {
 		p.unheard[k] = false
-		asking.Go(func() { c.askHeads(ctx, k, slices.Contains(keepers.all, k), answers) })
+		asking.Go(func() { c.askHeads(ctx, k, answers) })
 	}
 	running, patience, quorum := runningTime(ctx, &asking), answerWithin, false
 	persist(ctx, func() bool { return c.Barrier(ctx) == nil })
@@ -129,14 +154,14 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 	}
 	var unjudged []answer
 	for ctx.Err() == nil && c.keepers() == keepers {
-		if !quorum && p.hasQuorum() {
-			if quorum = true; p.returning {
-				patience = running() + answerWithin
-			}
+		count := c.count(p)
+		if !quorum && count.hasQuorum() && p.returning {
+			patience = running() + answerWithin
 		}
+		quorum = count.hasQuorum()
 		waited := running() >= patience
 		if settled := len(answers) == 0; settled && quorum && (waited || !p.expectsMore() || c.Halted()) {
-			c.TakeWord(p.heard == p.counted)
+			c.TakeWord(count.all)
 		} else if settled && waited {
 			c.endWait()
 		}
@@ -154,7 +179,7 @@ func (c *Copy) checkWith(ctx context.Context, keepers *keeperList) {
 				return false
 			}
 			c.compare(ctx, a)
-			p.take(a, slices.Contains(keepers.counted, a.from))
+			p.take(a)
 			return true
 		})
 	}
@@ -196,9 +221,10 @@ func (c *Copy) withAllPartners(keepers []*keeper) []*keeper {
 	return keepers
 }
 
-// askHeads takes no failure for an answer, but that of an earlier release which has no heads to show.
-func (c *Copy) askHeads(ctx context.Context, k *keeper, keeps bool, answers chan<- answer) {
+// askHeads takes no failure for an answer, but that of an earlier release which has no heads to show. Of those, only the first nine stations keep a copy.
+func (c *Copy) askHeads(ctx context.Context, k *keeper, answers chan<- answer) {
 	const publicLogs = 2
+	keeps := slices.Contains(c.keepers().partners, k) || slices.Contains(keeperset.Founding(c.Endpoint.Charter(), c.changes.Nation), k.number())
 	last := answer{from: k, absent: true}
 	c.visit(k, func(client wire.KeeperClient) {
 		for first := true; ; first = false {

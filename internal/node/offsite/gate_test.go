@@ -100,7 +100,7 @@ func TestNoPieceForAPartnerGrowsToHoldUpAHeartbeat(t *testing.T) {
 		size := pieceSize{bytes: leastPieceBytes}
 		crossing := func() time.Duration { return least * time.Duration(size.bytes/leastPieceBytes) }
 		for range 10 {
-			if size.note(roundTrip+crossing(), true); crossing() > 400*time.Millisecond {
+			if size.note(roundTrip+crossing(), true, false); crossing() > 400*time.Millisecond {
 				t.Fatalf("where the least piece takes %v, one took %v", least, crossing())
 			}
 		}

@@ -1,7 +1,7 @@
 // Package offsite keeps a copy of a nation's own records at its stations and at two partners, and reads it back after a loss.
 //
 // Keepers can neither read nor forge it: they can only withhold it. pieces.go cuts it into pieces, send.go sends those
-// over stream.go, and gate.go holds back all word of a change until most stations have that. check.go
+// over stream.go, and gate.go holds back all word of a change until a quorum has that. steward.go changes which stations make one. check.go
 // compares a ledger that has just started with it, and read.go gives a halted ledger, and then its new life, what that lacks.
 package offsite
 
@@ -18,6 +18,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
@@ -58,7 +59,9 @@ type Config struct {
 	Commit  func(context.Context, ...*ledger.Command) error
 	// ShowDeeds has the ledger halt if it has lost one of some deeds, which may be hostile.
 	ShowDeeds func(context.Context, []*msg.Signed) error
-	// Gate is opened as far as a quorum of the stations has the log.
+	// Keeping says which stations count. It must show a change before View does.
+	Keeping func() keeperset.State
+	// Gate is opened as far as a quorum of those has the log.
 	Gate *Gate
 	// Line, if set, is the connection over which a station is sent the copy. HearClock is given the clock in each of its answers.
 	Line      func(station int) grpc.ClientConnInterface
@@ -80,15 +83,21 @@ type Copy struct {
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter
 	listed  *keeperList // by that edition
+	set     *keeperset.Set
+	counts  *keeperset.Quorum // by that edition and set, or nil
 }
 
+// A keeperList has all that are sent the copy, whether they count or not.
 type keeperList struct {
-	all []*keeper
-	// counted are the keepers whose majority stands for all: the stations, which a cut leaves in reach, or else the partners.
-	counted []*keeper
-	// A change is safe once so many of the stations in quorum have flushed it.
-	quorum []*keeper
-	needed int
+	all, stations, partners []*keeper
+}
+
+// station returns nil for one that is not in service.
+func (l *keeperList) station(number int32) *keeper {
+	if i := slices.IndexFunc(l.stations, func(k *keeper) bool { return k.number() == number }); i >= 0 {
+		return l.stations[i]
+	}
+	return nil
 }
 
 type keeper struct {
@@ -97,6 +106,9 @@ type keeper struct {
 	answers   atomic.Bool
 	diskFails atomic.Bool // it could not store the last piece, and so doesn't count as answering
 	position  atomic.Uint64
+	whole     atomic.Bool // see wire.Newest.Whole
+	trips     shortestTrip
+	courted   atomic.Bool // it is a spare that is about to count
 	// awaitedSince is when it was first called since it last took the copy, or nil.
 	awaitedSince atomic.Pointer[time.Time]
 
@@ -122,24 +134,36 @@ func New(config Config) *Copy {
 func (c *Copy) keepers() *keeperList {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.edition == c.Endpoint.Charter() {
-		return c.listed
+	c.followRoster()
+	return c.listed
+}
+
+// quorum returns the same until the roster or the set changes.
+func (c *Copy) quorum() *keeperset.Quorum {
+	set := c.Keeping().Set
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.followRoster(); c.counts == nil || c.set != set {
+		c.set, c.counts = set, new(set.Quorum(c.edition, c.changes.Nation))
 	}
-	c.edition = c.Endpoint.Charter()
+	return c.counts
+}
+
+// followRoster needs mu.
+func (c *Copy) followRoster() {
+	if c.edition == c.Endpoint.Charter() {
+		return
+	}
+	c.edition, c.counts = c.Endpoint.Charter(), nil
 	stations, partners := wire.Keepers(c.edition, c.changes.Nation)
 	now := new(keeperList)
 	for _, id := range append(stations, partners...) {
 		now.all = append(now.all, &keeper{Identity: id})
 	}
-	if now.counted = now.all; len(stations) > 0 {
-		now.counted = now.all[:len(stations)]
-	}
-	quorum, needed := wire.Quorum(c.edition, c.changes.Nation)
-	now.quorum, now.needed = slices.DeleteFunc(slices.Clone(now.all), func(k *keeper) bool { return !slices.Contains(quorum, k.Identity) }), needed
-	if c.listed == nil || len(now.quorum) != len(c.listed.quorum) || !slices.EqualFunc(now.all, c.listed.all, func(a, b *keeper) bool { return a.Identity == b.Identity }) {
+	now.stations, now.partners = now.all[:len(stations)], now.all[len(stations):]
+	if c.listed == nil || !slices.EqualFunc(now.all, c.listed.all, func(a, b *keeper) bool { return a.Identity == b.Identity }) {
 		c.listed = now
 	}
-	return c.listed
 }
 
 // Keepers is how many there are.

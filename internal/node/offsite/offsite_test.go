@@ -21,22 +21,23 @@ import (
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A rig is a lone nation's real ledger and three stations' real keepers, in virtual time.
+// A rig is a lone nation's real ledger and its stations' real keepers, in virtual time.
 type rig struct {
 	*testing.T
 	charter *charter.Charter
 	keys    *charter.Keyring
 	network memnet.Network
-	dirs    [3]string
-	stops   [3]func()
+	dirs    []string
+	stops   []func()
 	flush   atomic.Int64 // how long each station takes over a flush, as a Duration
-	sites   [3]site
+	sites   []site
 	replica int  // which the next start is
 	beside  *rig // if this is a second site, the one whose stations it calls
 
@@ -44,19 +45,27 @@ type rig struct {
 	disk   *store.Memory
 	ledger *ledger.Ledger
 
+	keeping atomic.Pointer[keeperset.State] // the ledger's
+
 	voices atomic.Pointer[[]ed25519.PrivateKey] // the nation's later keys that the replica holds, newest first
 	voice  atomic.Pointer[[]ed25519.PublicKey]
 
 	unheardOf atomic.Value // a public key of the nation's that its ledger lacks
 }
 
-func withRig(t *testing.T, test func(*rig)) {
+func newRig(t *testing.T, stations int) *rig {
+	return &rig{T: t, dirs: make([]string, stations), stops: make([]func(), stations), sites: make([]site, stations)}
+}
+
+func withRig(t *testing.T, test func(*rig)) { withRigOf(t, 3, test) }
+
+func withRigOf(t *testing.T, stations int, test func(*rig)) {
 	memnet.Test(t, func(t *testing.T) {
-		r := &rig{T: t}
+		r := newRig(t, stations)
 		r.hold()
 		r.voice.Store(new([]ed25519.PublicKey))
 		var err error
-		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: 3, Satellites: 1})
+		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 1, Replicas: 3, Stations: stations, Satellites: 1})
 		r.must(err)
 		for i := range r.dirs {
 			r.charter.Stations[i].Address, r.dirs[i] = r.network.Address(), t.TempDir()
@@ -104,6 +113,7 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 	r.disk = disk
 	r.ledger, err = ledger.Load(r.charter, 0, disk)
 	r.must(err)
+	r.keeping.Store(new(r.ledger.Keepers()))
 	c = New(Config{
 		Charter: r.charter, Endpoint: r.endpoint(wire.Identity{Role: wire.Replica, Index: r.replica}, r.keys.Replicas[0][r.replica]), Key: r.keys.Nations[0],
 		Voices: func() []ed25519.PrivateKey { return *r.voices.Load() },
@@ -131,6 +141,7 @@ func (r *rig) start(disk *store.Memory) (c *Copy, stop func()) {
 			r.locked(func() { mandate, asked = r.ledger.SealingLife() })
 			return mandate, asked
 		},
+		Keeping: func() keeperset.State { return *r.keeping.Load() },
 		Gate:    new(Gate),
 		Barrier: func(context.Context) error { return nil },
 		Commit:  func(_ context.Context, commands ...*ledger.Command) error { return r.commit(commands...) },
@@ -154,6 +165,7 @@ func (r *rig) locked(do func()) {
 func (r *rig) commit(commands ...*ledger.Command) (err error) {
 	r.locked(func() {
 		err = r.ledger.Apply(r.disk, &ledger.Batch{Now: r.charter.Start.Unix(), Commands: commands}).Results[0].Err
+		r.keeping.Store(new(r.ledger.Keepers()))
 	})
 	return err
 }
@@ -312,7 +324,8 @@ func TestAHeadThatTheNationNeverSignedHaltsNothing(t *testing.T) {
 
 func TestAStationKeepsOnlyItsOwnNationsCopy(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		r := &rig{T: t, dirs: [3]string{t.TempDir()}}
+		r := newRig(t, 1)
+		r.dirs[0] = t.TempDir()
 		var err error
 		r.charter, r.keys, err = charter.Reference(charter.Size{Nations: 2, Replicas: 1, Stations: 2, Satellites: 1})
 		r.must(err)

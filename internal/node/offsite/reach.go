@@ -5,42 +5,45 @@ import (
 	"slices"
 	"sync"
 
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/wire"
 )
 
 // ReachesHalf reports whether enough keepers answer now for a start to have HeardEnough.
 func (c *Copy) ReachesHalf(ctx context.Context) bool {
-	counted := c.keepers().counted
-	p := newPoll(counted)
-	return p.hasQuorum() || c.askUntil(ctx, counted, func(a answer) bool {
-		p.take(a, true)
-		return p.hasQuorum()
+	p := newPoll(c.keepers())
+	return c.count(p).hasQuorum() || c.askUntil(ctx, p.keepers.all, func(a answer) bool {
+		p.take(a)
+		return c.count(p).hasQuorum()
 	})
 }
 
-// CanSpare reports whether a station may be removed. A majority of the stations that are left meets every majority of the present
-// ones, so one of those must have all that is confirmed. After another change, that takes a while.
+// CanSpare reports whether a station may be removed. A majority of the keepers that are left meets every majority of the present
+// ones, so one of those must have all that is confirmed. After another change, that takes a while. A recovery that has only the
+// charter begins with the first nine stations, so the same goes for those.
 // A station that is down may always go, since nothing else ends the wait for a majority that is dead.
 func (c *Copy) CanSpare(ctx context.Context, station int) bool {
-	stations, needed := wire.Quorum(c.Endpoint.Charter(), c.changes.Nation)
-	if !slices.ContainsFunc(stations, func(id wire.Identity) bool { return id.Index == station }) {
+	keepers, founders := c.quorum(), (*keeperset.Set)(nil).Quorum(c.Endpoint.Charter(), c.changes.Nation)
+	if !keepers.Has(int32(station)) && !founders.Has(int32(station)) {
 		return true
 	}
 	var confirmed uint64
 	c.View(func(r store.Reader) { confirmed = ledger.Archive{Reader: r}.CopiedThrough() })
 	confirmed = max(confirmed, c.Gate.Safe())
-	isUp := false
-	return c.askUntil(ctx, c.keepers().counted, func(a answer) bool {
+	if len(keepers.Groups) > 0 && !slices.Equal(keepers.Groups[0], founders.Everyone) {
+		clock.Pause(ctx, 2*sendEvery) // for the spares' next piece
+	}
+	level, isUp := map[int32]bool{}, false
+	isLevel := func(station int32) bool { return level[station] }
+	return c.askUntil(ctx, c.keepers().stations, func(a answer) bool {
 		if a.refused || a.absent {
 			return false
 		}
-		isUp = isUp || a.from.Index == station
-		if position, _, _ := c.judge(a.heads[0]); position >= confirmed {
-			needed--
-		}
-		return needed == 0
+		position, _, _ := c.judge(a.heads[0])
+		isUp, level[a.from.number()] = isUp || a.from.Index == station, position >= confirmed
+		return keepers.MetBy(isLevel) && founders.MetBy(isLevel)
 	}) || !isUp && ctx.Err() == nil
 }
 
@@ -52,7 +55,7 @@ func (c *Copy) askUntil(ctx context.Context, keepers []*keeper, enough func(answ
 	defer cancel()
 	answers := make(chan answer, 2*len(keepers))
 	for _, k := range keepers {
-		asking.Go(func() { c.askHeads(ctx, k, true, answers) })
+		asking.Go(func() { c.askHeads(ctx, k, answers) })
 	}
 	for {
 		select {

@@ -51,7 +51,7 @@ func (c *Copy) Unread(l *ledger.Ledger) (keepers int) {
 }
 
 // readBack follows each keeper for as long as the ledger wants its copy. It tells a halted ledger once each has been read or has failed,
-// and again once a quorum of the stations is sealed and read.
+// and again once a quorum is sealed and read. That is a quorum of the newest set that the reading has given the ledger.
 func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
 	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}, ended: map[uint32]map[wire.Identity]bool{}}
 	var readers sync.WaitGroup
@@ -83,13 +83,13 @@ func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
 		}
 		mandate, asked := c.Life()
 		if sealed := r.endedUnder(mandate); mandate != 0 && asked != saidSealed && sealed.hasQuorum() &&
-			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}, Whole: sealed.isWhole()}) == nil {
+			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}, Whole: sealed.whole}) == nil {
 			saidSealed = asked
 		}
 	}
 }
 
-func (r *reading) endedUnder(mandate uint32) *poll {
+func (r *reading) endedUnder(mandate uint32) tally {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.tally(r.ended[mandate])

@@ -76,8 +76,10 @@ func (r *rig) loseDisks(orders int) *store.Memory {
 	return r.disk
 }
 
-func (r *rig) restored() *store.Memory {
-	r.disk = store.NewMemory()
+func (r *rig) restored() *store.Memory { return r.restoredFrom(store.NewMemory()) }
+
+func (r *rig) restoredFrom(backup *store.Memory) *store.Memory {
+	r.disk = backup
 	var err error
 	r.ledger, err = ledger.Load(r.charter, 0, r.disk)
 	r.must(err)

@@ -62,18 +62,6 @@ func (all *rereads) locked(do func()) {
 	do()
 }
 
-// tally counts the present stations. heard says, of each keeper that has answered, whether it is whole.
-func (c *Copy) tally(heard map[wire.Identity]bool) *poll {
-	stations, _ := wire.Quorum(c.Endpoint.Charter(), c.changes.Nation)
-	p := &poll{counted: len(stations)}
-	for _, station := range stations {
-		if whole, ok := heard[station]; ok {
-			p.take(answer{whole: whole}, true)
-		}
-	}
-	return p
-}
-
 // ServeRereads calls the stations for Reread, until ctx ends.
 func (c *Copy) ServeRereads(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -82,10 +70,7 @@ func (c *Copy) ServeRereads(ctx context.Context) {
 		var calling sync.WaitGroup
 		c.rereads.locked(func() {
 			c.rereads.bells = nil
-			for _, k := range keepers.counted {
-				if k.Role != wire.Station {
-					continue
-				}
+			for _, k := range keepers.stations {
 				bell := clock.NewBell()
 				bell.Ring()
 				c.rereads.bells = append(c.rereads.bells, bell)
@@ -104,6 +89,9 @@ func (c *Copy) rereadAt(ctx context.Context, k *keeper, client wire.KeeperClient
 		select {
 		case <-bell:
 		case <-ctx.Done():
+		}
+		if !c.quorum().Has(k.number()) { // a spare's word matters only if most keepers have lost their disks
+			clock.Pause(ctx, retryEvery)
 		}
 		var asked []*reread
 		all.locked(func() { asked = slices.Collect(maps.Keys(all.waiting)) })

@@ -1,7 +1,7 @@
 package offsite
 
-// Each station is sent every change as soon as the leader has stored it, whatever is still in flight. So the gate opens after
-// one round trip to the quickest majority and one flush, and a station that fails costs no time. Partners, for which nothing
+// Each station that counts is sent every change as soon as the leader has stored it, whatever is still in flight. So the gate opens after
+// one round trip to the quickest quorum and one flush, and a station that fails costs no time. Spares and partners, for which nothing
 // waits, are sent the copy on a beat.
 
 import (
@@ -17,6 +17,7 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 )
@@ -73,7 +74,10 @@ func (c *Copy) Progress() *ledger.CopyProgress {
 		}
 		progress.Unread = progress.Unread || c.Wants(k.number())
 	}
-	progress.Position, progress.Missing = heldBy(keepers.counted, len(keepers.counted)/2+1), keepers.missing()
+	progress.Position, progress.Missing = c.held(keepers), keepers.missing(c.quorum())
+	if len(keepers.stations) == 0 && len(keepers.partners) > 0 {
+		progress.Position = min(keepers.partners[0].position.Load(), keepers.partners[len(keepers.partners)-1].position.Load())
+	}
 	return progress
 }
 
@@ -104,13 +108,14 @@ func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 				}
 			}
 		}
-		if c.Line != nil && slices.Contains(s.to.quorum, k) {
+		if c.Line != nil && k.Role == wire.Station {
 			senders.Go(func() { supply(wire.NewStationClient(c.Line(k.Index))) })
 		} else {
 			senders.Go(func() { c.visit(k, supply) })
 		}
 	}
 	persist(ctx, s.open)
+	s.steward(ctx)
 }
 
 // send keeps one keeper up to date, until a call fails.
@@ -137,6 +142,7 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 	if k.answers.Store(!k.diskFails.Load()); k.answers.Load() {
 		k.awaitedSince.Store(nil)
 	}
+	k.whole.Store(newest.Whole())
 	s.hearClock(k, newest)
 	if head == nil && newest.BeyondDamage == nil && k.Role == wire.Station { // one of ledger 42 ignores Partial, and would then vouch for an old ledger
 		persist(ctx, c.HeardEnough)
@@ -150,8 +156,11 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 	} else if k.Role == wire.Replica {
 		clock.Pause(ctx, clock.UntilBeat(sendEvery, 0))
 	}
-	to := openStream(ctx, client, newest, slices.Contains(s.to.quorum, k), &k.awaitedSince, func(newest *wire.Newest, through uint64) {
+	awaited := func() bool { return k.courted.Load() || c.quorum().Has(k.number()) }
+	to := openStream(ctx, client, newest, awaited, &k.awaitedSince, func(newest *wire.Newest, through uint64, took time.Duration) {
 		k.diskFails.Store(false)
+		k.whole.Store(newest.Whole())
+		k.trips.note(took)
 		if k.answers.Store(true); through > position {
 			k.refillPlanned.Store(false)
 		}
@@ -172,7 +181,8 @@ func (s *sending) fill(to *stream, sent uint64) {
 		if !open {
 			return
 		}
-		next, more := s.pieces.after(sent, stored, roomBytes, to.pipelined())
+		awaited := to.awaited()
+		next, more := s.pieces.after(sent, stored, roomBytes, awaited && to.pipelined())
 		if s.Halted() || s.Gate.Hold() != s.hold {
 			return
 		}
@@ -183,11 +193,11 @@ func (s *sending) fill(to *stream, sent uint64) {
 			to.send(next.Piece, sent, more || !s.HeardEnough(), next.full)
 		}
 		switch {
-		case sends && !to.awaited, behind:
+		case sends && !awaited, behind:
 			to.drain()
 			s.rest(to, next.full, time.Since(calledAt))
 		case next.Piece == nil || !more:
-			if !to.awaited {
+			if !awaited {
 				grown = nil
 			}
 			select {
@@ -207,7 +217,7 @@ func (s *sending) rest(to *stream, backlog bool, took time.Duration) {
 		pause = backlogEvery
 	}
 	for pause = max(pause, restPerSending*took); pause > 0 && to.ctx.Err() == nil; pause -= backlogEvery {
-		if to.awaited && s.Gate.stuckFor() >= backlogEvery {
+		if to.awaited() && s.Gate.stuckFor() >= backlogEvery {
 			return
 		}
 		clock.Pause(to.ctx, min(pause, backlogEvery))
@@ -242,33 +252,41 @@ func (s *sending) flushed(k *keeper, position uint64) {
 // open does nothing until the start has been checked. An old ledger could otherwise fill an emptied station, and count that.
 func (s *sending) open() (checked bool) {
 	if checked = s.HeardEnough(); checked {
-		s.hold.Raise(heldBy(s.to.quorum, s.to.needed))
+		s.hold.Raise(s.held(s.to))
 	}
 	return checked
 }
 
-// heldBy returns the furthest position that so many of some keepers have.
-func heldBy(keepers []*keeper, needed int) uint64 {
-	if needed == 0 || needed > len(keepers) {
-		return 0
-	}
-	positions := make([]uint64, len(keepers))
-	for i, k := range keepers {
-		positions[i] = k.position.Load()
-	}
-	slices.Sort(positions)
-	return positions[len(positions)-needed]
-}
-
-// missing lists the stations that don't take the copy, if the others make no quorum.
-func (l *keeperList) missing() (stations []int32) {
-	for _, k := range l.quorum {
-		if since := k.awaitedSince.Load(); since != nil && time.Since(*since) > missingAfter {
-			stations = append(stations, k.number())
+// held returns the furthest position that a quorum has. It reads the set last, since what follows a change of that must be held by the new one.
+func (c *Copy) held(keepers *keeperList) uint64 {
+	for {
+		q := c.quorum()
+		position := q.Reached(func(station int32) uint64 {
+			if k := keepers.station(station); k != nil {
+				return k.position.Load()
+			}
+			return 0
+		})
+		if c.quorum() == q {
+			return position
 		}
 	}
-	if len(l.quorum)-len(stations) >= l.needed {
+}
+
+// isMissing is true of nil.
+func (k *keeper) isMissing() bool {
+	if k == nil {
+		return true
+	}
+	since := k.awaitedSince.Load()
+	return since != nil && time.Since(*since) > missingAfter
+}
+
+// missing lists the stations that count and don't take the copy, if the others make no quorum.
+func (l *keeperList) missing(q *keeperset.Quorum) []int32 {
+	takes := func(station int32) bool { return !l.station(station).isMissing() }
+	if q.MetBy(takes) {
 		return nil
 	}
-	return stations
+	return slices.DeleteFunc(q.Keepers(), takes)
 }

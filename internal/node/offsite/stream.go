@@ -32,8 +32,8 @@ type stream struct {
 	fail    context.CancelCauseFunc
 	client  wire.KeeperClient
 	pipe    wire.Station_KeepAllClient // nil if the keeper serves none
-	awaited bool                       // answers wait for this keeper
-	flushed func(newest *wire.Newest, through uint64)
+	awaited func() bool                // answers wait for this keeper
+	flushed func(newest *wire.Newest, through uint64, took time.Duration)
 	head    *msg.Signed // of the last piece that was sent
 
 	receiving sync.WaitGroup
@@ -57,11 +57,11 @@ type flight struct {
 }
 
 // openStream goes on from what a keeper has just shown. The caller must close the stream, and use it from one goroutine.
-func openStream(ctx context.Context, client wire.KeeperClient, newest *wire.Newest, awaited bool, awaitedSince *atomic.Pointer[time.Time],
-	flushed func(*wire.Newest, uint64)) *stream {
+func openStream(ctx context.Context, client wire.KeeperClient, newest *wire.Newest, awaited func() bool, awaitedSince *atomic.Pointer[time.Time],
+	flushed func(*wire.Newest, uint64, time.Duration)) *stream {
 	s := &stream{
 		client: client, awaited: awaited, flushed: flushed, head: newest.Head, answered: clock.NewBell(),
-		size: pieceSize{bytes: leastPieceBytes, awaited: awaited}, awaitedSince: awaitedSince,
+		size: pieceSize{bytes: leastPieceBytes}, awaitedSince: awaitedSince,
 	}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	s.silence = time.AfterFunc(pieceWithin, func() { s.fail(errSilent) })
@@ -160,10 +160,10 @@ func (s *stream) take(newest *wire.Newest, requests int) error {
 	if requests < 1 || requests > len(s.inFlight) || !bytes.Equal(newest.Head.GetSignature(), s.inFlight[requests-1].head.GetSignature()) {
 		return errOtherHead
 	}
-	s.flushed(newest, s.inFlight[requests-1].through)
+	s.flushed(newest, s.inFlight[requests-1].through, time.Since(s.inFlight[requests-1].sentAt))
 	for _, f := range s.inFlight[:requests] {
 		if s.bytes -= f.bytes; f.window == s.size.bytes && (f.alone || f.full) { // the others' times say nothing of this size
-			s.size.note(time.Since(f.sentAt), f.full)
+			s.size.note(time.Since(f.sentAt), f.full, s.awaited())
 		}
 	}
 	if s.inFlight = s.inFlight[requests:]; len(s.inFlight) == 0 {
@@ -180,19 +180,18 @@ func (s *stream) take(newest *wire.Newest, requests int) error {
 // A pieceSize suits one keeper's pieces to its link.
 type pieceSize struct {
 	bytes     int
-	awaited   bool          // answers wait for this keeper
 	smallTook time.Duration // by the last small piece, which is what the keeper's disk and distance add to any
 }
 
 // note takes in how long a piece took. One that nobody awaits grows only while twice its size would hold up no heartbeat.
-func (p *pieceSize) note(took time.Duration, full bool) {
+func (p *pieceSize) note(took time.Duration, full, awaited bool) {
 	if !full || p.bytes == leastPieceBytes {
 		p.smallTook = took
 	}
 	switch crossing := took - p.smallTook; {
-	case crossing > sendEvery, took > sendEvery && !p.awaited:
+	case crossing > sendEvery, took > sendEvery && !awaited:
 		p.bytes = max(p.bytes/2, leastPieceBytes)
-	case full && (p.awaited || crossing < sendEvery/4):
+	case full && (awaited || crossing < sendEvery/4):
 		p.bytes = min(2*p.bytes, mostPieceBytes)
 	}
 }

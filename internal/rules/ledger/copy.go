@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/ledger/governance"
@@ -28,12 +29,28 @@ func ChangeLog(nation int) chain.Log { return logOf(nation, msg.Log_CHANGES) }
 type copier struct {
 	pending  *Changes // nil if there are none
 	progress *CopyProgress
+	keepers  keeperset.State
 	nonce    uint64 // of the batch that is being applied
 }
 
 func loadCopier(r store.Reader) copier {
 	value, _ := r.Get(key(copyPrefix))
-	return copier{progress: decode(value, new(CopyProgress))}
+	return copier{progress: decode(value, new(CopyProgress)), keepers: keeperset.Load(r)}
+}
+
+// Keepers says which stations count.
+func (l *Ledger) Keepers() keeperset.State { return l.copier.keepers }
+
+// changeKeepers notes each change in the audit trail, which also gives it an entry in the log of changes.
+func (l *Ledger) changeKeepers(change *keeperset.Change, by string) error {
+	if l.halted() { // its set may be old, and says whom to read
+		return ErrHalted
+	}
+	did, err := l.copier.keepers.Apply(l.store, l.charter, l.self, l.Revision(), change)
+	if did != "" {
+		l.note(by, "keepers", "%s", did)
+	}
+	return err
 }
 
 // changes returns the batch's entry. Even an empty one moves the head on, which shows an old disk to be old.
@@ -189,7 +206,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		return true
 	})
 	if head != nil {
-		head.Life = loadLife(a.Reader).Mandate
+		head.Life, piece.Keepers = loadLife(a.Reader).Mandate, keeperset.SetIn(a.Reader)
 	}
 	return piece, head
 }
@@ -213,6 +230,9 @@ func (l *Ledger) takeRecords(piece *Records) {
 	_ = l.changeFleet(piece.Fleet...) // it fails only for a thief's
 	if piece.Roster != nil {
 		_ = l.takeRoster(piece.Roster, "") // likewise, or for one that is outranked
+	}
+	if l.halted() {
+		l.copier.keepers.Recover(l.store, l.charter, l.self, piece.Keepers)
 	}
 	orders := slices.DeleteFunc(slices.Clone(piece.Orders), func(o *Order) bool {
 		return !l.wellFormed(o) || !l.halted() && o.Serial > l.life.formerSerials()

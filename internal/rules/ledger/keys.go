@@ -10,7 +10,7 @@ import (
 
 // The layout of the store. A key is a prefix and big-endian numbers, or a
 // prefix and a name. Package chain has the prefix 'f', package sequence 'r' and 'B', and package fleet '8'.
-// Package campaign has '4'. The packages in this folder declare their own.
+// Package campaign has '4', and package keeperset '{' and '}'. The packages in this folder declare their own.
 const (
 	askedPrefix       = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix        = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside

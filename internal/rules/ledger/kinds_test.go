@@ -19,7 +19,7 @@ import (
 // fates says what becomes of each kind of state when a nation loses its disks. A kind is a prefix of the store's
 // keys, by its constant's name without "Prefix" or "Kind", or a field of Totals after a dot.
 var fates = map[string]string{
-	"in the copy, and in settings below": `closures orbit token terms .policy .bootstrap_mark .bootstrap_kept .bootstrap_life`,
+	"in the copy, and in settings below": `keeperset.set closures orbit token terms .policy .bootstrap_mark .bootstrap_kept .bootstrap_life`,
 	"in the copy, or made again from the orders there": `live ended id displaced day straggler enquiry recorder usage timetable vote written
 		campaign.area campaign.campaign campaign.ended campaign.id campaign.last campaign.pending campaign.scene draw
 		.lost_eras .orders .granted .scheduled_to`,
@@ -28,7 +28,7 @@ var fates = map[string]string{
 	"heard again from satellites": `lane aboard hearing`,
 	"assumed at its worst, as life.go explains": `witnessed witnessedCount testified unsigned stalled awaited asked gift lapsed
 		.says_had .says_closed .leeway_s`,
-	"worked out again by the leader": `floor replan spoilage unseen shelved .notice_s .unreachable .doubted .last_starts
+	"worked out again by the leader": `keeperset.survey floor replan spoilage unseen shelved .notice_s .unreachable .doubted .last_starts
 		.backlogged .behind .term .log_heard_at .keys .missing_keys .old_stations .own_replans`,
 	"confirmed to nobody yet": `waiting lastTurn unconfirmed`,
 	"only about the ledger that is lost": `copy life news unproven former upgrade retried .version .charter .nation .now .revision .halted .restored .next_lane .next_queued
@@ -37,7 +37,7 @@ var fates = map[string]string{
 }
 
 func kindsOfState(t *testing.T) (kinds []string) {
-	for folder, qualifier := range map[string]string{".": "", "../sequence": "sequence.", "../fleet": "fleet.", "../campaign": "campaign."} {
+	for folder, qualifier := range map[string]string{".": "", "../sequence": "sequence.", "../fleet": "fleet.", "../keeperset": "keeperset.", "../campaign": "campaign."} {
 		paths, _ := filepath.Glob(filepath.Join(folder, "*.go"))
 		inParts, _ := filepath.Glob(filepath.Join(folder, "*", "*.go"))
 		for _, path := range append(paths, inParts...) {

@@ -11,6 +11,7 @@ package ledger
 
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
+	keeperset "accord.example/boreal/internal/rules/keeperset"
 	access "accord.example/boreal/internal/rules/ledger/access"
 	flight "accord.example/boreal/internal/rules/ledger/flight"
 	witness "accord.example/boreal/internal/rules/ledger/witness"
@@ -213,6 +214,7 @@ type Command struct {
 	//	*Command_SetTime
 	//	*Command_Say
 	//	*Command_Recover
+	//	*Command_Keepers
 	//	*Command_Resight
 	//	*Command_StartCampaign
 	//	*Command_CancelCampaign
@@ -520,6 +522,15 @@ func (x *Command) GetRecover() *Recover {
 	return nil
 }
 
+func (x *Command) GetKeepers() *keeperset.Change {
+	if x != nil {
+		if x, ok := x.Does.(*Command_Keepers); ok {
+			return x.Keepers
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResight() *Resight {
 	if x != nil {
 		if x, ok := x.Does.(*Command_Resight); ok {
@@ -783,6 +794,10 @@ type Command_Recover struct {
 	Recover *Recover `protobuf:"bytes,380,opt,name=recover,proto3,oneof"`
 }
 
+type Command_Keepers struct {
+	Keepers *keeperset.Change `protobuf:"bytes,160,opt,name=keepers,proto3,oneof"`
+}
+
 type Command_Resight struct {
 	Resight *Resight `protobuf:"bytes,20,opt,name=resight,proto3,oneof"`
 }
@@ -902,6 +917,8 @@ func (*Command_SetTime) isCommand_Does() {}
 func (*Command_Say) isCommand_Does() {}
 
 func (*Command_Recover) isCommand_Does() {}
+
+func (*Command_Keepers) isCommand_Does() {}
 
 func (*Command_Resight) isCommand_Does() {}
 
@@ -1436,7 +1453,7 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a*internal/rules/ledger/flight/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a+internal/rules/ledger/witness/witness.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a(internal/rules/keeperset/keeperset.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a*internal/rules/ledger/flight/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a+internal/rules/ledger/witness/witness.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
 	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
@@ -1452,7 +1469,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\afresh_s\x18\xf4\x01 \x01(\x03R\x06freshS\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
 	" \x01(\x06R\x05nonce\x12\x13\n" +
-	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\xda\x11\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04term\"\x91\x12\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12+\n" +
 	"\x05write\x18\xe0\b \x01(\v2\x14.boreal.ledger.WriteR\x05write\x12/\n" +
@@ -1483,7 +1500,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"fleet_vote\x18\x80\x05 \x01(\v2\x13.boreal.FleetChangeH\x00R\tfleetVote\x123\n" +
 	"\bset_time\x18( \x01(\v2\x16.boreal.ledger.SetTimeH\x00R\asetTime\x12&\n" +
 	"\x03say\x18; \x01(\v2\x12.boreal.ledger.SayH\x00R\x03say\x123\n" +
-	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x122\n" +
+	"\arecover\x18\xfc\x02 \x01(\v2\x16.boreal.ledger.RecoverH\x00R\arecover\x125\n" +
+	"\akeepers\x18\xa0\x01 \x01(\v2\x18.boreal.keeperset.ChangeH\x00R\akeepers\x122\n" +
 	"\aresight\x18\x14 \x01(\v2\x16.boreal.ledger.ResightH\x00R\aresight\x12@\n" +
 	"\x0estart_campaign\x18\xa0\x06 \x01(\v2\x16.boreal.campaign.StartH\x00R\rstartCampaign\x12*\n" +
 	"\x0fcancel_campaign\x18\xa1\x06 \x01(\tH\x00R\x0ecancelCampaign\x12&\n" +
@@ -1590,25 +1608,26 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*msg.SignedRosterChange)(nil), // 22: boreal.SignedRosterChange
 	(*msg.FleetChange)(nil),        // 23: boreal.FleetChange
 	(*Recover)(nil),                // 24: boreal.ledger.Recover
-	(*Resight)(nil),                // 25: boreal.ledger.Resight
-	(*campaign.Start)(nil),         // 26: boreal.campaign.Start
-	(*flight.Close)(nil),           // 27: boreal.ledger.Close
-	(*flight.Reopen)(nil),          // 28: boreal.ledger.Reopen
-	(*flight.LoadOrbits)(nil),      // 29: boreal.ledger.LoadOrbits
-	(*msg.Replans)(nil),            // 30: boreal.Replans
-	(*flight.Rechecks)(nil),        // 31: boreal.ledger.Rechecks
-	(*witness.Witness)(nil),        // 32: boreal.ledger.Witness
-	(*Fetched)(nil),                // 33: boreal.ledger.Fetched
-	(*Asked)(nil),                  // 34: boreal.ledger.Asked
-	(*Admit)(nil),                  // 35: boreal.ledger.Admit
-	(*Decide)(nil),                 // 36: boreal.ledger.Decide
-	(*Restate)(nil),                // 37: boreal.ledger.Restate
-	(*Together)(nil),               // 38: boreal.ledger.Together
-	(*flight.PassOutcome)(nil),     // 39: boreal.ledger.PassOutcome
-	(*CopyProgress)(nil),           // 40: boreal.ledger.CopyProgress
-	(*msg.Report)(nil),             // 41: boreal.Report
-	(*Pass)(nil),                   // 42: boreal.ledger.Pass
-	(*msg.Chunk)(nil),              // 43: boreal.Chunk
+	(*keeperset.Change)(nil),       // 25: boreal.keeperset.Change
+	(*Resight)(nil),                // 26: boreal.ledger.Resight
+	(*campaign.Start)(nil),         // 27: boreal.campaign.Start
+	(*flight.Close)(nil),           // 28: boreal.ledger.Close
+	(*flight.Reopen)(nil),          // 29: boreal.ledger.Reopen
+	(*flight.LoadOrbits)(nil),      // 30: boreal.ledger.LoadOrbits
+	(*msg.Replans)(nil),            // 31: boreal.Replans
+	(*flight.Rechecks)(nil),        // 32: boreal.ledger.Rechecks
+	(*witness.Witness)(nil),        // 33: boreal.ledger.Witness
+	(*Fetched)(nil),                // 34: boreal.ledger.Fetched
+	(*Asked)(nil),                  // 35: boreal.ledger.Asked
+	(*Admit)(nil),                  // 36: boreal.ledger.Admit
+	(*Decide)(nil),                 // 37: boreal.ledger.Decide
+	(*Restate)(nil),                // 38: boreal.ledger.Restate
+	(*Together)(nil),               // 39: boreal.ledger.Together
+	(*flight.PassOutcome)(nil),     // 40: boreal.ledger.PassOutcome
+	(*CopyProgress)(nil),           // 41: boreal.ledger.CopyProgress
+	(*msg.Report)(nil),             // 42: boreal.Report
+	(*Pass)(nil),                   // 43: boreal.ledger.Pass
+	(*msg.Chunk)(nil),              // 44: boreal.Chunk
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1639,32 +1658,33 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	3,  // 25: boreal.ledger.Command.set_time:type_name -> boreal.ledger.SetTime
 	2,  // 26: boreal.ledger.Command.say:type_name -> boreal.ledger.Say
 	24, // 27: boreal.ledger.Command.recover:type_name -> boreal.ledger.Recover
-	25, // 28: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
-	26, // 29: boreal.ledger.Command.start_campaign:type_name -> boreal.campaign.Start
-	27, // 30: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
-	28, // 31: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
-	29, // 32: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
-	30, // 33: boreal.ledger.Command.replans:type_name -> boreal.Replans
-	31, // 34: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
-	32, // 35: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
-	33, // 36: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
-	34, // 37: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
-	35, // 38: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
-	36, // 39: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
-	37, // 40: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
-	38, // 41: boreal.ledger.Command.together:type_name -> boreal.ledger.Together
-	16, // 42: boreal.ledger.Say.heads:type_name -> boreal.Signed
-	5,  // 43: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
-	39, // 44: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
-	40, // 45: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
-	41, // 46: boreal.ledger.Downlink.report:type_name -> boreal.Report
-	42, // 47: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
-	43, // 48: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	25, // 28: boreal.ledger.Command.keepers:type_name -> boreal.keeperset.Change
+	26, // 29: boreal.ledger.Command.resight:type_name -> boreal.ledger.Resight
+	27, // 30: boreal.ledger.Command.start_campaign:type_name -> boreal.campaign.Start
+	28, // 31: boreal.ledger.Command.close:type_name -> boreal.ledger.Close
+	29, // 32: boreal.ledger.Command.reopen:type_name -> boreal.ledger.Reopen
+	30, // 33: boreal.ledger.Command.load_orbits:type_name -> boreal.ledger.LoadOrbits
+	31, // 34: boreal.ledger.Command.replans:type_name -> boreal.Replans
+	32, // 35: boreal.ledger.Command.rechecks:type_name -> boreal.ledger.Rechecks
+	33, // 36: boreal.ledger.Command.witness:type_name -> boreal.ledger.Witness
+	34, // 37: boreal.ledger.Command.fetched:type_name -> boreal.ledger.Fetched
+	35, // 38: boreal.ledger.Command.asked:type_name -> boreal.ledger.Asked
+	36, // 39: boreal.ledger.Command.admit:type_name -> boreal.ledger.Admit
+	37, // 40: boreal.ledger.Command.decide:type_name -> boreal.ledger.Decide
+	38, // 41: boreal.ledger.Command.restate:type_name -> boreal.ledger.Restate
+	39, // 42: boreal.ledger.Command.together:type_name -> boreal.ledger.Together
+	16, // 43: boreal.ledger.Say.heads:type_name -> boreal.Signed
+	5,  // 44: boreal.ledger.Tick.sealings:type_name -> boreal.ledger.Sealing
+	40, // 45: boreal.ledger.Tick.passes:type_name -> boreal.ledger.PassOutcome
+	41, // 46: boreal.ledger.Tick.copy:type_name -> boreal.ledger.CopyProgress
+	42, // 47: boreal.ledger.Downlink.report:type_name -> boreal.Report
+	43, // 48: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
+	44, // 49: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }
@@ -1705,6 +1725,7 @@ func file_internal_rules_ledger_ledger_proto_init() {
 		(*Command_SetTime)(nil),
 		(*Command_Say)(nil),
 		(*Command_Recover)(nil),
+		(*Command_Keepers)(nil),
 		(*Command_Resight)(nil),
 		(*Command_StartCampaign)(nil),
 		(*Command_CancelCampaign)(nil),

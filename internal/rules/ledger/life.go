@@ -330,6 +330,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 		l.review(ln)
 	}
 	l.campaigns.BeginLife(l.store, mandate, l.Now())
+	l.copier.keepers.BeginLife(l.store, mandate)
 	l.clearTheWay("")
 	l.testifyAgain()
 	t.BootstrapLife = min(t.BootstrapLife, mandate)

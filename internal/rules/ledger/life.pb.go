@@ -10,6 +10,7 @@ package ledger
 
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
+	keeperset "accord.example/boreal/internal/rules/keeperset"
 	access "accord.example/boreal/internal/rules/ledger/access"
 	flight "accord.example/boreal/internal/rules/ledger/flight"
 	msg "accord.example/boreal/internal/world/msg"
@@ -217,6 +218,7 @@ type Records struct {
 	Bootstraps    *BootstrapRule         `protobuf:"bytes,1161,opt,name=bootstraps,proto3" json:"bootstraps,omitempty"`
 	LossBefore    uint32                 `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"` // as in LifeState
 	Spared        []int32                `protobuf:"varint,1760,rep,packed,name=spared,proto3" json:"spared,omitempty"`                    // likewise
+	Keepers       *keeperset.Set         `protobuf:"bytes,160,opt,name=keepers,proto3" json:"keepers,omitempty"`                           // in every piece, once the nation has had one
 	Revision      uint64                 `protobuf:"fixed64,1162,opt,name=revision,proto3" json:"revision,omitempty"`                      // of the last of those Changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -346,6 +348,13 @@ func (x *Records) GetLossBefore() uint32 {
 func (x *Records) GetSpared() []int32 {
 	if x != nil {
 		return x.Spared
+	}
+	return nil
+}
+
+func (x *Records) GetKeepers() *keeperset.Set {
+	if x != nil {
+		return x.Keepers
 	}
 	return nil
 }
@@ -1019,7 +1028,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xfb\x04\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a(internal/rules/keeperset/keeperset.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xfb\x04\n" +
 	"\aChanges\x12\x17\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\bR\x06roster\x122\n" +
@@ -1044,7 +1053,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"lossBefore\x12\x17\n" +
 	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
-	" \x01(\x06R\x05nonce\"\xaa\x05\n" +
+	" \x01(\x06R\x05nonce\"\xdc\x05\n" +
 	"\aRecords\x12,\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\v2\x13.boreal.RosterChainR\x06roster\x122\n" +
@@ -1065,7 +1074,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"bootstraps\x12 \n" +
 	"\vloss_before\x18\xfc\f \x01(\rR\n" +
 	"lossBefore\x12\x17\n" +
-	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x12\x1b\n" +
+	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x120\n" +
+	"\akeepers\x18\xa0\x01 \x01(\v2\x15.boreal.keeperset.SetR\akeepers\x12\x1b\n" +
 	"\brevision\x18\x8a\t \x01(\x06R\brevision\"K\n" +
 	"\rBootstrapRule\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\tR\x04mark\x12\x12\n" +
@@ -1168,6 +1178,7 @@ var file_internal_rules_ledger_life_proto_goTypes = []any{
 	(*Order)(nil),             // 16: boreal.ledger.Order
 	(*campaign.Copy)(nil),     // 17: boreal.campaign.Copy
 	(*msg.Timetable)(nil),     // 18: boreal.Timetable
+	(*keeperset.Set)(nil),     // 19: boreal.keeperset.Set
 }
 var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	8,  // 0: boreal.ledger.Changes.writes:type_name -> boreal.ledger.EndedWrite
@@ -1190,18 +1201,19 @@ var file_internal_rules_ledger_life_proto_depIdxs = []int32{
 	13, // 17: boreal.ledger.Records.fleet:type_name -> boreal.Assents
 	14, // 18: boreal.ledger.Records.policy:type_name -> boreal.ledger.Policy
 	2,  // 19: boreal.ledger.Records.bootstraps:type_name -> boreal.ledger.BootstrapRule
-	1,  // 20: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
-	6,  // 21: boreal.ledger.LifeState.former_voice:type_name -> boreal.ledger.FormerVoice
-	7,  // 22: boreal.ledger.LifeState.ended:type_name -> boreal.ledger.Recopy
-	7,  // 23: boreal.ledger.LifeState.open:type_name -> boreal.ledger.Recopy
-	7,  // 24: boreal.ledger.LifeState.writes:type_name -> boreal.ledger.Recopy
-	7,  // 25: boreal.ledger.LifeState.campaigns:type_name -> boreal.ledger.Recopy
-	7,  // 26: boreal.ledger.LifeState.active_campaigns:type_name -> boreal.ledger.Recopy
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 20: boreal.ledger.Records.keepers:type_name -> boreal.keeperset.Set
+	1,  // 21: boreal.ledger.Recover.records:type_name -> boreal.ledger.Records
+	6,  // 22: boreal.ledger.LifeState.former_voice:type_name -> boreal.ledger.FormerVoice
+	7,  // 23: boreal.ledger.LifeState.ended:type_name -> boreal.ledger.Recopy
+	7,  // 24: boreal.ledger.LifeState.open:type_name -> boreal.ledger.Recopy
+	7,  // 25: boreal.ledger.LifeState.writes:type_name -> boreal.ledger.Recopy
+	7,  // 26: boreal.ledger.LifeState.campaigns:type_name -> boreal.ledger.Recopy
+	7,  // 27: boreal.ledger.LifeState.active_campaigns:type_name -> boreal.ledger.Recopy
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_life_proto_init() }

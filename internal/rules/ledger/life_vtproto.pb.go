@@ -6,6 +6,7 @@ package ledger
 
 import (
 	campaign "accord.example/boreal/internal/rules/campaign"
+	keeperset "accord.example/boreal/internal/rules/keeperset"
 	access "accord.example/boreal/internal/rules/ledger/access"
 	flight "accord.example/boreal/internal/rules/ledger/flight"
 	msg "accord.example/boreal/internal/world/msg"
@@ -456,6 +457,18 @@ func (m *Records) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.Keepers != nil {
+		size, err := m.Keepers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.Revoked) > 0 {
 		for iNdEx := len(m.Revoked) - 1; iNdEx >= 0; iNdEx-- {
@@ -1340,6 +1353,10 @@ func (m *Records) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Keepers != nil {
+		l = m.Keepers.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Closures) > 0 {
 		for _, e := range m.Closures {
@@ -2551,6 +2568,42 @@ func (m *Records) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Revoked = append(m.Revoked, &access.Token{})
 			if err := m.Revoked[len(m.Revoked)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keepers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Keepers == nil {
+				m.Keepers = &keeperset.Set{}
+			}
+			if err := m.Keepers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -47,6 +47,9 @@ func (l *Ledger) planRecopyOfAll() {
 	l.planRecopyOfOpen()
 }
 
+// RecopiesHistory reports whether ended orders are being sent again, which a station that is new or emptied lacks till then.
+func (a Archive) RecopiesHistory() bool { return loadLife(a.Reader).Ended != nil }
+
 // recopySome does nothing while the stations are behind.
 func (l *Ledger) recopySome() {
 	const behindBy = 16

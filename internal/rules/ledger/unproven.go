@@ -47,7 +47,7 @@ func (l *Ledger) noteRemovals(before *charter.Charter) {
 	if !l.halted() {
 		return
 	}
-	for i, station := range before.StationsInService() {
+	for i, station := range before.Sites() {
 		if station.Nation == l.self && l.charter.Station(i).OutOfService {
 			l.life.Removed = append(l.life.Removed, int32(i))
 			l.life.save(l.store)

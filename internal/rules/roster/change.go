@@ -141,6 +141,8 @@ func (d *draft) checkStation(l *msg.Listing) error {
 		return invalid("key", "a new station needs one; make it with `boreal keys new`")
 	case l.Address == "":
 		return invalid("address", "a new station needs one")
+	case l.Site.Antennas == 0:
+		return invalid("antennas", "a station needs one; add one that has none as a keeper")
 	case d.edition.Station(next).Nation != d.nation:
 		return invalid("station", "a nation can add only %d in the life of an Accord", charter.AddedStations)
 	case int(l.Number) != next:
@@ -225,11 +227,24 @@ func relisted(r charter.Replica, l *msg.Listing) charter.Replica {
 }
 
 func restationed(s charter.Station, l *msg.Listing) charter.Station {
-	if site := l.Site; site != nil {
-		s = charter.Station{Nation: s.Nation, Name: site.Name, LonDeg: site.LonDeg, LatDeg: site.LatDeg, MaskDeg: site.MaskDeg, Antennas: int(site.Antennas)}
+	if l.Site != nil {
+		s = stationAt(l.Site, s.Nation)
 	}
 	s.Address, s.Key = cmp.Or(l.Address, s.Address), keyOr(l.Key, s.Key)
 	return s
+}
+
+// KeeperSite lists a station that has no antenna. A process of wire 13 would refuse that number, and every later change of the roster
+// with it. So the listing gives one antenna that no station could have: at sea where the equator meets the prime meridian, and nearly blind.
+func KeeperSite(name string) *msg.StationSite {
+	return &msg.StationSite{Name: name, MaskDeg: 60, Antennas: 1}
+}
+
+func stationAt(site *msg.StationSite, nation int) charter.Station {
+	if bytes.Equal(msg.Encode(site), msg.Encode(KeeperSite(site.Name))) {
+		return charter.Station{Nation: nation, Name: site.Name}
+	}
+	return charter.Station{Nation: nation, Name: site.Name, LonDeg: site.LonDeg, LatDeg: site.LatDeg, MaskDeg: site.MaskDeg, Antennas: int(site.Antennas)}
 }
 
 func keyOr(key, old []byte) []byte {

@@ -46,10 +46,11 @@ func (s *Set) InForce(change *msg.RosterChange) bool {
 		replicas := s.edition.Nations[nation].Replicas
 		return uint(does.Replica.Number) < uint(len(replicas)) && same(replicas[does.Replica.Number], does.Replica)
 	case *msg.RosterChange_Station:
-		for number, was := range s.edition.StationsInService() {
+		for number, was := range s.edition.Sites() {
 			meant := int(does.Station.Number) == number
 			if site := does.Station.Site; site != nil {
-				meant = site.Name == was.Name && site.LonDeg == was.LonDeg && site.LatDeg == was.LatDeg && site.MaskDeg == was.MaskDeg && int(site.Antennas) == was.Antennas
+				s := stationAt(site, nation)
+				meant = s.Name == was.Name && s.LonDeg == was.LonDeg && s.LatDeg == was.LatDeg && s.MaskDeg == was.MaskDeg && s.Antennas == was.Antennas
 			}
 			if meant && was.Nation == nation {
 				return same(charter.Replica{Address: was.Address, Key: was.Key}, does.Station)
@@ -133,7 +134,9 @@ func Describe(change *msg.RosterChange) string {
 	case *msg.RosterChange_Replica:
 		return fmt.Sprintf("replica %d gets %s", does.Replica.Number, listed(does.Replica))
 	case *msg.RosterChange_Station:
-		if l := does.Station; l.Site != nil {
+		if l := does.Station; l.Site != nil && !stationAt(l.Site, 0).HasAntenna() {
+			return fmt.Sprintf("station %d, %s, is added at %s, with no antenna", l.Number, l.Site.Name, l.Address)
+		} else if l.Site != nil {
 			return fmt.Sprintf("station %d, %s, is added at %s", l.Number, l.Site.Name, l.Address)
 		}
 		return fmt.Sprintf("station %d gets %s", does.Station.Number, listed(does.Station))

@@ -53,8 +53,8 @@ func (c *Charter) SetStation(number int, s Station) {
 	c.Stations[number] = s
 }
 
-// StationsInService yields those stations, with their numbers.
-func (c *Charter) StationsInService() iter.Seq2[int, *Station] {
+// Sites yields the stations that are in service, with their numbers. Those that have no antenna are among them.
+func (c *Charter) Sites() iter.Seq2[int, *Station] {
 	return func(yield func(int, *Station) bool) {
 		for i := range c.Stations {
 			if !c.Stations[i].OutOfService && !yield(i, &c.Stations[i]) {
@@ -63,6 +63,28 @@ func (c *Charter) StationsInService() iter.Seq2[int, *Station] {
 		}
 	}
 }
+
+// StationsInService is Sites, with only those that have an antenna.
+func (c *Charter) StationsInService() iter.Seq2[int, *Station] {
+	return func(yield func(int, *Station) bool) {
+		for i := range c.Stations {
+			if s := &c.Stations[i]; !s.OutOfService && s.HasAntenna() && !yield(i, s) {
+				return
+			}
+		}
+	}
+}
+
+// CountStations counts those that are in service, and have an antenna.
+func (c *Charter) CountStations() (count int) {
+	for range c.StationsInService() {
+		count++
+	}
+	return count
+}
+
+// HasAntenna is false for a station that only keeps its nation's records. Such a one has no position, and partners don't call it.
+func (s Station) HasAntenna() bool { return s.Antennas > 0 }
 
 // CheckStation reports what is wrong with one station, taken by itself.
 func (c *Charter) CheckStation(s Station) error {

@@ -18,6 +18,7 @@ type Size struct {
 	Stations   int       // default 60
 	Satellites int       // default 240
 	Antennas   int       // a station; default satellites over stations, rounded up
+	Keepers    int       // a nation: stations with no antenna, after all the others; default none
 	Shares     []int64   // default equal
 	Start      time.Time // default the first hour of 2027
 	// Physical asks for the physical fleet: the same orbits and budgets, but with
@@ -54,6 +55,7 @@ func Draft(size Size) (*Charter, error) {
 	p.within("the Accord", "the number of stations", int64(stations), 1, maxStations)
 	p.within("the Accord", "the number of satellites", int64(satellites), 1, MaxSatellites)
 	p.replicas("each nation", replicas)
+	p.within("each nation", "the number of keepers", int64(size.Keepers), 0, 5)
 	if len(size.Shares) != 0 && len(size.Shares) != nations {
 		p.add("the Accord", "there are %d shares for %d nations; give one each", len(size.Shares), nations)
 	}
@@ -93,6 +95,9 @@ func Draft(size Size) (*Charter, error) {
 	}
 	if size.Physical {
 		c.makePhysical()
+	}
+	for i := range size.Keepers * nations {
+		c.Stations = append(c.Stations, Station{Name: fmt.Sprintf("%s-keeper-%d", nationName(i%nations), i/nations+1), Nation: i % nations})
 	}
 	c.DefaultToPieces()
 	return c, nil

@@ -120,7 +120,9 @@ func (p *problems) station(where string, s Station, nations int) {
 	p.angle(where, "lon", s.LonDeg, -180, 180)
 	p.angle(where, "lat", s.LatDeg, -90, 90)
 	p.angle(where, "mask", s.MaskDeg, 0, 60)
-	p.within(where, "antennas", int64(s.Antennas), 1, maxAntennas)
+	if s.Antennas != 0 || s.LonDeg != 0 || s.LatDeg != 0 || s.MaskDeg != 0 { // a keeper has none of them
+		p.within(where, "antennas", int64(s.Antennas), 1, maxAntennas)
+	}
 	p.address(where, s.Address)
 	p.key(where, s.Key)
 }

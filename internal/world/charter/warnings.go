@@ -14,7 +14,7 @@ const staleAfter = 30 * 24 * time.Hour
 func (c *Charter) Warnings() (warnings []string) {
 	var unaddressed, stale int
 	for i, nation := range c.Nations {
-		if !slices.ContainsFunc(c.Stations, func(s Station) bool { return s.Nation == i }) {
+		if !slices.ContainsFunc(c.Stations, func(s Station) bool { return s.Nation == i && s.HasAntenna() }) {
 			warnings = append(warnings, nation.Name+" has no station, so it can task nothing while it is cut off")
 		}
 		if c.SmallShares != Pieces && small(Imaging, nation.Share, c.dealt().totalShares) {

@@ -49,7 +49,7 @@ export function open(root, _, signal) {
 }
 
 const describeCopy = ({ keepers, reached, unsent, lag_s }) =>
-  `${reached} of its ${plural(keepers, 'keeper')} reached; ${unsent ? `most stations lack ${plural(unsent, 'commit')}, of the last ${length(lag_s)}` : 'up to date'}`;
+  `${reached} of its ${plural(keepers, 'holder')} reached; ${unsent ? `most keepers lack ${plural(unsent, 'commit')}, of the last ${length(lag_s)}` : 'up to date'}`;
 
 function describeRelease({ ledger, replicas }) {
   const programs = replicas.map(program => program.answers ? `build ${program.commit}` + (program.ledger === ledger ? '' : ` (ledger ${program.ledger})`) : 'no answer');

@@ -91,7 +91,7 @@ function describeMotions(open) {
 
 const few = names => together(names.length > 5 ? [...names.slice(0, 4), `${names.length - 4} more`] : names);
 
-function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, stations_down = [], closed_stations = [], silent_satellites, stale_orbits }, granting) {
+function outages({ ready, raft, copy, keepers: keeping, speed, clock_lead_s, stations_reached, stations_down = [], closed_stations = [], silent_satellites, stale_orbits }, granting) {
   const raised = [];
   if (raft.down) {
     const isLast = raft.down.length === Math.floor(raft.replicas / 2);
@@ -101,13 +101,14 @@ function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, sta
         (raft.pair ? ' The rest have paired up, so any of them can restart without it.' : ''),
     });
   }
-  // A station in an announced outage isn't listed as down, but it still counts towards the majority.
-  const down = [...stations_down, ...closed_stations.filter(station => stationOf(station)?.nation === live.status.nation && !stationOf(station).reachable)];
+  // Neither a station in an announced outage nor one with no antenna is listed as down, but each may be a keeper.
+  const unlisted = (keeping?.stations ?? []).filter(k => k.state === 'down' && (k.no_antenna || k.role === 'keeper' && closed_stations.includes(k.station)));
+  const down = [...stations_down, ...unlisted.map(({ station }) => station)];
   const answering = keepers().filter(({ station }) => !down.includes(station));
   const hasNoSpare = answering.length < keepers().length && answering.length === majorityOf(keepers());
   if (ready && !stations_reached) {
     raised.push({ level: 'grave', title: 'No station', what: 'No station can be reached, so no order is granted or sent up, and no receipt comes down.', works: 'commands that are already on board.' });
-  } else if (!copy.missing && (stations_down.length || hasNoSpare)) {
+  } else if (!copy.missing && (stations_down.length || unlisted.some(k => k.no_antenna) || hasNoSpare)) {
     raised.push({
       level: 'warning', title: 'Station down', works: granting && `sending up through ${plural(stations_reached, 'other station')}.`,
       what: `Our own ${few(down.map(stationName))} can’t be reached.${hasNoSpare ? ' The loss of one more stops the nation.' : ''}`,
@@ -115,7 +116,7 @@ function outages({ ready, raft, copy, speed, clock_lead_s, stations_reached, sta
   }
   if (ready && !copy.missing && copy.lag_s > copyLagsAfterS * Math.max(speed, 1)) {
     raised.push({
-      level: 'warning', title: 'Copy lags', what: `Most of our stations lack the records of the last ${length(copy.lag_s)}, so a loss of the replicas’ disks would cost orders.`,
+      level: 'warning', title: 'Copy lags', what: `Most of our keepers lack the records of the last ${length(copy.lag_s)}, so a loss of the replicas’ disks would cost orders.`,
       works: granting && 'ordering. Every order is still saved by the replicas.',
     });
   }

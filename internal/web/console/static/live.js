@@ -77,8 +77,8 @@ export const isSilent = satellite => live.status.silent_satellites?.includes(sat
 export const isFlown = pass => !isSilent(pass.satellite) && !live.status.stations_down?.includes(pass.station);
 export const mayTask = () => live.me?.role === 'task' || mayAdminister();
 export const mayHurry = () => live.me?.urgent ?? false;
-// Only a nation's first nine stations keep its copy, and it confirms nothing without most of those.
-export const keepers = () => live.stations.filter(({ nation }) => nation === live.status.nation).slice(0, 9);
+// The nation confirms nothing without most of its keepers. Its other stations are spares.
+export const keepers = () => live.status.keepers?.stations?.filter(({ role }) => role === 'keeper') ?? [];
 export const majorityOf = ({ length }) => Math.floor(length / 2) + 1;
 export const mayAdminister = () => live.me?.role === 'administer';
 

@@ -19,7 +19,7 @@ export function open(root, _, signal) {
   const hurry = poll(signal, 3000, async () => {
     const { items, incomplete } = await get('rosters'), roster = items[nation], mayChange = mayTry() && nation === live.status.nation;
     show(version, `version ${roster.version}`);
-    show(members, doubt(incomplete), memberTable(roster, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))),
+    show(members, doubt(incomplete), memberTable(roster, nation === live.status.nation, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))),
       nation === live.status.nation && describeQuorum(keepers()));
     show(changes, table(['#Version', 'Change'], (roster.changes ?? []).map((what, i) => h('tr', h('td.number', i + 1), h('td.rest', { title: what }, what))).reverse(), 'All is as the charter lists it.'));
     show(tools, mayChange && forms(roster, change));
@@ -45,17 +45,25 @@ export function open(root, _, signal) {
 }
 
 function describeQuorum(stations) {
-  const needed = majorityOf(stations);
-  return stations.length > 0 && h('p.empty', needed === stations.length ? 'The loss of any one of these stations stops the nation. Three or more would be safer.'
-    : `The nation stops unless ${needed} of its ${stations.length === 9 ? 'first ' : ''}${stations.length} stations answer.`);
+  const needed = majorityOf(stations), { quorum_ms, changing } = live.status.keepers ?? {};
+  return stations.length > 0 && h('p.empty', changing ? 'The keepers are being changed, and most of both the old and the new ones must answer.'
+    : needed === stations.length ? 'The loss of any one of these stations stops the nation. Three or more would be safer.'
+      : `The nation stops unless ${needed} of its ${stations.length} keepers answer. A spare that is level stands in for one that fails.`,
+  quorum_ms !== undefined && ` A majority is ${quorum_ms} ms away.`);
+}
+
+function describeKeeper(number) {
+  const k = live.status.keepers?.stations?.find(({ station }) => station === number);
+  return k && `${k.role}, ${k.state === 'level' ? `${k.round_trip_ms} ms` : k.state}`;
 }
 
 const isDown = number => [live.status.stations_down, live.status.copy.missing].some(some => some?.includes(number));
 
-function memberTable({ replicas, stations }, remove) {
-  const row = role => member => h('tr', { 'data-key': `${role} ${member.number}` }, h('td', `${role} ${member.number}`), h('td', member.name, ' ', role === 'station' && isDown(member.number) && badge('lost', 'down')), h('td', member.address), h('td', member.api), h('td', h('code', member.key)),
+function memberTable({ replicas, stations }, own, remove) {
+  const row = role => member => h('tr', { 'data-key': `${role} ${member.number}` }, h('td', `${role} ${member.number}`), h('td', member.name, ' ', role === 'station' && isDown(member.number) && badge('lost', 'down')), h('td', own && role === 'station' && describeKeeper(member.number), member.no_antenna && ' (no antenna)'),
+    h('td', member.address), h('td', member.api), h('td', h('code', member.key)),
     h('td', role === 'station' && remove && h('button', { onclick: () => remove(member) }, 'Remove')));
-  return table(['Process', 'Name', 'Address', 'API', 'Key', ''], [...replicas.map(row('replica')), ...stations.map(row('station'))], '');
+  return table(['Process', 'Name', 'Copy', 'Address', 'API', 'Key', ''], [...replicas.map(row('replica')), ...stations.map(row('station'))], '');
 }
 
 function forms({ replicas, stations }, change) {

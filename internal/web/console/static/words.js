@@ -10,7 +10,7 @@ export const colour = (nation, percent = 100) => palette[nation] ? palette[natio
 export const tint = nation => ({ '--nation': colour(nation) });
 export const nationName = nation => (partner(nation) ?? live.status).name ?? `Nation ${nation}`;
 export const satelliteName = satellite => live.satellites[satellite]?.name ?? `satellite ${satellite}`;
-export const stationName = station => stationOf(station)?.name ?? `station ${station}`;
+export const stationName = station => (stationOf(station) ?? live.status.keepers?.stations?.find(k => k.station === station))?.name ?? `station ${station}`;
 
 export const nationTag = (nation, text = nationName(nation)) => h('span.nation', { style: tint(nation) }, text);
 export const satelliteLink = satellite => satellite == null ? '–' : h('a', { href: address('satellite', { satellite }) }, satelliteName(satellite));

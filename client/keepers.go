@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// Keepers says which of the nation's stations must have flushed a change before it is confirmed, and how its leader last found each.
+type Keepers struct {
+	Stations []KeeperStation `json:"stations,omitempty" doc:"The keepers and the spares"`
+	Chosen   []int           `json:"chosen,omitempty" doc:"The keepers that an administrator wants. Left out if the leader chooses"`
+	Changing bool            `json:"changing,omitzero" doc:"The keepers are being changed, and most of both the old and the new ones must answer"`
+	QuorumMs *int            `json:"quorum_ms,omitempty" doc:"The round trip to the quickest majority of the keepers. Left out while those that are level make none"`
+	CanLose  int             `json:"can_lose" doc:"How many more keepers may fail at once without stopping the nation"`
+}
+
+// A KeeperStation is one of the nation's stations, as a holder of its copy.
+type KeeperStation struct {
+	Station     int    `json:"station"`
+	Name        string `json:"name"`
+	Role        string `json:"role" enum:"keeper,spare" doc:"A spare is sent the copy too, but nothing waits for it"`
+	State       string `json:"state" enum:"level,behind,down,unknown" doc:"A spare that is level can take a keeper's place"`
+	RoundTripMs int    `json:"round_trip_ms" doc:"The shortest of the last minute, from the leader"`
+	NoAntenna   bool   `json:"no_antenna,omitzero"`
+}
+
+// A KeeperChoice is the keepers that an administrator wants.
+type KeeperChoice struct {
+	Stations []int `json:"stations" maxItems:"9" doc:"An odd number is best. With none, the leader chooses"`
+}
+
+// A NewKeeper is a station with no antenna, which only keeps the nation's copy.
+type NewKeeper struct {
+	Name    string `json:"name"`
+	Key     []byte `json:"key" doc:"An Ed25519 public key"`
+	Address string `json:"address" doc:"host:port"`
+}
+
+// ChooseKeepers has the leader make some stations the nation's keepers, as soon as and whenever they are level. With none, it chooses.
+func (c *Client) ChooseKeepers(ctx context.Context, stations ...int) (Keepers, error) {
+	return fetch[Keepers](ctx, c, call{method: http.MethodPut, path: "/v1/keepers", body: KeeperChoice{Stations: append([]int{}, stations...)}})
+}
+
+// AddKeeper adds one to the nation's roster, which gives it a station's number.
+func (c *Client) AddKeeper(ctx context.Context, keeper NewKeeper) (Roster, error) {
+	return fetch[Roster](ctx, c, call{method: http.MethodPost, path: "/v1/roster/keepers", body: keeper})
+}
