@@ -1,6 +1,7 @@
 package breakdown
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,19 +51,19 @@ func (l *limits) farthestCopy(h workload.Header, c *charter.Charter, nation int)
 	if len(c.Nations[nation].Replicas) > 1 {
 		trip = *l.roundTrip + h.ReplicaRoundTrip()
 	}
-	preferred, size := (*keeperset.Set)(nil).Preferred(c, nation)
-	var keepers, others []time.Duration
+	var own []int32
 	for i, station := range c.Sites() {
-		if away := *l.roundTrip + h.StationRoundTrip(i); slices.Contains(preferred, int32(i)) {
-			keepers = append(keepers, away)
-		} else if station.Nation == nation {
-			others = append(others, away)
+		if station.Nation == nation {
+			own = append(own, int32(i))
 		}
 	}
-	slices.Sort(others)
+	nearer := func(a, b int32) int { return cmp.Compare(h.StationRoundTrip(int(a)), h.StationRoundTrip(int(b))) }
+	slices.SortFunc(own, nearer)
+	keepers, size := (*keeperset.Set)(nil).Preferred(c, own)
+	others := slices.DeleteFunc(own, func(station int32) bool { return slices.Contains(keepers, station) })
 	if keepers = append(keepers, others...)[:size]; size > 0 {
-		slices.Sort(keepers)
-		trip = max(trip, keepers[size/2])
+		slices.SortFunc(keepers, nearer)
+		trip = max(trip, *l.roundTrip+h.StationRoundTrip(int(keepers[size/2])))
 	}
 	return trip
 }

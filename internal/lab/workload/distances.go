@@ -16,7 +16,7 @@ func (h Header) StationRoundTrip(station int) time.Duration {
 	if len(h.StationRTTMs) == 0 {
 		return 0
 	}
-	if station >= h.Stations { // it has no antenna, and is in another building, as each replica is
+	if h.Keepers > 0 && station >= h.Stations { // it has no antenna, and is in another building, as each replica is
 		return h.ReplicaRoundTrip()
 	}
 	amongItsNations := station / h.Nations

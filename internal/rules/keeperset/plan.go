@@ -8,11 +8,10 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-// Preferred returns the stations that are keepers whenever they can be, and how many keepers there should be in all.
+// Preferred returns those of a nation's stations that are keepers whenever they can be, and how many keepers there should be in all.
 // Unless an administrator has chosen, they are those that have no antenna. Two or three of those make the nation independent of
 // its stations, so it then has three keepers. Any other has five, and so bears the loss of two at once.
-func (s *Set) Preferred(c *charter.Charter, nation int) (stations []int32, size int) {
-	own := Stations(c, nation)
+func (s *Set) Preferred(c *charter.Charter, own []int32) (stations []int32, size int) {
 	if chosen := s.GetChoice().GetStations(); len(chosen) > 0 {
 		return chosen, min(len(chosen), len(own))
 	}
@@ -48,7 +47,7 @@ func (s *Set) Plan(c *charter.Charter, nation int, survey *Survey, settled func(
 		return nil
 	}
 	keepers := q.Groups[0]
-	preferred, size := s.Preferred(c, nation)
+	preferred, size := s.Preferred(c, Stations(c, nation))
 	if !q.MetBy(settled) { // as under a new leader, which can't tell yet which are nearest
 		size = len(keepers)
 	}
