@@ -235,12 +235,19 @@ func (b *Book) Givers(satellite int, run Run) (givers []int) {
 }
 
 // Held returns a nation's seconds in an hour, claimed or not.
-func (b *Book) Held(satellite int, hour int64, nation int) (held Runs) {
-	var moved []Tenure
-	if p := b.pages[Slot{satellite, hour}]; p != nil {
-		moved = p.moved
+func (b *Book) Held(satellite int, hour int64, nation int) Runs {
+	return b.HeldWithin(Slot{satellite, hour}, nation, Hour(hour))
+}
+
+// HeldWithin is Held for a part of the hour, and takes that part of the time.
+func (b *Book) HeldWithin(slot Slot, nation int, bounds Run) (held Runs) {
+	if bounds = bounds.Clip(Hour(slot.Hour)); bounds.Len() == 0 {
+		return nil
 	}
-	bounds := Hour(hour)
+	var moved []Tenure
+	if p := b.pages[slot]; p != nil {
+		moved = p.movedIn(bounds)
+	}
 	from := bounds.Start // the end of the last moved tenure
 	// advance adds what the nation holds up to end: the tenures that were moved to it, and
 	// whatever has not been moved of dealt, which is the charter's one block for it on the way.
@@ -248,12 +255,12 @@ func (b *Book) Held(satellite int, hour int64, nation int) (held Runs) {
 		for ; len(moved) > 0 && moved[0].Start < end; moved = moved[1:] {
 			held.Add(dealt.Clip(Run{from, moved[0].Start}))
 			if from = moved[0].End; moved[0].Holder == nation {
-				held.Add(moved[0].Run)
+				held.Add(moved[0].Clip(bounds))
 			}
 		}
 		held.Add(dealt.Clip(Run{from, end}))
 	}
-	for block := range b.charter.Dealt(satellite, nation, bounds.Start, bounds.End) {
+	for block := range b.charter.Dealt(slot.Satellite, nation, bounds.Start, bounds.End) {
 		advance(block.End, Run{block.Start, block.End})
 	}
 	advance(bounds.End, Run{})

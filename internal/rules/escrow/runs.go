@@ -105,11 +105,15 @@ func (s Runs) Minus(other Runs) Runs {
 // Intersect returns the seconds that are in both sets.
 func (s Runs) Intersect(other Runs) Runs { return s.Minus(s.Minus(other)) }
 
+// Meeting returns the runs of s that have a second inside bounds. They are whole, and not copied.
+func (s Runs) Meeting(bounds Run) Runs {
+	s = s[s.firstEndingAfter(bounds.Start):]
+	return s[:sort.Search(len(s), func(i int) bool { return s[i].Start >= bounds.End })]
+}
+
 // Within returns the seconds of s that lie inside bounds.
 func (s Runs) Within(bounds Run) (inside Runs) {
-	s = s[s.firstEndingAfter(bounds.Start):]
-	s = s[:sort.Search(len(s), func(i int) bool { return s[i].Start >= bounds.End })]
-	if bounds.Start < bounds.End {
+	if s = s.Meeting(bounds); bounds.Start < bounds.End {
 		inside = slices.Grow(inside, len(s))
 	}
 	for _, r := range s {

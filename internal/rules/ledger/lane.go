@@ -323,20 +323,32 @@ func (l *Ledger) freeBudget(ln *lane, hour int64) charter.Budget {
 // good only until the lane next changes. It is cached only during Apply, because at other times
 // several readers may share the ledger.
 func (l *Ledger) freeTime(ln *lane, hour int64) escrow.Runs {
+	return l.freeTimeAround(ln, hour, escrow.Hour(hour))
+}
+
+// freeTimeAround is freeTime, but may leave out the seconds beyond those that matter. A sighting is a thirtieth of an hour.
+func (l *Ledger) freeTimeAround(ln *lane, hour int64, matter escrow.Run) escrow.Runs {
 	if l.barred(ln, hour) {
 		return nil
 	}
 	usual := !l.hopes.has(hopeSatellite | hopeNews)
 	if u := ln.uses[hour]; u != nil && u.freeKnown && usual {
-		return u.free
+		return u.free.Meeting(matter)
 	}
-	free := l.book.Held(ln.satellite, hour, l.self).Minus(ln.claimed(hour))
+	caches, read := l.store != nil && usual, escrow.Hour(hour)
+	if !caches {
+		read = read.Clip(matter)
+	}
+	free := l.book.HeldWithin(escrow.Slot{Satellite: ln.satellite, Hour: hour}, l.self, read)
+	if len(free) > 0 {
+		free = free.Minus(ln.claimedWithin(read))
+	}
 	for _, blackout := range l.closedFor(ln) {
 		free.Remove(blackout)
 	}
-	if applying := l.store != nil; applying && usual {
+	if caches {
 		u := ln.use(hour)
 		u.free, u.freeKnown = free, true
 	}
-	return free
+	return free.Meeting(matter)
 }

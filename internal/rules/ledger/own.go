@@ -38,9 +38,9 @@ func (l *Ledger) budgetOf(q quota, ln *lane, hour int64) charter.Budget {
 // timeOf returns the free seconds of an hour. It may leave out those beyond the ones that matter.
 func (l *Ledger) timeOf(q quota, ln *lane, hour int64, matter escrow.Run) escrow.Runs {
 	if q == anyQuota {
-		return l.freeTime(ln, hour)
+		return l.freeTimeAround(ln, hour, matter)
 	} else if q == shareQuota {
-		free := l.freeTime(ln, hour).Within(matter)
+		free := l.freeTimeAround(ln, hour, matter).Within(matter)
 		return free.Minus(free.Minus(l.book.Dealt(escrow.Slot{Satellite: ln.satellite, Hour: hour}, l.self)))
 	}
 	slot := escrow.Slot{Satellite: ln.satellite, Hour: hour}
@@ -48,7 +48,7 @@ func (l *Ledger) timeOf(q quota, ln *lane, hour int64, matter escrow.Run) escrow
 	if q == askedQuota {
 		lenders = l.asked[slot]
 	}
-	return l.freeTime(ln, hour).Within(matter).Minus(l.book.Moved(slot, matter, lenders))
+	return l.freeTimeAround(ln, hour, matter).Within(matter).Minus(l.book.Moved(slot, matter, lenders))
 }
 
 // restsOnDeeds reports whether a window that has been found needs more than the nation's own quota.
