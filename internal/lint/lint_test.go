@@ -34,7 +34,7 @@ var layers = [][]string{
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
 	{"platform/spool", "platform/socket"},
 	{"rules/control"},
-	{"rules/lending", "compat"},
+	{"rules/lending", "rules/placement", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
 	{"rules/ledger/access", "rules/ledger/witness", "rules/ledger/missiontime", "rules/ledger/flight", "rules/ledger/governance", "rules/ledger/allowance"}, // the ledger's parts, which can't import it
 	{"rules/ledger/keyspace", "rules/ledger/input"},
@@ -49,7 +49,7 @@ var layers = [][]string{
 	{"client/backup"},
 }
 
-var pure = []string{"rules/campaign", "rules/fleet", "rules/roster", "rules/keeperset", "rules/pilot", "rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"}
+var pure = []string{"rules/campaign", "rules/fleet", "rules/roster", "rules/keeperset", "rules/pilot", "rules/sequence", "rules/escrow", "rules/ledger", "rules/lending", "rules/placement", "rules/control", "rules/onboard", "rules/chain", "rules/mirror", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"}
 
 func isPure(pkg string) bool { return slices.Contains(pure, pkg) || path.Dir(pkg) == "rules/ledger" }
 

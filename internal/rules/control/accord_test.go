@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
@@ -211,7 +212,11 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 			n.sights++
 			all := n.sightings
 			if a.DividesAll {
-				all = n.divided
+				all = slices.DeleteFunc(slices.Clone(n.divided), func(part *ledger.Sighting) bool {
+					return slices.ContainsFunc(a.Full, func(pass *ledger.Sighting) bool {
+						return pass.Satellite == part.Satellite && pass.Start <= part.Start && part.End <= pass.End
+					})
+				})
 			}
 			n.sighted += min(len(all), a.Limit)
 			then(0, control.Sighted{ID: a.ID, Sightings: all[:min(len(all), a.Limit)]})

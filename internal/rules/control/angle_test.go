@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/msg"
@@ -45,9 +44,6 @@ func TestAnOrderForTheBestAngleGetsTheSteepestPartOfAPassBehindManyFullOnes(t *t
 
 // A thousand passes lie in seconds that nation 1 has granted, and each has ten parts. The last pass has room, or else is as full.
 func TestASearchForTheBestAngleDividesNoPassThatItHasFoundFull(t *testing.T) {
-	if knownbug.Open(t, 1030, `one pass with room makes it \d+ sightings`) {
-		return
-	}
 	search := func(hasRoom bool) (sightings int) {
 		a := newAccordOf(t, 2)
 		r, taken, free := a.place(0, 0), a.freeTime(1)[3], a.freeTime(0)[3]

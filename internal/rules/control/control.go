@@ -8,7 +8,8 @@
 //
 // An order that waits passes through these files:
 //   - foresee.go may ask for its loans while it is still being committed.
-//   - broker.go reads it from the ledger. If it names a place, search.go picks its sightings.
+//   - broker.go reads it from the ledger. If it names a place, search.go has its sightings found,
+//     and pick.go picks among those that pass screen.go.
 //   - plan.go books it against all that the nation and its partners have free, and shortage.go judges it if that fails.
 //   - patience.go says how long it waits for a lender.
 //   - asks.go merges what the bookings lack into one ask for each lender.
@@ -97,6 +98,7 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 	if view.Term != c.term {
 		if c.term, c.broker, c.pleader = view.Term, nil, nil; view.Term != 0 {
 			c.broker, c.pleader = newBroker(len(view.Partners), view.Ledger.Waitlist().LastTurn()), newPleader(len(view.Partners))
+			c.broker.searches.credits.Add(view.Ledger.Now(), view.Ledger.Book().Loans())
 		}
 	}
 	s := &step{View: view, rules: view.lending(c.memory), now: now, wake: now, past: &c.past, lastID: &c.lastID}

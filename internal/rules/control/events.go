@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/placement"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -112,6 +113,8 @@ type (
 		Horizon int64 // how far to look for the next light; 0 if darkness is of no interest
 		// DividesAll asks for every pass in parts, and not only for the firstParts, if the request is for the best angle.
 		DividesAll bool
+		Full       []*ledger.Sighting // whole passes that it then leaves out
+		Sieve      *placement.Sieve   // if set, the sightings that it stops may be left out
 	}
 )
 
@@ -123,7 +126,7 @@ type Countersigned struct {
 
 // Concerns reports whether a controller has any use for an outcome.
 func Concerns(o *ledger.Outcome) bool {
-	return len(o.Demand)+len(o.Credited)+len(o.Released) > 0 || o.Published ||
+	return len(o.Demand)+len(o.Credited)+len(o.Freed)+len(o.Released) > 0 || o.Published ||
 		slices.ContainsFunc(o.Results, func(r ledger.Result) bool { return r.Waits != 0 || r.Deed != nil })
 }
 

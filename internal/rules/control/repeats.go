@@ -16,7 +16,7 @@ func (w *waiter) repeats() bool {
 	if w.before == nil || w.request.Target == nil || w.request.Target.LonDeg != w.before.request.Target.GetLonDeg() {
 		return false
 	}
-	if r := w.request; r.Urgent || len(r.Replaces) > 0 || r.Batch != 0 { // such an order finds other quota free than the one before it did
+	if r := w.request; r.Urgent || findsOtherQuota(r) { // such an order finds other quota free than the one before it did
 		return false
 	}
 	return Likeness(w.request) == Likeness(w.before.request)

@@ -89,7 +89,7 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 	}
 	switch {
 	case w.request.Target != nil && (w.prospect == unsearched || w.prospect > silentLender):
-		p.broker.searches.add(p.now, w)
+		p.search(w)
 	case w.turn != 0 && p.awaitsNews(w):
 		w.prospect = unsearched
 		p.park(w, nil, ForNews)

@@ -14,6 +14,15 @@ import (
 func (s Sight) Find(c *charter.Charter, sky *orbit.Sky) Sighted {
 	r, sighted := s.Request, Sighted{ID: s.ID}
 	search := r.Search(c, sky)
+	if s.Full != nil {
+		search.Full = make(map[orbit.Opportunity]bool, len(s.Full))
+		for _, pass := range s.Full {
+			search.Full[orbit.Opportunity{Satellite: int(pass.Satellite), Start: pass.Start, End: pass.End}] = true
+		}
+	}
+	if s.Sieve != nil {
+		search.Worth = s.Sieve.Passes
+	}
 	all := search.Sightings(s.Within.Start, s.Within.End)
 	if r.Image.GetBestAngle() && s.DividesAll {
 		all = search.Steepest(s.Within.Start, s.Within.End, r.DurationS)
@@ -24,7 +33,7 @@ func (s Sight) Find(c *charter.Charter, sky *orbit.Sky) Sighted {
 		sighted.Sightings = append(sighted.Sightings, SightingOf(o))
 	}
 	longEnough := func(one *ledger.Sighting) bool { return one.End-one.Start >= r.DurationS }
-	if s.Horizon != 0 && len(sighted.Sightings) < s.Limit && !slices.ContainsFunc(sighted.Sightings, longEnough) &&
+	if s.Horizon != 0 && s.Sieve == nil && s.Full == nil && len(sighted.Sightings) < s.Limit && !slices.ContainsFunc(sighted.Sightings, longEnough) &&
 		search.Dark(s.Within.Start, s.Within.End, r.DurationS) {
 		sighted.Darkness = &ledger.Darkness{NextLight: search.NextLight(s.Within.End-r.DurationS, s.Horizon, r.DurationS)}
 	}

@@ -32,6 +32,14 @@ func (s Runs) Len() (total int64) {
 	return total
 }
 
+// Longest is the length of the set's longest run.
+func (s Runs) Longest() (lengthS int64) {
+	for _, r := range s {
+		lengthS = max(lengthS, r.Len())
+	}
+	return lengthS
+}
+
 // Add puts r into the set, in place.
 func (s *Runs) Add(r Run) {
 	if r.Len() == 0 {

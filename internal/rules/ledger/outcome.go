@@ -17,6 +17,8 @@ type Outcome struct {
 	DataChanged []*Order
 	// Credited lists the slots in which deeds brought this nation quota.
 	Credited []escrow.Slot
+	// Freed lists the satellites on which an order has given up a window that was still to come.
+	Freed []int
 	// Incidents lists what partners were found to have done wrong.
 	Incidents []Incident
 	// Published says that the nation's authority log has news that partners may be waiting for.

@@ -14,6 +14,7 @@ type Supply struct {
 	slots map[escrow.Slot]*stock
 	// arrived has deeds to the nation that are on their way into its ledger.
 	arrived map[escrow.Slot][]*escrow.Deed
+	awaited map[int]bool // their satellites
 	reads   int
 }
 
@@ -31,10 +32,10 @@ type stock struct {
 
 // Supply returns the supply for orders that wait. It counts some deeds that the ledger is about to take in.
 func (v View) Supply(arrived []*escrow.Deed) *Supply {
-	s := &Supply{view: v, slots: map[escrow.Slot]*stock{}, arrived: map[escrow.Slot][]*escrow.Deed{}}
+	s := &Supply{view: v, slots: map[escrow.Slot]*stock{}, arrived: map[escrow.Slot][]*escrow.Deed{}, awaited: map[int]bool{}}
 	for _, d := range arrived {
 		if d.Receiver == v.Ledger.Nation() && v.Ledger.Book().Find(d.Slot(), d.ID) == nil {
-			s.arrived[d.Slot()] = append(s.arrived[d.Slot()], d)
+			s.arrived[d.Slot()], s.awaited[d.Satellite] = append(s.arrived[d.Slot()], d), true
 		}
 	}
 	return s

@@ -80,6 +80,10 @@ type Search struct {
 	Sky     *orbit.Sky
 	// Suits says which imagers count.
 	Suits func(satellite int) bool
+	// Worth, if set, says whether to work out an imager's sighting that opens at a time, or up to two minutes later.
+	Worth func(satellite int, t int64) bool
+	// Full has whole passes that Steepest leaves out.
+	Full map[orbit.Opportunity]bool
 }
 
 // Sightings yields the times between from and to in which any window would give a useful image,
@@ -122,7 +126,7 @@ func (s Search) cones() func(satellite int, t int64) (orbit.Cone, bool) {
 	askedAt, mayBeLit := int64(math.MinInt64), false
 	return func(satellite int, t int64) (orbit.Cone, bool) {
 		switch sensor := s.Charter.Satellites[satellite].Sensor; {
-		case !s.Suits(satellite):
+		case s.Worth != nil && !s.Worth(satellite, t), !s.Suits(satellite):
 			return whole, false
 		case sensor == charter.NoSensor:
 			return whole, true

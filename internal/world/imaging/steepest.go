@@ -40,7 +40,7 @@ func (s Search) SteepestThenWhole(from, to, durationS int64, mostParts int) iter
 		hasNext := func() bool {
 			for ; len(limitsDeg) > 0 && (len(parts) == 0 || parts[len(parts)-1].angleDeg > knownDeg+closeDeg); knownDeg, limitsDeg = limitsDeg[0], limitsDeg[1:] {
 				for o := range s.reaching(limitsDeg[0], from, to) {
-					if o.End-o.Start < durationS {
+					if o.End-o.Start < durationS || s.Full[o] {
 						continue
 					}
 					if _, deg := s.Sky.Nearest(middles(o), s.LonDeg, s.LatDeg); knownDeg < deg && deg <= limitsDeg[0] {
