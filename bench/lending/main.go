@@ -20,11 +20,12 @@ import (
 )
 
 var (
-	why     = flag.Bool("why", false, "list what was refused that the reference served, and which orders took several trips")
-	nextSix = flag.Bool("next-six", false, "among regions, keep the default witnesses instead of naming the nearest")
-	regions = flag.Bool("regions", false, "put four nations in seven 24 ms apart, two at 96 ms from those, and one at 280")
-	ends    = flag.Float64("ends", 0, "send no order after this mission second")
-	profile = flag.String("cpuprofile", "", "write a profile to this file")
+	why       = flag.Bool("why", false, "list what was refused that the reference served, and which orders took several trips")
+	nextSix   = flag.Bool("next-six", false, "among regions, keep the default witnesses instead of naming the nearest")
+	regions   = flag.Bool("regions", false, "put four nations in seven 24 ms apart, two at 96 ms from those, and one at 280")
+	ends      = flag.Float64("ends", 0, "send no order after this mission second")
+	computing = flag.Bool("computing", false, "have each leader's commits and planning take the processor time that they take here")
+	profile   = flag.String("cpuprofile", "", "write a profile to this file")
 )
 
 func main() {

@@ -27,6 +27,7 @@ type nation struct {
 	controller *control.Controller
 	partners   []health.Partner
 	wakeAtMs   int64
+	processor
 
 	claimsSent, noticesSent uint64
 	waiting                 map[uint64]func(*ledger.Order) // by turn
@@ -58,6 +59,7 @@ func (n *nation) schedule() {
 }
 
 func (n *nation) apply(commands ...*ledger.Command) []ledger.Result {
+	defer n.charge()()
 	outcome := n.ledger.Apply(n.store, &ledger.Batch{Now: n.now(), Commands: commands})
 	for _, released := range outcome.Released {
 		n.waiting[released.Turn](released.Order)
@@ -70,24 +72,33 @@ func (n *nation) apply(commands ...*ledger.Command) []ledger.Result {
 }
 
 func (n *nation) submit(admit *ledger.Admit, answer func(*ledger.Order)) {
-	if result := n.apply(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}})[0]; result.Waits != 0 {
-		n.waiting[result.Waits] = answer
-	} else if result.Order != nil {
-		answer(result.Order)
-	}
+	n.inTurn(func() {
+		if result := n.apply(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}})[0]; result.Waits != 0 {
+			n.waiting[result.Waits] = answer
+		} else if result.Order != nil {
+			answer(result.Order)
+		}
+	})
 }
 
 // step carries out the controller's actions. It checks no signature, and witnesses keep no record.
 func (n *nation) step(event control.Event) {
+	defer n.charge()()
 	view := control.View{Ledger: n.ledger, Mirror: n.mirror, Partners: n.partners, Term: 1}
 	for _, action := range n.controller.Step(time.Duration(n.nowMs)*time.Millisecond, event, view) {
 		switch a := action.(type) {
 		case control.Wake:
 			n.wake((a.At + time.Millisecond - 1).Milliseconds())
 		case control.Propose:
-			n.after(commitMs, func() { n.step(control.Committed{ID: a.ID, Results: n.apply(a.Commands...)}) })
+			n.after(commitMs, func() {
+				n.inTurn(func() { n.step(control.Committed{ID: a.ID, Results: n.apply(a.Commands...)}) })
+			})
 		case control.Sight:
-			n.after(0, func() { n.step(a.Find(n.charter, n.sky)) })
+			n.after(0, func() { // on another core
+				began := computed()
+				sighted := a.Find(n.charter, n.sky)
+				n.after((computed() - began).Round(time.Millisecond).Milliseconds(), func() { n.step(sighted) })
+			})
 		case control.Ask:
 			n.asks = append(n.asks, ask{n, a.ID})
 			asked := control.Asked{Call: uint64(len(n.asks) - 1), Borrower: n.index, Ask: a.Ask}
@@ -138,8 +149,10 @@ func (n *nation) wake(atMs int64) {
 		n.wakeAtMs = atMs
 		n.after(atMs-n.nowMs, func() {
 			if n.wakeAtMs == atMs {
-				n.wakeAtMs = math.MaxInt64
-				n.step(control.Tick{})
+				n.inTurn(func() {
+					n.wakeAtMs = math.MaxInt64
+					n.step(control.Tick{})
+				})
 			}
 		})
 	}
