@@ -34,7 +34,7 @@ func TestSightingsAreTheUsefulSecondsLessTheMargins(t *testing.T) {
 		if sun := orbit.SunElevationDeg(aim.LonDeg, aim.LatDeg, overhead); sun > 1 && model.Sensor == charter.Optical && random.IntN(2) == 0 {
 			aim.MinSunDeg, twilights = sun-MarginDeg, twilights+1
 		}
-		found := slices.Collect(Search{aim, c, sky, func(s int) bool { return s == satellite }}.Sightings(from, to))
+		found := slices.Collect(Search{Aim: aim, Charter: c, Sky: sky, Suits: func(s int) bool { return s == satellite }}.Sightings(from, to))
 		sightings += len(found)
 
 		flight := orbit.NewPropagator(model.Orbit)
@@ -62,7 +62,7 @@ func TestSightingsComeInOrderAndTheIdealFleetsAreWhole(t *testing.T) {
 		if physical {
 			aim.MaxOffNadirDeg = 20
 		}
-		found := slices.Collect(Search{aim, c, sky, anyImager}.Sightings(from, from+7200))
+		found := slices.Collect(Search{Aim: aim, Charter: c, Sky: sky, Suits: anyImager}.Sightings(from, from+7200))
 		if len(found) < 30 || !slices.IsSortedFunc(found, Compare) {
 			t.Errorf("these are too few, or out of order: %v", found)
 		}
@@ -75,7 +75,7 @@ func TestSightingsComeInOrderAndTheIdealFleetsAreWhole(t *testing.T) {
 func TestAWindowAtASightingsEdgeSurvivesDriftWithinTheMargin(t *testing.T) {
 	c := draft(t, charter.Size{Satellites: 48, Physical: true})
 	aim, windows := Aim{140, -37, DefaultMinSunDeg, DefaultMaxOffNadirDeg}, 0
-	for o := range (Search{aim, c, c.NewSky(), anyImager}).Sightings(c.Start.Unix(), c.Start.Unix()+c.HorizonS) {
+	for o := range (Search{Aim: aim, Charter: c, Sky: c.NewSky(), Suits: anyImager}).Sightings(c.Start.Unix(), c.Start.Unix()+c.HorizonS) {
 		for _, lag := range []time.Duration{-MarginS * time.Second, MarginS * time.Second} {
 			elements := c.Satellites[o.Satellite].Orbit
 			elements.Epoch = elements.Epoch.Add(lag)
@@ -95,7 +95,7 @@ func TestTheFirstSteepPartWithRoomHasAboutTheBestAngle(t *testing.T) {
 	c, random := draft(t, charter.Size{Satellites: 24, Physical: true}), rand.New(rand.NewPCG(3, 4))
 	sky, from, worstDeg := c.NewSky(), c.Start.Unix(), 0.0
 	for range 200 {
-		s := Search{Aim{360*random.Float64() - 180, 140*random.Float64() - 70, 10, 45}, c, sky, anyImager}
+		s := Search{Aim: Aim{360*random.Float64() - 180, 140*random.Float64() - 70, 10, 45}, Charter: c, Sky: sky, Suits: anyImager}
 		durationS, everyS := 1+random.Int64N(8), 1+random.Int64N(300)
 		angles := func(o orbit.Opportunity) (free []float64) {
 			for start := o.Start; start+durationS <= o.End; start++ {
@@ -124,7 +124,7 @@ func TestTheFirstSteepPartWithRoomHasAboutTheBestAngle(t *testing.T) {
 
 func TestTromsoHasItsFirstLightInFebruary(t *testing.T) {
 	c := draft(t, charter.Size{Physical: true})
-	s, from := Search{Aim{18.9, 69.6, 10, 45}, c, c.NewSky(), anyImager}, c.Start.Unix()
+	s, from := Search{Aim: Aim{18.9, 69.6, 10, 45}, Charter: c, Sky: c.NewSky(), Suits: anyImager}, c.Start.Unix()
 	next := func() string { return time.Unix(s.NextLight(from, from+c.HorizonS, 4), 0).UTC().Format("2006 Jan 2") }
 	if !s.Dark(from, from+86400, 4) || s.Dark(from, from+86400, 600) || next() != "2027 Feb 22" {
 		t.Errorf("its first light is on %s", next())

@@ -11,7 +11,7 @@ import (
 func TestTheBestAngleIsFoundHoweverManyPassesAreFull(t *testing.T) {
 	const durationS = 4
 	c := draft(t, charter.Size{Satellites: 72, Physical: true})
-	s, from := Search{Aim{12.5, 41.9, 10, 45}, c, c.NewSky(), anyImager}, c.Start.Unix()
+	s, from := Search{Aim: Aim{12.5, 41.9, 10, 45}, Charter: c, Sky: c.NewSky(), Suits: anyImager}, c.Start.Unix()
 	for pass := range s.Sightings(from, from+86400) {
 		if pass.End-pass.Start < durationS {
 			continue
