@@ -42,10 +42,8 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 | [1040](bug-1040-old-disks-show-an-order-as-unsent.md) | Old disks show an order that is on board as not yet sealed |
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
-| [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
 | [1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) | A satellite that was once frozen runs orders late when its clock is set back by as much |
 | [1240](bug-1240-two-seeds.md) | An order ran late in one simulator seed |
-| [1241](bug-1240-two-seeds.md) | The only undisturbed grant of one simulator seed did not run |
 | [1161](bug-1160-what-counts-as-a-loss.md#bug-1161) | Since the second fix of bug 1132, a restore from a folder can apply a write that was never committed, if a life between accepted a loss and lost nothing |
 
 ## Open, with no test
@@ -59,11 +57,13 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
+| [1241](bug-1240-two-seeds.md) | The only undisturbed grant of one simulator seed did not run |
 
 ## Fixed
 
 | bug | what was reported |
 |---|---|
+| [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
 | [1125](bug-1125-an-order-borrows-a-second-at-a-time.md) | While leaders keep changing, an order borrows a second at a time, and has no answer for over 10 s |
 | [1090](bug-1090-what-the-refill-leaves.md) | A keeper that returns over a week into a new life counts as read, but its orders are skipped |
 | [1091](bug-1090-what-the-refill-leaves.md) | New disks at the stations get no older write ids, so after a recovery a late copy lifts a later blackout |

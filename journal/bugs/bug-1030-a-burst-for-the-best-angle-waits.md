@@ -1,4 +1,4 @@
-# Bug 1030: a burst of orders for the best angle waits four times as long (open)
+# Bug 1030: a burst of orders for the best angle waits four times as long
 
 A model that tested the fix of [bug 980](bug-980-the-edge-of-a-pass.md) found it on real processes, in 4 runs of 4. It costs time, and no answer was wrong.
 
@@ -14,8 +14,9 @@ A burst of 100 took 2.8 s, where it had taken 1.1 s. The fix does its job: that 
 
 **Cause.** Once a whole pass has room, `search.advance` starts again with every pass divided. It then judges each part of the passes that it has just found to have no room at all.
 
-**An idea, not tried.** Divide only the passes that had room. The search would have to judge all whole passes first, and still name those whose silence ruled out a steeper part.
+**The fix.** The search judges whole passes until 64 may have room, or there are no more. It names the others to the worker, which divides none of them.
+A pass that only a silent partner could open is still divided, so that the order can name that partner.
 
 The script is `bench/bugs/1030-best-angle-burst-waits`.
 
-**Expected to fail.** `TestASearchForTheBestAngleDividesNoPassThatItHasFoundFull` counts the sightings that one search is given: 17,978 if the last of 1,001 passes has room, and 1,833 if none has.
+**The test.** `TestASearchForTheBestAngleDividesNoPassThatItHasFoundFull` counts the sightings that one search is given. Before the fix that was 17,978 if the last of 1,001 passes has room, and 1,833 if none has.

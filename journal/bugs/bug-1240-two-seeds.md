@@ -10,3 +10,5 @@ The rules of `e99a9b08` were played on 18,000 ordinary seeds from 60000000 on, a
 These seeds mix in the desk's features, so ledger 44 can't play them. Whether it has either fault is not known.
 
 Since earmarks were deleted, leaders send no words, so seed 60007056 plays another run and passes. **That is no fix.** Replay it at 5fe0ea4c. The known issue is listed with 1124.
+
+Likewise seed 60007665, since searches for places look at the sky less often. **That is no fix either.** Replay it at 5fe0ea4c too.

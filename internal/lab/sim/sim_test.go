@@ -53,7 +53,7 @@ func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) { play(t, 730051
 
 // Every seed that has ever failed is pinned here for good. While its bug is open, it has a test like the one below.
 func TestSeedsThatShowedBugs(t *testing.T) {
-	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1240": 60007056} {
+	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1240": 60007056, "1241": 60007665} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			play(t, seed, 1)
@@ -66,13 +66,6 @@ func TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack(t *test
 		return
 	}
 	play(t, 7501835, 1)
-}
-
-func TestTheOnlyUndisturbedGrantOfSeed60007665Runs(t *testing.T) {
-	if knownbug.Open(t, 1241, `enough_happened: only 0 ran of 1 grants`) {
-		return
-	}
-	play(t, 60007665, 1)
 }
 
 // This seed showed bug 1125.
