@@ -27,8 +27,7 @@ func loosenTimers(slack time.Duration) {
 }
 
 // lowerPriority is inherited in the same way. It lets the launcher, which carries every link, and the user's own commands go first.
-func lowerPriority() {
-	const niceness = 5
+func lowerPriority(niceness int) {
 	if raw, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
 		_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, 20-raw+niceness) // the kernel reports 20 less the niceness
 	}

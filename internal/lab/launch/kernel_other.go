@@ -16,7 +16,7 @@ func boundToParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid:
 
 func loosenTimers(time.Duration) {}
 
-func lowerPriority() {}
+func lowerPriority(int) {}
 
 func hasStopped(int) bool { return true }
 

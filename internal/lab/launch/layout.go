@@ -88,6 +88,18 @@ func (a *Accord) crowded() bool {
 	return len(a.Charter.Stations)+len(a.folder.Hosts) > processesPerCore*cores
 }
 
+// niceness is by how much the Accord's processes yield to the launcher. Where there are relays, a few threads carry
+// what hundreds send. If those waited for a core like the rest, every link would seem to be cut.
+func (a *Accord) niceness() int {
+	switch {
+	case len(a.network.RelayPIDs()) > 0:
+		return 15
+	case a.crowded() || a.large():
+		return 5
+	}
+	return 0
+}
+
 // LabVariable tells a node where the lab's controls are. That URL can kill
 // processes, so it stays off the command line, which any user can read.
 const LabVariable = "BOREAL_LAB_URL"

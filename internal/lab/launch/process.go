@@ -164,11 +164,10 @@ func (p *process) spawn() error {
 		runtime.LockOSThread()
 		if p.accord.crowded() {
 			loosenTimers(5 * time.Millisecond)
-			lowerPriority()
 		} else if p.accord.large() {
 			loosenTimers(3 * time.Millisecond)
-			lowerPriority()
 		}
+		lowerPriority(p.accord.niceness())
 		var err error
 		if p.cores != nil {
 			err = confineThread(0, p.cores)
