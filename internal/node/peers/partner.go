@@ -73,7 +73,7 @@ func (r *partner) choose() {
 }
 
 // tick looks for a detour while there is no route. It needs mu.
-func (r *partner) tick(ctx context.Context) {
+func (r *partner) tick(ctx context.Context, leads bool) {
 	p, now := r.peers, r.peers.now()
 	for _, l := range r.direct {
 		l.detector.Tick(now)
@@ -99,7 +99,7 @@ func (r *partner) tick(ctx context.Context) {
 	if len(between) > 0 || slices.ContainsFunc(r.direct, (*link).up) {
 		p.detector.Expect(now, r.nation)
 	}
-	if len(between) > 0 && r.detour.link == nil {
+	if len(between) > 0 && r.detour.link == nil && (leads || p.followersDetours.Allow()) {
 		r.startDetour(ctx, between[r.detours%len(between)])
 		r.detours++
 	}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/platform/clock"
@@ -40,9 +41,11 @@ type Peers struct {
 	self        wire.Identity
 	began       time.Time
 	running     sync.WaitGroup
-	stopped     chan struct{}          // closed when Run returns
-	unwitnessed atomic.Bool            // at the last tick
-	digest      atomic.Pointer[[]byte] // see Advertise
+	stopped     chan struct{} // closed when Run returns
+	unwitnessed atomic.Bool   // at the last tick
+	// followersDetours paces those of a replica that has no calls to make. Each takes several handshakes, and a starved replica loses all routes at once.
+	followersDetours *rate.Limiter
+	digest           atomic.Pointer[[]byte] // see Advertise
 
 	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
 	detector *health.Detector
@@ -53,6 +56,7 @@ type Peers struct {
 // New connects to nobody until Run.
 func New(config Config) (*Peers, error) {
 	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now(), stopped: make(chan struct{}), elected: make(chan struct{})}
+	p.followersDetours = rate.NewLimiter(1, 6)
 	p.detector = health.NewDetector(0, len(config.Charter.Nations), health.PartnerBeat)
 	for nation, members := range config.Charter.Nations {
 		partner := &partner{peers: p, nation: nation, routed: make(chan struct{})}
@@ -85,10 +89,11 @@ func (p *Peers) Run(ctx context.Context) {
 		}
 	})
 	for ok := true; ok; ok = clock.Pause(ctx, clock.UntilBeat(health.TickEvery, 0)) {
+		leads := p.config.Leader() == p.self.Index
 		p.mu.Lock()
 		p.detector.Tick(p.now())
 		for _, partner := range p.nations {
-			partner.tick(ctx)
+			partner.tick(ctx, leads)
 		}
 		p.mu.Unlock()
 		p.unwitnessed.Store(p.config.Witnessed != nil && !p.config.Witnessed())

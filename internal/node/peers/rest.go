@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"accord.example/boreal/internal/rules/health"
@@ -42,14 +43,18 @@ func (p *Peers) takeLeadersWord(hears []*wire.Leader) {
 			heard[leader.Nation] = leader
 		}
 	}
+	// While a partner is in doubt, any link may be needed for its go-between, and an old echo would only prolong the doubt.
+	inDoubt := slices.ContainsFunc(p.nations, func(r *partner) bool {
+		return r.nation != p.self.Nation && p.detector.State(now, r.nation) == health.Unknown
+	})
 	for nation, r := range p.nations {
 		switch l := r.route; {
 		case l == nil || l == r.detour.link || nation == p.self.Nation:
-		case l.mayRestOn(heard[nation]):
+		case !inDoubt && l.mayRestOn(heard[nation]):
 			l.restsUntil, l.vouchedFor = now+onTime, true
 			l.detector.Heard(now, 0, 0)
 			p.detector.Heard(now, nation, 0)
-		case now < l.restsUntil: // the leader may be about to need a go-between
+		case now < l.restsUntil: // a go-between may be needed soon
 			l.restsUntil = 0
 			l.ping.Ring()
 		}

@@ -37,6 +37,7 @@ type replica struct {
 	lost    sync.Map    // the addresses that it can't dial
 	renamed sync.Map    // from an address to the one that it now resolves to
 	garbles atomic.Bool // what it writes on connections that it dials from now on
+	muted   sync.Map    // the addresses to which all that it writes is lost
 	stop    func()
 	term    atomic.Uint64
 }
@@ -58,7 +59,22 @@ func (r *replica) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err == nil && r.garbles.Load() {
 		conn = replaying{conn}
 	}
+	if err == nil {
+		conn = muting{conn, func() bool { _, muted := r.muted.Load(address); return muted }}
+	}
 	return conn, err
+}
+
+type muting struct {
+	net.Conn
+	muted func() bool
+}
+
+func (c muting) Write(p []byte) (int, error) {
+	if c.muted() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
 }
 
 // replaying sends each encrypted TLS record twice.
