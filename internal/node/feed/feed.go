@@ -14,7 +14,7 @@
 // A chunk's way through the files: serve.go sends it, at the pace of backlog.go and rest.go,
 // unless doubt.go finds that the nation may be an old copy.
 // follow.go reads it from the source that route.go picks, for as long as watchdog.go allows.
-// poll.go asks the relays that wait for their turn.
+// poll.go asks the relays that wait for their turn, and spares.go keeps connections ready.
 // room.go bounds what it may take, way.go says what goes first after a cut, and track.go
 // notes how fresh the view now is, with pulse.go if it came by a relay. confirm.go tells the owner how far we have got.
 // Votes and certificates also come by overtake.go.
@@ -31,6 +31,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -114,10 +115,12 @@ type Feed struct {
 	tracks    [][2]track   // by nation and kind of log
 	lines     [2][][]*line // by kind of log, nation and replica
 	siblings  []*line
-	leaders   []*line            // by nation; see Config.Leader
-	dialled   []*grpc.ClientConn // under all of those
-	callers   [][2]*allowance    // by nation and kind of log
-	presses   [2]press           // by kind of log, for our own
+	leaders   []*line    // by nation; see Config.Leader
+	dialled   []*channel // under all of those
+	leading   atomic.Bool
+	budgets   budgets
+	callers   [][2]*allowance // by nation and kind of log
+	presses   [2]press        // by kind of log, for our own
 	relayers  relayers
 	incidents incidents
 
@@ -157,7 +160,7 @@ func Open(config Config) (*Feed, error) {
 		applied: clock.NewBell(),
 		// Catching up leaves half of the processors to live orders.
 		bulk: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		way:  way,
+		way:  way, budgets: newBudgets(len(nations)),
 	}
 	f.unweighedBytes = slices.Repeat([]int{weighEveryBytes}, len(nations))
 	for _, nation := range nations {
@@ -173,8 +176,8 @@ func Open(config Config) (*Feed, error) {
 
 // Close must come after Run, Lead and every Follow have returned.
 func (f *Feed) Close() error {
-	for _, conn := range f.dialled {
-		conn.Close()
+	for _, c := range f.dialled {
+		c.current().Close()
 	}
 	return f.keeper.close()
 }
@@ -255,10 +258,7 @@ func (f *Feed) Run(ctx context.Context) {
 				f.track(authority).wake()
 			}
 		case <-warm:
-			// Turning to another replica then costs one round trip, not four.
-			for _, conn := range f.dialled {
-				conn.Connect()
-			}
+			f.keepSpares()
 		}
 	}
 }
@@ -335,6 +335,8 @@ const noticesAtOnce = 1024
 // it. Each chunk that would add to a log is checked and then given to commit,
 // which returns once View shows it. Heartbeats and bad chunks never reach Raft.
 func (f *Feed) Lead(ctx context.Context, commit func(ctx context.Context, nation int, chunk *msg.Chunk) error) {
+	f.leading.Store(true)
+	defer f.leading.Store(false)
 	var followers sync.WaitGroup
 	room, lastBehind := semaphore.NewWeighted(noticesAtOnce), make([]time.Time, len(f.tracks))
 	take := func(ctx context.Context, log chain.Log, chunk *msg.Chunk) (e *chain.Extension, err error) {

@@ -70,8 +70,8 @@ func (f *Feed) newFollower(log chain.Log, take taker) *follower {
 
 func (fo *follower) follow(ctx context.Context) {
 	f, log := fo.feed, fo.log
-	direct := &route{rest: 100 * time.Millisecond, patience: silence, grace: firstGrace}
-	relays := &route{rest: 500 * time.Millisecond, patience: silence}
+	direct := &route{budget: f.budgets.owners, rest: 100 * time.Millisecond, patience: silence, grace: firstGrace}
+	relays := &route{budget: f.budgets.relays, onlyReady: true, rest: 500 * time.Millisecond, patience: silence}
 	// This replica may be alone in not hearing the owner. Siblings don't follow authority, but they can carry a call.
 	if log.Kind == msg.Log_CLAIMS && len(f.siblings) > 0 {
 		relays.nations = append(relays.nations, stop{source{f.self.Nation, 0}, len(f.siblings)})
@@ -80,7 +80,7 @@ func (fo *follower) follow(ctx context.Context) {
 	}
 	for _, nation := range f.partners() {
 		replicas := len(f.config.Charter.Nations[nation].Replicas)
-		first := stop{source{nation, (f.self.Nation + f.self.Index) % replicas}, replicas}
+		first := stop{source{nation, f.firstSource(nation)}, replicas}
 		if nation == log.Nation {
 			direct.nations = append(direct.nations, first)
 		} else {
@@ -132,9 +132,13 @@ func (fo *follower) walk(ctx context.Context, r *route) {
 		if r.tried == 0 {
 			r.idleSince = began
 		}
-		how := refused
+		how := uncalled
 		if !aside[from.nation].Load() {
 			how = fo.try(ctx, r)
+		}
+		if how == uncalled {
+			clock.Pause(ctx, r.failed(refused))
+			continue
 		}
 		// Slow refusals count as silence, or a relay could stall once with each of its replicas.
 		if (how == refused || how == unheard) && r.grace == 0 && time.Since(r.idleSince) > unreachableAfter {
@@ -160,6 +164,12 @@ func (fo *follower) walk(ctx context.Context, r *route) {
 // try streams from a route's present source, and says how that ended.
 func (fo *follower) try(ctx context.Context, r *route) ending {
 	from, how := r.source(), refused
+	if from.nation == fo.log.Nation {
+		fo.track.replica.Store(int32(from.replica))
+	}
+	if !fo.feed.line(fo.log, from).worthCalling(!r.onlyReady) || r.budget != nil && r.budget.Wait(ctx) != nil {
+		return uncalled
+	}
 	calls, held := &fo.calls[from.nation], new(hold)
 	calls.open.Add(1)
 	defer calls.open.Add(-1)

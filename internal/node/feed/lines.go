@@ -14,10 +14,11 @@ type line struct {
 	mirror     wire.MirrorClient // only a sibling serves it
 	inflow     *wire.Inflow
 	challenges *challenges
+	channel    *channel // nil for a call that is carried
 }
 
 func (f *Feed) newLine(conn grpc.ClientConnInterface, inflow *wire.Inflow) *line {
-	return &line{wire.NewPartnerClient(conn), wire.NewMirrorClient(conn), inflow, newChallenges(len(f.tracks))}
+	return &line{PartnerClient: wire.NewPartnerClient(conn), mirror: wire.NewMirrorClient(conn), inflow: inflow, challenges: newChallenges(len(f.tracks))}
 }
 
 // dial returns a line to each of a nation's replicas but this one.
@@ -27,11 +28,14 @@ func (f *Feed) dial(nation int) (lines []*line, err error) {
 		if to == f.self {
 			continue
 		}
-		conn, err := f.config.Endpoint.DialOver(f.config.Endpoint.Path(to), to, inflow)
-		if err != nil {
+		c := &channel{dial: func() (*grpc.ClientConn, error) {
+			return f.config.Endpoint.DialOver(f.config.Endpoint.Path(to), to, inflow)
+		}}
+		if c.conn, err = c.dial(); err != nil {
 			return nil, err
 		}
-		f.dialled, lines = append(f.dialled, conn), append(lines, f.newLine(conn, inflow))
+		line := f.newLine(c, inflow)
+		line.channel, f.dialled, lines = c, append(f.dialled, c), append(lines, line)
 	}
 	return lines, nil
 }
@@ -47,6 +51,7 @@ func (f *Feed) dialAll() (err error) {
 				return err
 			}
 		}
+		f.tracks[nation][msg.Log_CLAIMS].replica.Store(int32(f.firstSource(nation)))
 		if f.config.Leader != nil {
 			f.leaders[nation] = f.newLine(f.config.Leader(nation))
 		}

@@ -41,7 +41,7 @@ func (fo *follower) pollRelays(ctx context.Context, stops []stop) {
 	f, relays := fo.feed, make([]waitingRelay, len(stops))
 	for i := range relays {
 		// It holds up no other relay, so it has grace. Hanging up on a thin line would only have the chunk sent again.
-		relays[i].route = route{nations: stops[i : i+1], patience: silence, grace: firstGrace, untilLevel: true, onlyNews: true}
+		relays[i].route = route{nations: stops[i : i+1], budget: f.budgets.polls, patience: silence, grace: firstGrace, untilLevel: true, onlyNews: true}
 		relays[i].nation = stops[i].nation
 	}
 	for clock.Pause(ctx, pollEvery) {

@@ -70,6 +70,8 @@ type replica struct {
 	options  []grpc.ServerOption
 	stop     func()
 
+	certificateCalls atomic.Int32
+
 	adrift atomic.Bool
 	paused atomic.Bool
 	// The replica's reads of its ledger hang, until the test ends.

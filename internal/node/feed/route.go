@@ -1,6 +1,10 @@
 package feed
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
 
 const (
 	// silence is how long a source may say nothing: three heartbeats.
@@ -8,6 +12,16 @@ const (
 	// backlogSilence is allowed instead while large chunks are on their way.
 	backlogSilence = 3 * time.Second
 )
+
+// budgets bound the calls with which a replica looks for sources. A starved replica loses all owners at once, and asking
+// each of the other nations for each of their logs would keep it starved, and them too. Calls wait their turn, and none is dropped.
+type budgets struct{ owners, relays, polls *rate.Limiter }
+
+func newBudgets(nations int) budgets {
+	const callsEachSecond = 50
+	atOnce := max(4*nations, callsEachSecond) // two for each log
+	return budgets{rate.NewLimiter(callsEachSecond, atOnce), rate.NewLimiter(callsEachSecond, atOnce), rate.NewLimiter(2*callsEachSecond, atOnce)}
+}
 
 // A source is a replica that may have a log.
 type source struct{ nation, replica int }
@@ -20,17 +34,21 @@ const (
 	silent
 	slow // silent, on a line that is busy
 	lied
-	done    // a relay on the side has no more for us
-	unheard // a refusal by a relay that is in touch with its group, and lacks the log too
+	done     // a relay on the side has no more for us
+	unheard  // a refusal by a relay that is in touch with its group, and lacks the log too
+	uncalled // there is no connection to it
 )
 
 // A route decides which source to try next, and when. It cycles through the replicas of some
 // nations for ever, and has no clock or socket.
 type route struct {
 	nations  []stop
+	budget   *rate.Limiter // for its calls, if any
 	rest     time.Duration // between rounds that found nothing
 	patience time.Duration // for a source's first word
 	grace    time.Duration // for a chunk that is overdue while its line is busy
+	// onlyReady passes over a source that has yet to be connected to, which would keep the others from their turns.
+	onlyReady bool
 	// untilLevel is set for a relay that is followed on the side, only for as long as it has entries.
 	untilLevel bool
 	// onlyNews also leaves it, unread, at a chunk that we already have.

@@ -56,6 +56,7 @@ type track struct {
 
 	position   atomic.Uint64            // how far we have the log, as last heard
 	takenBytes atomic.Int64             // of chunks with entries, ever
+	replica    atomic.Int32             // of its owner, that was last called
 	confirms   atomic.Pointer[uint64]   // how far its owner last said that it has our claims
 	source     atomic.Pointer[supplier] // the last
 }
