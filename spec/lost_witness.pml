@@ -1,5 +1,5 @@
 /*
- * A giver and one of its witnesses both lose their disks: internal/rules/ledger/testimony.go and disowned.go.
+ * A giver and one of its witnesses both lose their disks: internal/rules/ledger/testimony.go, witness/testimony.go and disowned.go.
  *
  * There are three nations, so a deed needs both witnesses, and either may lie without harm. Witness 0 is honest, and may begin
  * a new life at any time. Witness 1 signs anything and clears any hour. The giver's old site pleads for as long as it likes.
