@@ -22,7 +22,7 @@ stations are spares. The leader has a spare stand in for a keeper that fails.`,
 		status, err := d.Status(ctx)
 		return d.showKeepers(status.Keepers, err)
 	})
-	cmd.AddCommand(chooseKeepersCommand(), addKeeperCommand())
+	cmd.AddCommand(chooseKeepersCommand(), addKeeperCommand(), verifyKeepersCommand())
 	root.AddCommand(cmd)
 }
 

@@ -56,11 +56,12 @@ type Applier struct {
 	nation  int
 	stage   *ledger.Stage // replaced, and never changed
 	old     oldRules      // of the stage's version, once an entry has needed them
+	digest  []byte        // of the log so far
 }
 
 // Load reads a store. The ledger is nil unless the stage is open.
 func Load(c *charter.Charter, nation int, r store.Reader) (a *Applier, l *ledger.Ledger, err error) {
-	a = &Applier{charter: c, nation: nation, stage: ledger.ReadStage(r)}
+	a = &Applier{charter: c, nation: nation, stage: ledger.ReadStage(r), digest: Digest(r)}
 	if a.stage.Open() {
 		l, err = ledger.Load(c, nation, r)
 		return a, l, err
@@ -83,6 +84,14 @@ func (a *Applier) Stage() *ledger.Stage { return a.stage }
 // Apply carries out an entry. It takes the ledger that Load or the last Apply returned. The outcome is nil unless
 // that ledger applied the entry's commands. After an error, the writes to s must be dropped.
 func (a *Applier) Apply(s store.Store, l *ledger.Ledger, e Entry) (_ *ledger.Ledger, outcome *ledger.Outcome, err error) {
+	if l, outcome, err = a.act(s, l, e); a.stage.Version >= firstDigested {
+		a.digest = Extend(a.digest, e.data)
+		s.Set(ledger.DigestKey, a.digest)
+	}
+	return l, outcome, err
+}
+
+func (a *Applier) act(s store.Store, l *ledger.Ledger, e Entry) (_ *ledger.Ledger, outcome *ledger.Outcome, err error) {
 	if !e.actsAt(a.stage) {
 		return l, nil, nil
 	}

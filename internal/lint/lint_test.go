@@ -30,6 +30,7 @@ var layers = [][]string{
 	{"lab"},
 	{"web"},
 	{"node", "station", "satellite"},
+	{"node/logship"},
 	{"node/feed", "node/peers", "node/offsite", "node/timing", "platform/replica", "platform/threads", "platform/garbage"},
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
 	{"platform/spool", "platform/socket"},
@@ -44,7 +45,7 @@ var layers = [][]string{
 	{"rules/escrow", "rules/chain", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"},
 	{"rules/sequence", "world/truth", "world/area"},
 	{"world/charter"},
-	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/strict", "platform/knownbug", "platform/bubble", "world/release"},
+	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/sealing", "platform/strict", "platform/knownbug", "platform/bubble", "world/release"},
 	{"client"},
 	{"client/backup"},
 }

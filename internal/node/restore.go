@@ -54,6 +54,7 @@ func markRestored(kept string, secret *string) func(*pebble.DB) error {
 			if err := ledger.MarkRestored(s); err != nil {
 				return err
 			}
+			compat.BreakDigest(s)
 			*secret = ledger.EndBootstraps(s, rand.Uint64(), kept) + cryptorand.Text()
 			return nil
 		})

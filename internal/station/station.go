@@ -30,6 +30,7 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/logbook"
 	"accord.example/boreal/internal/platform/socket"
+	"accord.example/boreal/internal/station/logstore"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -67,6 +68,7 @@ type Station struct {
 	config   Config
 	endpoint *wire.Endpoint
 	keeper   *wire.Keeper
+	logStore *logstore.Store
 	clock    *clock.Steered
 	opened   time.Time
 	run      uint64          // random, and never 0
@@ -95,6 +97,7 @@ func Open(config Config) (*Station, error) {
 		lines: map[int]*line{}, passes: map[slotKey]*pass{}, owners: slices.Clone(config.Charter.Nations),
 	}
 	s.keeper = wire.NewKeeper(endpoint, config.DataDir)
+	s.logStore = logstore.New(filepath.Join(config.DataDir, "copies", fmt.Sprint("log-at-", config.Station))) // stations may share a data folder
 	for range config.Charter.Nations {
 		s.limits = append(s.limits, rate.NewLimiter(ownerBytesS, ownerBytesS))
 	}
@@ -131,6 +134,7 @@ func (s *Station) Run(ctx context.Context, listener net.Listener) error {
 	defer stop()
 	server := s.endpoint.NewServer(grpc.WaitForHandlers(true))
 	wire.RegisterStationServer(server, s)
+	s.logStore.Register(server, s.endpoint.Self().Nation)
 	recorded := make(chan error)
 	go func() { recorded <- s.record() }()
 
@@ -142,7 +146,7 @@ func (s *Station) Run(ctx context.Context, listener net.Listener) error {
 	stop()
 	work.Wait()
 	close(s.unlogged)
-	return errors.Join(err, <-recorded, s.keeper.Close())
+	return errors.Join(err, <-recorded, s.keeper.Close(), s.logStore.Close())
 }
 
 // seal makes each plan at its cutoff and starts its pass. It sleeps in between, and waits for

@@ -36,6 +36,7 @@ func (s *server) mountAdministration(r *router) {
 	serve(r, route{pattern: "POST /v1/time", id: "set-time", role: client.Administer, tag: "administration",
 		summary: "Make the nation go by its replicas' clocks again",
 		details: "Mend the clocks first. Going back cancels the acknowledged orders that were granted at a later time."}, s.setTime)
+	s.mountVerification(r)
 	r.serveRaw(route{pattern: "GET /v1/backup", id: "backup", role: client.Administer, gate: s.backupGate, tag: "administration",
 		summary: "Download a backup", details: "It holds every write that was answered before the request, with the orders' targets."},
 		shape{answers: map[int]answer{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)

@@ -53,7 +53,8 @@ var unheld = map[string]string{
 	"GET /metrics":      "operators need it just then",
 	"GET /v1/backup":    "what is restored from it halts, and vouches for nothing",
 
-	"GET /v1/profiles/{kind}": "it has nothing from the ledger, and operators need it just then",
+	"GET /v1/keepers/verification": "it shows only sizes, and is about the keepers themselves",
+	"GET /v1/profiles/{kind}":      "it has nothing from the ledger, and operators need it just then",
 }
 
 // requestsFor returns some that a route takes for well-formed.

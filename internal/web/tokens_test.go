@@ -25,7 +25,7 @@ import (
 // orders need task, and every other change, like tokens, backups and profiles, needs administer.
 func leastRole(method, path string) client.Role {
 	switch {
-	case strings.HasPrefix(path, "/v1/tokens") || path == "/v1/backup" || path == "/v1/profiles/{kind}" || path == "/v1/roster/heard":
+	case strings.HasPrefix(path, "/v1/tokens") || path == "/v1/backup" || path == "/v1/keepers/verification" || path == "/v1/profiles/{kind}" || path == "/v1/roster/heard":
 		return client.Administer
 	case method == "GET" || path == "/v1/campaigns/preview" || path == "/v1/order-files": // those two save nothing
 		return client.Read

@@ -62,7 +62,7 @@ var accesses = [relations]access{
 	// A nation has two logs, and a stream that has been replaced may linger beside the new one.
 	partnerToReplica: {services: []string{Partner_ServiceDesc.ServiceName, Route_ServiceDesc.ServiceName}, patient: true, connections: maxConnectionsPerCaller, calls: 32, streamsPerNation: 4,
 		requestBytes: 512 << 10, answerBytes: MaxAnswerBytes},
-	replicaToStation: {services: []string{Station_ServiceDesc.ServiceName}, patient: true, connections: maxConnectionsPerCaller, calls: 8,
+	replicaToStation: {services: []string{Station_ServiceDesc.ServiceName, LogKeeper_ServiceDesc.ServiceName}, patient: true, connections: maxConnectionsPerCaller, calls: 8,
 		requestBytes: segmentBytes, answerBytes: MaxAnswerBytes},
 	replicaToSatellite: {services: []string{Pad_ServiceDesc.ServiceName}, connections: 4, calls: 2, requestBytes: 1 << 10, answerBytes: 64 << 10},
 	stationToSatellite: {services: []string{Satellite_ServiceDesc.ServiceName}, connections: maxConnectionsPerCaller, calls: 8,

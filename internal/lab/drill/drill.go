@@ -163,6 +163,7 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	d.read(ctx)
 	stopWatching()
 	watchers.Wait()
+	d.verifyKeepers(ctx)
 	// A satellite on a busy host may start the last orders this late, and its log must have them.
 	const lateStart = 2 * time.Second
 	d.sleepUntil(ctx, ended+lateStart)

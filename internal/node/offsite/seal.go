@@ -1,16 +1,14 @@
 package offsite
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
 
+	"accord.example/boreal/internal/platform/sealing"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
@@ -19,14 +17,10 @@ import (
 
 var errNoKey = errors.New("it needs a key")
 
-// cipherOf derives the copy's cipher from one of the nation's signing keys, so that there is no further key to keep.
+// cipherOf derives the copy's cipher from one of the nation's signing keys.
 func (c *Copy) cipherOf(key ed25519.PrivateKey) cipher.AEAD {
 	accord := c.Charter.Fingerprint()
-	// None of these fails with these sizes.
-	secret, _ := hkdf.Key(sha256.New, key.Seed(), accord[:], fmt.Sprintf("boreal copy 1 of nation %d", c.changes.Nation), 32)
-	block, _ := aes.NewCipher(secret)
-	aead, _ := cipher.NewGCMWithRandomNonce(block)
-	return aead
+	return sealing.Cipher(key, accord[:], fmt.Sprintf("boreal copy 1 of nation %d", c.changes.Nation))
 }
 
 // seal encrypts under the nation's newest key, so that the thief of a replaced one reads no more.

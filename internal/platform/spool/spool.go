@@ -251,6 +251,18 @@ func (s *Spool) closeFile() (err error) {
 	return err
 }
 
+// Drop removes the files that lie wholly before a cursor, however young they are.
+func (s *Spool) Drop(before Cursor) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; len(s.numbers) > 1 && s.numbers[0] < before>>32; s.numbers = s.numbers[1:] {
+		if err := os.RemoveAll(s.path(s.numbers[0])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Read returns the records from a cursor on, until they come to enoughBytes, and the cursor after them. At the end there are none.
 // A nil record stands for a stretch that is damaged.
 func (s *Spool) Read(from Cursor, enoughBytes int) (records [][]byte, next Cursor, err error) {

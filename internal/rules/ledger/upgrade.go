@@ -21,7 +21,13 @@ var migrations = map[uint32][]func(l *Ledger){
 	45: {dropEarmarks},
 }
 
-const upgradePrefix = 'z' // "stage": Stage; "checksum": the last Checksum; nation: the wire version that it reads
+const upgradePrefix = 'z' // "stage": Stage; "checksum": the last Checksum; "digest"; nation: the wire version that it reads
+
+// DigestKey holds the digest of the log, which package compat keeps.
+var DigestKey = nameKey(upgradePrefix, "digest")
+
+// TotalsKey is the one that ReadTotals reads.
+func TotalsKey() []byte { return totalsKey }
 
 // ReadTotals returns the totals of a store of this version or an earlier one. They are nil if it is empty.
 func ReadTotals(r store.Reader) *Totals {

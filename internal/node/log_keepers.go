@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"io"
+
+	"accord.example/boreal/internal/node/logship"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
+)
+
+func newShipper(n *Node) *logship.Shipper {
+	return logship.New(logship.Config{
+		Dir: n.config.Dir, Log: n.replica, View: n.machine.view, Logger: n.log,
+		Keepers: func() []int32 {
+			if n.halted() { // the keepers may have a better ledger than this one
+				return nil
+			}
+			return n.Keepers().Set.Quorum(n.Rosters().Charter(), n.Nation()).Keepers()
+		},
+		Dial: func(station int32) (wire.LogKeeperClient, io.Closer, error) {
+			conn, err := n.endpoint.Dial(wire.Identity{Role: wire.Station, Nation: n.Nation(), Index: int(station)})
+			return wire.NewLogKeeperClient(conn), conn, err
+		},
+		Keys: logship.Keys{
+			Salt: n.accord[:], Find: n.keys.find,
+			Newest: func() ed25519.PrivateKey { return append(n.ownVoices(), n.config.NationKey)[0] },
+		},
+	})
+}
+
+// VerifyKeepers rebuilds the ledger from a keeper, and compares it with this replica's. Only one call may run at a time.
+func (n *Node) VerifyKeepers(ctx context.Context) (logship.Verification, error) {
+	return n.shipper.Verify(ctx, newMachine(n.charter, n.Nation(), func(*ledger.Outcome) {}))
+}

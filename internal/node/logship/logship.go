@@ -1,0 +1,128 @@
+// Package logship sends a nation's committed log to its keepers, with a base for the log to start from, and rebuilds the ledger from them.
+//
+// A base is a backup of the ledger at one entry. Keepers can neither read nor forge a base or the log. Nothing waits for either, and
+// a transfer takes only a part of a link, so that it holds up no order. One that breaks goes on from where the keeper has got to.
+//
+// send.go keeps one keeper level, base.go makes bases, seal.go encrypts, and pace.go sizes each message.
+// rebuild.go reads it all back, and verify.go compares the result with the replica's ledger.
+package logship
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"accord.example/boreal/internal/compat"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/wire"
+)
+
+// sendEvery is how far a keeper may be behind an idle nation. Each piece costs the keeper a flush.
+const sendEvery = time.Second
+
+// A Log is the replica's. It is a *replica.Replica, but for tests.
+type Log interface {
+	Barrier(context.Context) error
+	Backup(context.Context, io.Writer) error
+	Committed(after, through uint64, mostBytes int, visit func(index uint64, proposal []byte)) (uint64, error)
+}
+
+// Config is what a Shipper needs of its replica.
+type Config struct {
+	Dir string // for the replica's newest base
+	Log Log
+	// View lends the ledger's store, if there is one just now.
+	View func(func(store.Reader))
+	// Keepers returns the stations to send to.
+	Keepers func() []int32
+	Dial    func(station int32) (wire.LogKeeperClient, io.Closer, error)
+	Keys    Keys
+	Logger  *slog.Logger
+}
+
+// Keys are the nation's signing keys, from which the ciphers are derived.
+type Keys struct {
+	Salt []byte // the Accord's fingerprint
+	// Newest seals, so that the thief of a replaced key reads no more.
+	Newest func() ed25519.PrivateKey
+	Find   func(ed25519.PublicKey) (ed25519.PrivateKey, error)
+}
+
+// A Shipper is one replica's dealings with the keepers of the log.
+type Shipper struct {
+	Config
+	leastLogBytes uint64 // that a keeper holds before its base is renewed
+
+	making chan struct{} // is held to use base, and its file
+	base   *wire.Base    // nil until the file has been read back
+}
+
+// New does nothing until Lead is called.
+func New(config Config) *Shipper {
+	return &Shipper{Config: config, leastLogBytes: 32 << 20, making: make(chan struct{}, 1)}
+}
+
+// Lead keeps each keeper level until the replica's term ends.
+func (s *Shipper) Lead(term context.Context) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	stops := map[int32]context.CancelFunc{}
+	for more := true; more; more = clock.Pause(term, sendEvery) {
+		keepers := s.Keepers()
+		for station, stop := range stops {
+			if !slices.Contains(keepers, station) {
+				stop()
+				delete(stops, station)
+			}
+		}
+		for _, station := range keepers {
+			if stops[station] == nil {
+				ctx, stop := context.WithCancel(term)
+				stops[station] = stop
+				senders.Go(func() { s.keepLevel(ctx, station) })
+			}
+		}
+	}
+}
+
+var errClosed = errors.New("the ledger is not open")
+
+func markOf(r store.Reader) *wire.LogMark {
+	return &wire.LogMark{Index: replica.AppliedIn(r), Digest: compat.Digest(r)}
+}
+
+// head returns how far the replica has applied the log.
+func (s *Shipper) head() (head *wire.LogMark, err error) {
+	if s.View(func(r store.Reader) { head = markOf(r) }); len(head.GetDigest()) == 0 {
+		return nil, errClosed
+	}
+	return head, nil
+}
+
+// leadsHere reports whether the replica's log goes on from a mark to its own state. So the mark is of this history, and in reach.
+func (s *Shipper) leadsHere(ctx context.Context, mark *wire.LogMark) (bool, error) {
+	// A leader that has been deposed would otherwise take its successor's entries for another history.
+	if err := s.Log.Barrier(ctx); err != nil {
+		return false, err
+	}
+	head, err := s.head()
+	if err != nil || mark == nil {
+		return false, err
+	}
+	at, digest := mark.Index, mark.Digest
+	for at < head.Index && err == nil {
+		at, err = s.Log.Committed(at, head.Index, mostBytes, func(_ uint64, proposal []byte) { digest = compat.Extend(digest, proposal) })
+		err = errors.Join(err, ctx.Err())
+	}
+	if errors.Is(err, replica.ErrCompacted) {
+		return false, nil
+	}
+	return at == head.Index && slices.Equal(digest, head.Digest), err
+}

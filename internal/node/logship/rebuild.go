@@ -1,0 +1,141 @@
+package logship
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"accord.example/boreal/internal/compat"
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/wire"
+)
+
+// readTries bounds the calls that may fail in a row before a reading is given up.
+const readTries = 30
+
+// A reading fetches from one keeper, and goes on from where it was after a break.
+type reading struct {
+	ctx    context.Context
+	keeper wire.LogKeeperClient
+	keys   Keys
+	pace   pace
+}
+
+func (r *reading) call(call func(context.Context) (moved int, _ error)) error {
+	for tries := 1; ; tries++ {
+		err := r.pace.timed(r.ctx, call)
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || tries == readTries || !clock.Pause(r.ctx, sendEvery) {
+			return err
+		}
+	}
+}
+
+// A baseReader reads the sealed bytes of a keeper's base.
+type baseReader struct {
+	*reading
+	name   []byte
+	offset uint64
+	unread []byte
+}
+
+func (b *baseReader) Read(into []byte) (int, error) {
+	if len(b.unread) == 0 {
+		err := b.call(func(ctx context.Context) (int, error) {
+			chunk, err := b.keeper.ReadBase(ctx, &wire.BaseRange{Name: b.name, Offset: b.offset, MostBytes: uint32(b.pace.bytes())})
+			b.unread = chunk.GetData()
+			return len(b.unread), err
+		})
+		if b.offset += uint64(len(b.unread)); err != nil {
+			return 0, err
+		} else if len(b.unread) == 0 {
+			return 0, io.EOF
+		}
+	}
+	n := copy(into, b.unread)
+	b.unread = b.unread[n:]
+	return n, nil
+}
+
+// openBase returns a keeper's base, as a backup.
+func (r *reading) openBase(base *wire.Base) (io.Reader, error) {
+	return r.keys.opener(&baseReader{reading: r, name: base.Name})
+}
+
+// replay gives apply the proposals that follow a mark, up to an index. It fails unless the keeper has every one of them.
+// It passes over what can't be opened or doesn't follow: the keeper may still have pieces of an earlier run.
+func (r *reading) replay(from *wire.LogMark, through uint64, apply func(proposals [][]byte) error) error {
+	var sealed []byte
+	var passed error // why the last entries were passed over
+	at := &wire.LogMark{Index: from.Index, Digest: from.Digest}
+	for cursor := uint64(0); at.Index < through; {
+		var read *wire.LogPieces
+		err := r.call(func(ctx context.Context) (_ int, err error) {
+			read, err = r.keeper.ReadLog(ctx, &wire.LogCursor{Cursor: cursor, EnoughBytes: uint32(r.pace.bytes())})
+			return read.SizeVT(), err
+		})
+		if err != nil {
+			return err
+		} else if read.Cursor == cursor {
+			return errors.Join(fmt.Errorf("its log has nothing that follows entry %d", at.Index), passed)
+		}
+		cursor = read.Cursor
+		for _, piece := range read.Pieces {
+			if !piece.Continues {
+				sealed = nil
+			}
+			if sealed = append(sealed, piece.Sealed...); piece.Unfinished || piece.End.GetIndex() <= at.Index || at.Index >= through {
+				continue
+			}
+			var entries *wire.LogEntries
+			if entries, passed = r.keys.openEntries(sealed); passed != nil {
+				continue
+			}
+			if proposals := advance(at, entries, through); len(proposals) > 0 {
+				if err := apply(proposals); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (k Keys) openEntries(sealed []byte) (*wire.LogEntries, error) {
+	opened, err := k.opener(bytes.NewReader(sealed))
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := io.ReadAll(opened)
+	if err != nil {
+		return nil, err
+	}
+	entries := new(wire.LogEntries)
+	if entries.UnmarshalVT(encoded) != nil || entries.Through == 0 { // which is their last field
+		return nil, errForged
+	}
+	return entries, nil
+}
+
+// advance moves a mark over those of some entries that follow it, up to an index, and returns their proposals.
+func advance(at *wire.LogMark, entries *wire.LogEntries, through uint64) [][]byte {
+	first, _ := slices.BinarySearch(entries.Indexes, at.Index+1)
+	end, _ := slices.BinarySearch(entries.Indexes, through+1)
+	digest := entries.After.GetDigest()
+	for _, proposal := range entries.Proposals[:first] {
+		digest = compat.Extend(digest, proposal)
+	}
+	if entries.After.GetIndex() > at.Index || entries.Through <= at.Index || !bytes.Equal(digest, at.Digest) {
+		return nil
+	}
+	for _, proposal := range entries.Proposals[first:end] {
+		at.Digest = compat.Extend(at.Digest, proposal)
+	}
+	at.Index = min(entries.Through, through)
+	return entries.Proposals[first:end]
+}
