@@ -207,9 +207,12 @@ func TestAnEntryActsOnlyInItsOwnStretchOfTheLog(t *testing.T) {
 			if restarts {
 				r = load(t, c, 0, r.store)
 			}
-			before := records(r.store)
+			butDigest := func() [][]byte { // which counts every entry
+				return slices.DeleteFunc(records(r.store), func(record []byte) bool { return bytes.HasPrefix(record, ledger.DigestKey) })
+			}
+			before := butDigest()
 			taken, err := r.apply(step.entry)
-			acted := !slices.EqualFunc(before, records(r.store), bytes.Equal)
+			acted := !slices.EqualFunc(before, butDigest(), bytes.Equal)
 			if err != nil || acted != step.acts || taken != step.taken || r.Stage().Open() != step.open || (r.ledger != nil) != step.open {
 				t.Fatalf("%s: it acted: %t, was taken: %t, and left the stage %v (%v)", step.what, acted, taken, r.Stage(), err)
 			}
