@@ -45,7 +45,7 @@ var layers = [][]string{
 	{"rules/escrow", "rules/chain", "world/antenna", "world/imaging", "rules/timekeeping", "rules/health"},
 	{"rules/sequence", "world/truth", "world/area"},
 	{"world/charter"},
-	{"world/orbit", "world/msg", "platform/store", "platform/durable", "platform/sealing", "platform/strict", "platform/knownbug", "platform/bubble", "world/release"},
+	{"world/orbit", "world/msg", "platform/store", "platform/delta", "platform/durable", "platform/sealing", "platform/strict", "platform/knownbug", "platform/bubble", "world/release"},
 	{"client"},
 	{"client/backup"},
 }

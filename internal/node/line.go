@@ -18,7 +18,6 @@ import (
 	"accord.example/boreal/internal/node/peers"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
-	"accord.example/boreal/internal/rules/control/booking"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
@@ -44,15 +43,11 @@ type line struct {
 	replies  chan *wire.Reply
 	reports  chan arrival
 	room     *semaphore.Weighted // in bytes, for reports
-	stream   atomic.Uint64       // counts the streams, and is 0 between two
-	streams  uint64
-	replans  uint64 // the ledger's OwnReplans at the last heartbeat
+	replans  uint64              // the ledger's OwnReplans at the last heartbeat
 
 	news stationNews // guarded by the mu of stations
 
-	mu     sync.Mutex
-	booked map[bookingKey]booked
-	unsent map[bookingKey]*wire.Booking
+	lineBookings
 }
 
 // stationNews is what a station last said.
@@ -66,19 +61,9 @@ type stationNews struct {
 	blankFrom time.Time
 }
 
-type bookingKey struct {
-	satellite int
-	start     int64
-}
-
-type booked struct {
-	end    int64
-	slackS int64 // from sending it until the cutoff
-}
-
 func newLine(s *stations, station int) *line {
 	return &line{
-		node: s.node, stations: s, station: station, awake: clock.NewBell(), booked: map[bookingKey]booked{}, unsent: map[bookingKey]*wire.Booking{},
+		node: s.node, stations: s, station: station, awake: clock.NewBell(), lineBookings: newLineBookings(),
 		replies: make(chan *wire.Reply, 64), reports: make(chan arrival, 64), room: semaphore.NewWeighted(waitingBytes),
 	}
 }
@@ -112,17 +97,8 @@ func (ln *line) expect() {
 	s.detector.Expect(s.now(), ln.station)
 }
 
-func (ln *line) book(b booking.Book) {
-	n, key := ln.node, bookingKey{b.Satellite, b.Contact.Start}
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	ln.booked[key] = booked{end: b.Contact.End, slackS: b.Contact.Start - n.charter.CutoffS - n.Now()}
-	ln.unsent[key] = &wire.Booking{Satellite: int32(b.Satellite), ContactStart: b.Contact.Start, Version: b.Version, Segment: b.Segment, Larger: b.Larger}
-	ln.awake.Ring()
-}
-
 // run keeps the line open until ctx ends. A connection that has fallen silent is left only for one that
-// works, since what it holds may yet arrive, and a new stream must be sent everything again.
+// works, since what it holds may yet arrive.
 func (ln *line) run(ctx context.Context) {
 	n := ln.node
 	conn, err := n.peers.DialStation(ln.station)
@@ -200,8 +176,6 @@ func (ln *line) attach(ctx context.Context, conn *peers.StationConn) error {
 	}
 	ctx = stream.Context() // which also keeps gRPC from moving the stream to a new connection unseen
 	hold, timetables, safe := ln.node.machine.gate.Hold(), &mailbox[*wire.ToStation]{bell: ln.awake}, make(chan []*wire.ToStation)
-	ln.streams++
-	ln.stream.Store(ln.streams)
 	defer ln.detached()
 	both.Go(func() error { return ln.release(ctx, hold, timetables, safe) })
 	both.Go(func() error { return ln.send(ctx, stream, timetables, safe) })
@@ -210,8 +184,7 @@ func (ln *line) attach(ctx context.Context, conn *peers.StationConn) error {
 }
 
 func (ln *line) detached() {
-	ln.stream.Store(0)
-	ln.bookings() // the next stream is sent what is then of use
+	ln.closeStream()
 	ln.stations.mu.Lock()
 	defer ln.stations.mu.Unlock()
 	ln.news.inflow = nil // the next bytes may be only a handshake
@@ -263,7 +236,7 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient, time
 	}
 	for outgoing := beat(); ; {
 		for _, message := range outgoing {
-			if err := stream.Send(message); err != nil {
+			if err := stream.Send(ln.shorten(message)); err != nil {
 				return err
 			}
 		}
@@ -278,17 +251,6 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient, time
 	}
 }
 
-// bookings takes those that wait to be sent, the nearest cutoff first.
-func (ln *line) bookings() (outgoing []*wire.ToStation) {
-	ln.mu.Lock()
-	defer ln.mu.Unlock()
-	for _, b := range slices.SortedFunc(maps.Values(ln.unsent), func(a, b *wire.Booking) int { return int(a.ContactStart - b.ContactStart) }) {
-		outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Booking{Booking: b}})
-	}
-	clear(ln.unsent)
-	return outgoing
-}
-
 // timetablesSent has the hours, of those that are near, whose timetables one stream has had. After
 // the time is set back, an earlier hour may be planned after a later one.
 type timetablesSent map[int64]bool
@@ -298,10 +260,7 @@ type timetablesSent map[int64]bool
 func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 	n := ln.node
 	now, _ := n.GuessNow()
-	ln.mu.Lock()
-	maps.DeleteFunc(ln.booked, func(_ bookingKey, b booked) bool { return b.end+escrow.HourS < now })
-	ln.mu.Unlock()
-
+	ln.forgetBookings(now)
 	outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Heartbeat{Heartbeat: now}})
 	first, last := now/escrow.HourS-1, now/escrow.HourS+ledger.ScheduleHours
 	if replans := n.machine.ownReplans.Load(); replans != ln.replans {
@@ -329,17 +288,21 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 
 func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient, inflow *wire.Inflow) error {
 	limiter := rate.NewLimiter(messagesPerSecond, messagesPerSecond)
-	for limiter.Wait(ctx) == nil {
+	for first := true; limiter.Wait(ctx) == nil; first = false {
 		message, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		ln.hear(message, inflow)
+		if ln.hear(message, inflow); first {
+			ln.openStream(message.Holdings)
+		}
 		switch about := message.About.(type) {
 		case *wire.FromStation_Heartbeat:
 			ln.hearClock(about.Heartbeat)
 		case *wire.FromStation_Plan:
 			ln.takePlan(about.Plan)
+		case *wire.FromStation_Lacks:
+			ln.bookAgain(about.Lacks)
 		case *wire.FromStation_Passed:
 			ln.stations.passes.add(ln.station, about.Passed)
 		case *wire.FromStation_Downlinked:
@@ -347,19 +310,4 @@ func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient, i
 		}
 	}
 	return nil
-}
-
-// takePlan notes how the nation's segment fared at a cutoff. The station may lie, and what
-// is noted gets saved. So the plan must be for a contact that we booked, and name real nations.
-func (ln *line) takePlan(plan *wire.Plan) {
-	n := ln.node
-	ln.mu.Lock()
-	b, ours := ln.booked[bookingKey{int(plan.Satellite), plan.ContactStart}]
-	ln.mu.Unlock()
-	unknown := func(nation int32) bool { return nation < 0 || int(nation) >= len(n.charter.Nations) }
-	if !ours || slices.ContainsFunc(plan.Nations, unknown) {
-		return
-	}
-	ln.stations.sealed(ln.station, plan)
-	n.metrics.planned(slices.Contains(plan.Nations, int32(n.Nation())), b.slackS)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -14,6 +15,7 @@ type metrics struct {
 	registry                       *prometheus.Registry
 	own, borrowed, refused, queued prometheus.Observer
 	endings, data, plans           *prometheus.CounterVec
+	bookingBytes                   *prometheus.CounterVec
 	slack                          prometheus.Histogram
 	stationDetours                 prometheus.Gauge
 }
@@ -39,6 +41,9 @@ func newMetrics(n *Node) *metrics {
 		plans: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "boreal_plans_total", Help: "Stations' sealed plans that this replica had booked for, by what became of its segment.",
 		}, []string{"segment"}),
+		bookingBytes: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "boreal_booking_bytes_total", Help: "Bytes of segments that this replica has sent to stations, whole or as patches.",
+		}, []string{"form"}),
 		slack: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name:    "boreal_cutoff_slack_seconds",
 			Help:    "Mission time from sending the last segment for a contact until its cutoff. Below zero it was late.",
@@ -48,6 +53,8 @@ func newMetrics(n *Node) *metrics {
 	// A series that first appears at 1 shows Prometheus no increase.
 	m.plans.WithLabelValues(planWords[true])
 	m.plans.WithLabelValues(planWords[false])
+	m.bookingBytes.WithLabelValues(bookingWords[true])
+	m.bookingBytes.WithLabelValues(bookingWords[false])
 	for reason := range msg.Reason_name {
 		m.ended(msg.State_EXPIRED, msg.Reason(reason))
 		m.ended(msg.State_REFUSED, msg.Reason(reason))
@@ -57,7 +64,7 @@ func newMetrics(n *Node) *metrics {
 	for _, state := range []string{"on_board", "down", "lost", "unknown"} {
 		m.data.WithLabelValues(state)
 	}
-	m.registry.MustRegister(waits, m.endings, m.data, m.plans, m.slack, ledgerCollector{n}, collectors.NewGoCollector(),
+	m.registry.MustRegister(waits, m.endings, m.data, m.plans, m.bookingBytes, m.slack, ledgerCollector{n}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "boreal_asks_total", Help: "Messages in which this replica asked a partner for quota.",
@@ -93,6 +100,12 @@ var planWords = map[bool]string{true: "in", false: "left_out"}
 func (m *metrics) planned(in bool, slackS int64) {
 	m.plans.WithLabelValues(planWords[in]).Inc()
 	m.slack.Observe(float64(slackS))
+}
+
+var bookingWords = map[bool]string{true: "patch", false: "whole"}
+
+func (m *metrics) booked(message *wire.ToStation) {
+	m.bookingBytes.WithLabelValues(bookingWords[message.GetPatch() != nil]).Add(float64(message.SizeVT()))
 }
 
 func (m *metrics) observe(outcome *ledger.Outcome) {

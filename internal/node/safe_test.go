@@ -181,7 +181,7 @@ func TestNoBookingLeavesBeforeItIsSafeOrOnceItsLedgerHasHalted(t *testing.T) {
 			hold, end := gate.Hold(), offsite.Mark{Position: 1}
 			go func() { ended <- ln.release(ctx, hold, new(mailbox[*wire.ToStation]), safe) }()
 			gate.Note(end, false, false)
-			ln.unsent[bookingKey{}] = new(wire.Booking)
+			ln.stream, ln.unsent[bookingKey{}] = 1, new(wire.Booking)
 			ln.replies <- new(wire.Reply)
 			ln.awake.Ring()
 			if time.Sleep(time.Minute); len(safe) > 0 {

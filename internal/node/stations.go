@@ -21,15 +21,14 @@ type stations struct {
 	node   *Node
 	lines  []*line // for every number that a station can have
 	began  time.Time
-	awake  clock.Bell // a tick has been applied
+	awake  clock.Bell // a tick has been applied, or a stream has opened
 	passes passOutcomes
 	// missingKeys are those that the leader lacked when it last found that no sibling would take over for them.
 	missingKeys atomic.Pointer[[][]byte]
 
-	mu         sync.Mutex // guards all below, and each line's news
-	detector   *health.Detector
-	sealings   []*ledger.Sealing
-	backlogged []int32 // by the booker's last round
+	mu       sync.Mutex // guards all below, and each line's news
+	detector *health.Detector
+	sealings []*ledger.Sealing
 }
 
 func newStations(n *Node) *stations {
@@ -112,26 +111,24 @@ func (s *stations) watch() {
 
 // supply drives the booker until ctx ends. Orders get the ledger between its steps.
 func (s *stations) supply(ctx context.Context) {
-	n, booker, streams := s.node, new(booking.Booker), make([]uint64, len(s.lines))
+	n, booker := s.node, new(booking.Booker)
+	streams, held := make([]uint64, len(s.lines)), make([]map[booking.Holding]bool, len(s.lines))
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for ctx.Err() == nil {
 		for station, line := range s.lines {
-			streams[station] = line.stream.Load()
+			streams[station], held[station] = line.openedWith()
 		}
 		for event := booking.Event(booking.Tick{}); event != nil && ctx.Err() == nil; {
 			n.watchdog.cameRound(supplying)
 			var actions []booking.Action
 			n.look(func(l *ledger.Ledger) {
-				actions = booker.Step(s.now(), event, booking.View{Ledger: l, Streams: streams})
+				actions = booker.Step(s.now(), event, booking.View{Ledger: l, Streams: streams, Held: held})
 			})
 			var err error
 			if event, err = s.carryOut(actions); err != nil {
 				warnings.Do(func() { n.log.Error("no segment can be sent", "error", err) })
 			}
 		}
-		s.mu.Lock()
-		s.backlogged = booker.Backlogged(s.now())
-		s.mu.Unlock()
 		select {
 		case <-s.awake:
 		case <-time.After(2 * tickInterval): // the tick is slow, and grants may have been sealed without it
@@ -145,6 +142,8 @@ func (s *stations) carryOut(actions []booking.Action) (next booking.Event, err e
 		switch a := action.(type) {
 		case booking.Book:
 			s.lines[a.Contact.Station].book(a)
+		case booking.Found:
+			s.lines[a.Contact.Station].noteBooked(a.Holding)
 		case booking.Sign:
 			next, err = a.Do(s.node.sign)
 		case booking.Again:
@@ -158,7 +157,7 @@ func (s *stations) carryOut(actions []booking.Action) (next booking.Event, err e
 func (s *stations) newTick() *ledger.Tick {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	tick, now := &ledger.Tick{Sealings: s.sealings, Passes: s.passes.take(), Backlogged: s.backlogged}, s.now()
+	tick, now := &ledger.Tick{Sealings: s.sealings, Passes: s.passes.take()}, s.now()
 	s.sealings = nil
 	for station := range s.node.Rosters().Charter().StationsInService() {
 		line := s.lines[station]

@@ -60,8 +60,11 @@ func (s *Station) Attach(stream wire.Station_AttachServer) error {
 	}
 	s.lines[l.nation] = l
 	s.noteReplacedKeys(l.nation)
+	greeting := s.heartbeat()
+	greeting.Holdings = s.planner.Holdings(l.nation)
+	s.tell(l.nation, greeting)
 	for nation := range s.lines {
-		if nation == l.nation || l.nation == s.endpoint.Self().Nation { // the station may have been blank until now
+		if nation != l.nation && l.nation == s.endpoint.Self().Nation { // the station may have been blank until now
 			s.tell(nation, s.heartbeat())
 		}
 	}
@@ -101,7 +104,7 @@ func (s *Station) listen(ctx context.Context, l *line, stream wire.Station_Attac
 		if err != nil {
 			return err
 		}
-		if err := s.limits[l.nation].WaitN(ctx, max(message.SizeVT(), leastMessageBytes)); err != nil {
+		if err := s.limits[l.nation].WaitN(ctx, max(message.SizeVT(), message.GetPatch().RebuiltBytes(), leastMessageBytes)); err != nil {
 			return err
 		}
 		// One bad message mustn't cost the owner the good ones behind it, and
@@ -141,15 +144,23 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 		defer s.wake.Ring()
 		return s.planner.Timetable(now, about.Timetable)
 	case *wire.ToStation_Booking:
-		err := s.planner.Book(now, l.nation, about.Booking)
-		if err == nil && s.planner.Due(now, about.Booking) {
-			s.wake.Ring()
-		}
-		return err
+		return s.booked(now, l, about.Booking, s.planner.Book(now, l.nation, about.Booking))
+	case *wire.ToStation_Patch:
+		return s.booked(now, l, about.Patch.GetBooking(), s.planner.Patch(now, l.nation, about.Patch))
 	case *wire.ToStation_Reply:
 		return s.reply(now, l.nation, about.Reply)
 	}
 	return nil
+}
+
+// booked acts on the planner's answer to a booking, and passes it on.
+func (s *Station) booked(now int64, l *line, b *wire.Booking, err error) error {
+	if errors.Is(err, wire.ErrLacksBase) {
+		l.askForWhole(b)
+	} else if err == nil && s.planner.Due(now, b) {
+		s.wake.Ring()
+	}
+	return err
 }
 
 func (s *Station) reply(now int64, nation int, reply *wire.Reply) error {

@@ -106,7 +106,7 @@ func explain(err error) *problem {
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)
-	case is(node.ErrOverloaded, ledger.ErrBacklogged, ledger.ErrTooManyWaiting):
+	case is(node.ErrOverloaded, ledger.ErrTooManyWaiting):
 		return overloaded.say("%v; try again in a second", err)
 	case is(node.ErrUnavailable, ledger.ErrUndecided, ledger.ErrNotReady):
 		return unavailable.say("%v; send the same request again, to any replica", err)

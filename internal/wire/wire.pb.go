@@ -624,6 +624,7 @@ type ToStation struct {
 	//
 	//	*ToStation_Timetable
 	//	*ToStation_Booking
+	//	*ToStation_Patch
 	//	*ToStation_Reply
 	//	*ToStation_Heartbeat
 	About         isToStation_About `protobuf_oneof:"about"`
@@ -686,6 +687,15 @@ func (x *ToStation) GetBooking() *Booking {
 	return nil
 }
 
+func (x *ToStation) GetPatch() *Patch {
+	if x != nil {
+		if x, ok := x.About.(*ToStation_Patch); ok {
+			return x.Patch
+		}
+	}
+	return nil
+}
+
 func (x *ToStation) GetReply() *Reply {
 	if x != nil {
 		if x, ok := x.About.(*ToStation_Reply); ok {
@@ -716,6 +726,10 @@ type ToStation_Booking struct {
 	Booking *Booking `protobuf:"bytes,2,opt,name=booking,proto3,oneof"`
 }
 
+type ToStation_Patch struct {
+	Patch *Patch `protobuf:"bytes,140,opt,name=patch,proto3,oneof"` // only if the station has named its holdings
+}
+
 type ToStation_Reply struct {
 	Reply *Reply `protobuf:"bytes,3,opt,name=reply,proto3,oneof"`
 }
@@ -727,6 +741,8 @@ type ToStation_Heartbeat struct {
 func (*ToStation_Timetable) isToStation_About() {}
 
 func (*ToStation_Booking) isToStation_About() {}
+
+func (*ToStation_Patch) isToStation_About() {}
 
 func (*ToStation_Reply) isToStation_About() {}
 
@@ -742,7 +758,11 @@ type Booking struct {
 	Segment      *msg.Signed            `protobuf:"bytes,4,opt,name=segment,proto3" json:"segment,omitempty"`
 	// If the owner's share can't hold all that it has to send, this goes up in the
 	// segment's place, should the other owners leave room for it.
-	Larger        *msg.Signed `protobuf:"bytes,5,opt,name=larger,proto3" json:"larger,omitempty"`
+	Larger *msg.Signed `protobuf:"bytes,5,opt,name=larger,proto3" json:"larger,omitempty"`
+	// With these the owner's next leader can tell whether it would write the same segments. Wire 13 sends none.
+	ContactEnd    int64  `protobuf:"varint,140,opt,name=contact_end,json=contactEnd,proto3" json:"contact_end,omitempty"`
+	Revision      uint64 `protobuf:"varint,141,opt,name=revision,proto3" json:"revision,omitempty"` // of the owner's lane
+	Sum           uint64 `protobuf:"fixed64,142,opt,name=sum,proto3" json:"sum,omitempty"`          // of the segments
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,6 +832,125 @@ func (x *Booking) GetLarger() *msg.Signed {
 	return nil
 }
 
+func (x *Booking) GetContactEnd() int64 {
+	if x != nil {
+		return x.ContactEnd
+	}
+	return 0
+}
+
+func (x *Booking) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Booking) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+// A Patch is a Booking, with deltas in place of its segments' bodies. They are from the contact's last booking.
+type Patch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Booking       *Booking               `protobuf:"bytes,1,opt,name=booking,proto3" json:"booking,omitempty"`
+	BodyBytes     uint32                 `protobuf:"varint,2,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"` // of both, once they are rebuilt
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patch) Reset() {
+	*x = Patch{}
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patch) ProtoMessage() {}
+
+func (x *Patch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patch.ProtoReflect.Descriptor instead.
+func (*Patch) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Patch) GetBooking() *Booking {
+	if x != nil {
+		return x.Booking
+	}
+	return nil
+}
+
+func (x *Patch) GetBodyBytes() uint32 {
+	if x != nil {
+		return x.BodyBytes
+	}
+	return 0
+}
+
+// Holdings are an owner's bookings at a station, without their segments.
+type Holdings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bookings      []*Booking             `protobuf:"bytes,1,rep,name=bookings,proto3" json:"bookings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Holdings) GetBookings() []*Booking {
+	if x != nil {
+		return x.Bookings
+	}
+	return nil
+}
+
 // A Reply answers a report from a satellite that has restarted, and goes up in
 // the contact that is still under way, if its owner has room left in it.
 type Reply struct {
@@ -826,7 +965,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +977,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +990,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetSatellite() int32 {
@@ -882,6 +1021,7 @@ type FromStation struct {
 	//	*FromStation_Downlinked
 	//	*FromStation_Plan
 	//	*FromStation_Passed
+	//	*FromStation_Lacks
 	//	*FromStation_Heartbeat
 	About isFromStation_About `protobuf_oneof:"about"`
 	// With a heartbeat: it has no contact to fly, and its own nation is not there to name any.
@@ -889,16 +1029,17 @@ type FromStation struct {
 	// With a heartbeat, while its own nation is away: the start of the last contact that it knows of. Its disk may be an old one.
 	LastStart int64 `protobuf:"varint,5,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
 	// With a heartbeat: which run of the station this is, and how long that has lasted by its monotonic clock.
-	Boot          uint64 `protobuf:"fixed64,6,opt,name=boot,proto3" json:"boot,omitempty"`
-	UptimeMs      int64  `protobuf:"varint,7,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	UnheardMs     int64  `protobuf:"varint,8,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"` // with a heartbeat: how long ago the station last heard the owner on this line
+	Boot          uint64    `protobuf:"fixed64,6,opt,name=boot,proto3" json:"boot,omitempty"`
+	UptimeMs      int64     `protobuf:"varint,7,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	UnheardMs     int64     `protobuf:"varint,8,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"` // with a heartbeat: how long ago the station last heard the owner on this line
+	Holdings      *Holdings `protobuf:"bytes,141,opt,name=holdings,proto3" json:"holdings,omitempty"`                   // with a line's first message. A station of wire 13 sends none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FromStation) Reset() {
 	*x = FromStation{}
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1051,7 @@ func (x *FromStation) String() string {
 func (*FromStation) ProtoMessage() {}
 
 func (x *FromStation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1064,7 @@ func (x *FromStation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromStation.ProtoReflect.Descriptor instead.
 func (*FromStation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FromStation) GetAbout() isFromStation_About {
@@ -955,6 +1096,15 @@ func (x *FromStation) GetPassed() *Passed {
 	if x != nil {
 		if x, ok := x.About.(*FromStation_Passed); ok {
 			return x.Passed
+		}
+	}
+	return nil
+}
+
+func (x *FromStation) GetLacks() *Booking {
+	if x != nil {
+		if x, ok := x.About.(*FromStation_Lacks); ok {
+			return x.Lacks
 		}
 	}
 	return nil
@@ -1004,6 +1154,13 @@ func (x *FromStation) GetUnheardMs() int64 {
 	return 0
 }
 
+func (x *FromStation) GetHoldings() *Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
 type isFromStation_About interface {
 	isFromStation_About()
 }
@@ -1020,6 +1177,10 @@ type FromStation_Passed struct {
 	Passed *Passed `protobuf:"bytes,400,opt,name=passed,proto3,oneof"`
 }
 
+type FromStation_Lacks struct {
+	Lacks *Booking `protobuf:"bytes,140,opt,name=lacks,proto3,oneof"` // a patch failed, and this must be sent whole
+}
+
 type FromStation_Heartbeat struct {
 	Heartbeat int64 `protobuf:"varint,3,opt,name=heartbeat,proto3,oneof"` // the station's mission time
 }
@@ -1029,6 +1190,8 @@ func (*FromStation_Downlinked) isFromStation_About() {}
 func (*FromStation_Plan) isFromStation_About() {}
 
 func (*FromStation_Passed) isFromStation_About() {}
+
+func (*FromStation_Lacks) isFromStation_About() {}
 
 func (*FromStation_Heartbeat) isFromStation_About() {}
 
@@ -1043,7 +1206,7 @@ type Downlinked struct {
 
 func (x *Downlinked) Reset() {
 	*x = Downlinked{}
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1218,7 @@ func (x *Downlinked) String() string {
 func (*Downlinked) ProtoMessage() {}
 
 func (x *Downlinked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1231,7 @@ func (x *Downlinked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlinked.ProtoReflect.Descriptor instead.
 func (*Downlinked) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Downlinked) GetContactStart() int64 {
@@ -1097,7 +1260,7 @@ type Passed struct {
 
 func (x *Passed) Reset() {
 	*x = Passed{}
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1272,7 @@ func (x *Passed) String() string {
 func (*Passed) ProtoMessage() {}
 
 func (x *Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1285,7 @@ func (x *Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Passed.ProtoReflect.Descriptor instead.
 func (*Passed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Passed) GetSatellite() int32 {
@@ -1158,7 +1321,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1333,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1346,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Plan) GetSatellite() int32 {
@@ -1223,7 +1386,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1398,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1411,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Uplink) GetAbout() isUplink_About {
@@ -1333,7 +1496,7 @@ type Downlink struct {
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1508,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1521,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Downlink) GetNation() int32 {
@@ -1393,7 +1556,7 @@ type TimingRequest struct {
 
 func (x *TimingRequest) Reset() {
 	*x = TimingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1568,7 @@ func (x *TimingRequest) String() string {
 func (*TimingRequest) ProtoMessage() {}
 
 func (x *TimingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1581,7 @@ func (x *TimingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimingRequest.ProtoReflect.Descriptor instead.
 func (*TimingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TimingRequest) GetId() string {
@@ -1457,7 +1620,7 @@ type KeptTiming struct {
 
 func (x *KeptTiming) Reset() {
 	*x = KeptTiming{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1632,7 @@ func (x *KeptTiming) String() string {
 func (*KeptTiming) ProtoMessage() {}
 
 func (x *KeptTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1645,7 @@ func (x *KeptTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptTiming.ProtoReflect.Descriptor instead.
 func (*KeptTiming) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeptTiming) GetBeganUs() int64 {
@@ -1537,7 +1700,7 @@ type SafeRequest struct {
 
 func (x *SafeRequest) Reset() {
 	*x = SafeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1712,7 @@ func (x *SafeRequest) String() string {
 func (*SafeRequest) ProtoMessage() {}
 
 func (x *SafeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1725,7 @@ func (x *SafeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeRequest.ProtoReflect.Descriptor instead.
 func (*SafeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SafeRequest) GetPosition() uint64 {
@@ -1588,7 +1751,7 @@ type Safety struct {
 
 func (x *Safety) Reset() {
 	*x = Safety{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1763,7 @@ func (x *Safety) String() string {
 func (*Safety) ProtoMessage() {}
 
 func (x *Safety) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1776,7 @@ func (x *Safety) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Safety.ProtoReflect.Descriptor instead.
 func (*Safety) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Safety) GetStationClocks() map[int32]int64 {
@@ -1631,7 +1794,7 @@ type FitRequest struct {
 
 func (x *FitRequest) Reset() {
 	*x = FitRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1806,7 @@ func (x *FitRequest) String() string {
 func (*FitRequest) ProtoMessage() {}
 
 func (x *FitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1819,7 @@ func (x *FitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
 func (*FitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 // Fitness says what a replica would lack as a leader.
@@ -1670,7 +1833,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1845,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1858,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Fitness) GetKeyless() int32 {
@@ -1720,7 +1883,7 @@ type ServingRequest struct {
 
 func (x *ServingRequest) Reset() {
 	*x = ServingRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1895,7 @@ func (x *ServingRequest) String() string {
 func (*ServingRequest) ProtoMessage() {}
 
 func (x *ServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1908,7 @@ func (x *ServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingRequest.ProtoReflect.Descriptor instead.
 func (*ServingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 type Health struct {
@@ -1760,7 +1923,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1935,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1948,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Health) GetCurrent() bool {
@@ -1826,7 +1989,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2001,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2014,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Shelf) GetNation() int32 {
@@ -1878,7 +2041,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2053,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2066,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reach) GetPosition() uint64 {
@@ -1930,7 +2093,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2105,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2118,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Records) GetKeys() [][]byte {
@@ -1980,7 +2143,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2155,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2168,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 // A Reading is what one replica's clocks showed; see package timekeeping.
@@ -2023,7 +2186,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2198,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2211,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Reading) GetClockMs() int64 {
@@ -2105,7 +2268,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2280,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2293,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Count) GetBoot() uint64 {
@@ -2200,29 +2363,41 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\vknows_rests\x18\x82\x01 \x01(\bR\n" +
 	"knowsRests\"6\n" +
 	"\x05Taken\x12'\n" +
-	"\x06answer\x18\xb6\x02 \x01(\v2\x0e.boreal.AnswerR\x06answerJ\x04\b\x01\x10\b\"\xc5\x01\n" +
+	"\x06answer\x18\xb6\x02 \x01(\v2\x0e.boreal.AnswerR\x06answerJ\x04\b\x01\x10\b\"\xf2\x01\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
-	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12*\n" +
+	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12+\n" +
+	"\x05patch\x18\x8c\x01 \x01(\v2\x12.boreal.wire.PatchH\x00R\x05patch\x12*\n" +
 	"\x05reply\x18\x03 \x01(\v2\x12.boreal.wire.ReplyH\x00R\x05reply\x12\x1e\n" +
 	"\theartbeat\x18\x04 \x01(\x03H\x00R\theartbeatB\a\n" +
-	"\x05about\"\xb8\x01\n" +
+	"\x05about\"\x8a\x02\n" +
 	"\aBooking\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12#\n" +
 	"\rcontact_start\x18\x02 \x01(\x03R\fcontactStart\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12(\n" +
 	"\asegment\x18\x04 \x01(\v2\x0e.boreal.SignedR\asegment\x12&\n" +
-	"\x06larger\x18\x05 \x01(\v2\x0e.boreal.SignedR\x06larger\"y\n" +
+	"\x06larger\x18\x05 \x01(\v2\x0e.boreal.SignedR\x06larger\x12 \n" +
+	"\vcontact_end\x18\x8c\x01 \x01(\x03R\n" +
+	"contactEnd\x12\x1b\n" +
+	"\brevision\x18\x8d\x01 \x01(\x04R\brevision\x12\x11\n" +
+	"\x03sum\x18\x8e\x01 \x01(\x06R\x03sum\"V\n" +
+	"\x05Patch\x12.\n" +
+	"\abooking\x18\x01 \x01(\v2\x14.boreal.wire.BookingR\abooking\x12\x1d\n" +
+	"\n" +
+	"body_bytes\x18\x02 \x01(\rR\tbodyBytes\"<\n" +
+	"\bHoldings\x120\n" +
+	"\bbookings\x18\x01 \x03(\v2\x14.boreal.wire.BookingR\bbookings\"y\n" +
 	"\x05Reply\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12(\n" +
 	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\x12(\n" +
-	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\xcf\x02\n" +
+	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\xb2\x03\n" +
 	"\vFromStation\x129\n" +
 	"\n" +
 	"downlinked\x18\x01 \x01(\v2\x17.boreal.wire.DownlinkedH\x00R\n" +
 	"downlinked\x12'\n" +
 	"\x04plan\x18\x02 \x01(\v2\x11.boreal.wire.PlanH\x00R\x04plan\x12.\n" +
-	"\x06passed\x18\x90\x03 \x01(\v2\x13.boreal.wire.PassedH\x00R\x06passed\x12\x1e\n" +
+	"\x06passed\x18\x90\x03 \x01(\v2\x13.boreal.wire.PassedH\x00R\x06passed\x12-\n" +
+	"\x05lacks\x18\x8c\x01 \x01(\v2\x14.boreal.wire.BookingH\x00R\x05lacks\x12\x1e\n" +
 	"\theartbeat\x18\x03 \x01(\x03H\x00R\theartbeat\x12\x14\n" +
 	"\x05blank\x18\x04 \x01(\bR\x05blank\x12\x1d\n" +
 	"\n" +
@@ -2230,7 +2405,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x04boot\x18\x06 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tuptime_ms\x18\a \x01(\x03R\buptimeMs\x12\x1d\n" +
 	"\n" +
-	"unheard_ms\x18\b \x01(\x03R\tunheardMsB\a\n" +
+	"unheard_ms\x18\b \x01(\x03R\tunheardMs\x122\n" +
+	"\bholdings\x18\x8d\x01 \x01(\v2\x15.boreal.wire.HoldingsR\bholdingsB\a\n" +
 	"\x05about\"Y\n" +
 	"\n" +
 	"Downlinked\x12#\n" +
@@ -2356,7 +2532,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_wire_wire_proto_rawDescData
 }
 
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(*Challenge)(nil),           // 0: boreal.wire.Challenge
 	(*Countersignatures)(nil),   // 1: boreal.wire.Countersignatures
@@ -2371,126 +2547,133 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Taken)(nil),               // 10: boreal.wire.Taken
 	(*ToStation)(nil),           // 11: boreal.wire.ToStation
 	(*Booking)(nil),             // 12: boreal.wire.Booking
-	(*Reply)(nil),               // 13: boreal.wire.Reply
-	(*FromStation)(nil),         // 14: boreal.wire.FromStation
-	(*Downlinked)(nil),          // 15: boreal.wire.Downlinked
-	(*Passed)(nil),              // 16: boreal.wire.Passed
-	(*Plan)(nil),                // 17: boreal.wire.Plan
-	(*Uplink)(nil),              // 18: boreal.wire.Uplink
-	(*Downlink)(nil),            // 19: boreal.wire.Downlink
-	(*TimingRequest)(nil),       // 20: boreal.wire.TimingRequest
-	(*KeptTiming)(nil),          // 21: boreal.wire.KeptTiming
-	(*SafeRequest)(nil),         // 22: boreal.wire.SafeRequest
-	(*Safety)(nil),              // 23: boreal.wire.Safety
-	(*FitRequest)(nil),          // 24: boreal.wire.FitRequest
-	(*Fitness)(nil),             // 25: boreal.wire.Fitness
-	(*ServingRequest)(nil),      // 26: boreal.wire.ServingRequest
-	(*Health)(nil),              // 27: boreal.wire.Health
-	(*Shelf)(nil),               // 28: boreal.wire.Shelf
-	(*Reach)(nil),               // 29: boreal.wire.Reach
-	(*Records)(nil),             // 30: boreal.wire.Records
-	(*TimeRequest)(nil),         // 31: boreal.wire.TimeRequest
-	(*Reading)(nil),             // 32: boreal.wire.Reading
-	(*Count)(nil),               // 33: boreal.wire.Count
-	nil,                         // 34: boreal.wire.Safety.StationClocksEntry
-	(*msg.DeedsHeld)(nil),       // 35: boreal.DeedsHeld
-	(*msg.Signed)(nil),          // 36: boreal.Signed
-	(*msg.Certificate)(nil),     // 37: boreal.Certificate
-	(*msg.Assents)(nil),         // 38: boreal.Assents
-	(*msg.KeyHeld)(nil),         // 39: boreal.KeyHeld
-	(msg.Log)(0),                // 40: boreal.Log
-	(*msg.Answer)(nil),          // 41: boreal.Answer
-	(*msg.Timetable)(nil),       // 42: boreal.Timetable
-	(*msg.Contact)(nil),         // 43: boreal.Contact
-	(*KeepRequest)(nil),         // 44: boreal.wire.KeepRequest
-	(*KeptRequest)(nil),         // 45: boreal.wire.KeptRequest
-	(*msg.Ask)(nil),             // 46: boreal.Ask
-	(*msg.Delivery)(nil),        // 47: boreal.Delivery
-	(*Newest)(nil),              // 48: boreal.wire.Newest
-	(*KeptPieces)(nil),          // 49: boreal.wire.KeptPieces
-	(*msg.Chunk)(nil),           // 50: boreal.Chunk
+	(*Patch)(nil),               // 13: boreal.wire.Patch
+	(*Holdings)(nil),            // 14: boreal.wire.Holdings
+	(*Reply)(nil),               // 15: boreal.wire.Reply
+	(*FromStation)(nil),         // 16: boreal.wire.FromStation
+	(*Downlinked)(nil),          // 17: boreal.wire.Downlinked
+	(*Passed)(nil),              // 18: boreal.wire.Passed
+	(*Plan)(nil),                // 19: boreal.wire.Plan
+	(*Uplink)(nil),              // 20: boreal.wire.Uplink
+	(*Downlink)(nil),            // 21: boreal.wire.Downlink
+	(*TimingRequest)(nil),       // 22: boreal.wire.TimingRequest
+	(*KeptTiming)(nil),          // 23: boreal.wire.KeptTiming
+	(*SafeRequest)(nil),         // 24: boreal.wire.SafeRequest
+	(*Safety)(nil),              // 25: boreal.wire.Safety
+	(*FitRequest)(nil),          // 26: boreal.wire.FitRequest
+	(*Fitness)(nil),             // 27: boreal.wire.Fitness
+	(*ServingRequest)(nil),      // 28: boreal.wire.ServingRequest
+	(*Health)(nil),              // 29: boreal.wire.Health
+	(*Shelf)(nil),               // 30: boreal.wire.Shelf
+	(*Reach)(nil),               // 31: boreal.wire.Reach
+	(*Records)(nil),             // 32: boreal.wire.Records
+	(*TimeRequest)(nil),         // 33: boreal.wire.TimeRequest
+	(*Reading)(nil),             // 34: boreal.wire.Reading
+	(*Count)(nil),               // 35: boreal.wire.Count
+	nil,                         // 36: boreal.wire.Safety.StationClocksEntry
+	(*msg.DeedsHeld)(nil),       // 37: boreal.DeedsHeld
+	(*msg.Signed)(nil),          // 38: boreal.Signed
+	(*msg.Certificate)(nil),     // 39: boreal.Certificate
+	(*msg.Assents)(nil),         // 40: boreal.Assents
+	(*msg.KeyHeld)(nil),         // 41: boreal.KeyHeld
+	(msg.Log)(0),                // 42: boreal.Log
+	(*msg.Answer)(nil),          // 43: boreal.Answer
+	(*msg.Timetable)(nil),       // 44: boreal.Timetable
+	(*msg.Contact)(nil),         // 45: boreal.Contact
+	(*KeepRequest)(nil),         // 46: boreal.wire.KeepRequest
+	(*KeptRequest)(nil),         // 47: boreal.wire.KeptRequest
+	(*msg.Ask)(nil),             // 48: boreal.Ask
+	(*msg.Delivery)(nil),        // 49: boreal.Delivery
+	(*Newest)(nil),              // 50: boreal.wire.Newest
+	(*KeptPieces)(nil),          // 51: boreal.wire.KeptPieces
+	(*msg.Chunk)(nil),           // 52: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	35, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
-	36, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
-	37, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
-	36, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
-	38, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
-	39, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
-	40, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
-	36, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
-	36, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
-	41, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
-	42, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
+	37, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
+	38, // 1: boreal.wire.Fetched.deeds:type_name -> boreal.Signed
+	39, // 2: boreal.wire.Carried.certificates:type_name -> boreal.Certificate
+	38, // 3: boreal.wire.Carried.votes:type_name -> boreal.Signed
+	40, // 4: boreal.wire.Carried.assents:type_name -> boreal.Assents
+	41, // 5: boreal.wire.KeyQuestion.held:type_name -> boreal.KeyHeld
+	42, // 6: boreal.wire.Cursor.log:type_name -> boreal.Log
+	38, // 7: boreal.wire.Cursor.head:type_name -> boreal.Signed
+	38, // 8: boreal.wire.Cursor.other_head:type_name -> boreal.Signed
+	43, // 9: boreal.wire.Taken.answer:type_name -> boreal.Answer
+	44, // 10: boreal.wire.ToStation.timetable:type_name -> boreal.Timetable
 	12, // 11: boreal.wire.ToStation.booking:type_name -> boreal.wire.Booking
-	13, // 12: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
-	36, // 13: boreal.wire.Booking.segment:type_name -> boreal.Signed
-	36, // 14: boreal.wire.Booking.larger:type_name -> boreal.Signed
-	36, // 15: boreal.wire.Reply.segment:type_name -> boreal.Signed
-	36, // 16: boreal.wire.Reply.shorter:type_name -> boreal.Signed
-	15, // 17: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
-	17, // 18: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
-	16, // 19: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
-	36, // 20: boreal.wire.Downlinked.report:type_name -> boreal.Signed
-	43, // 21: boreal.wire.Uplink.contact:type_name -> boreal.Contact
-	36, // 22: boreal.wire.Uplink.segment:type_name -> boreal.Signed
-	36, // 23: boreal.wire.Downlink.report:type_name -> boreal.Signed
-	34, // 24: boreal.wire.Safety.station_clocks:type_name -> boreal.wire.Safety.StationClocksEntry
-	44, // 25: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
-	45, // 26: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
-	9,  // 27: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	0,  // 28: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	46, // 29: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	36, // 30: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	36, // 31: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
-	47, // 32: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
-	3,  // 33: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	5,  // 34: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	7,  // 35: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	31, // 36: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	44, // 37: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
-	45, // 38: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
-	44, // 39: boreal.wire.Station.KeepAll:input_type -> boreal.wire.KeepRequest
-	11, // 40: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	31, // 41: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
-	18, // 42: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	31, // 43: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	26, // 44: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	24, // 45: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	22, // 46: boreal.wire.Sibling.Safe:input_type -> boreal.wire.SafeRequest
-	20, // 47: boreal.wire.Sibling.Timing:input_type -> boreal.wire.TimingRequest
-	28, // 48: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	28, // 49: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	48, // 50: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
-	49, // 51: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
-	50, // 52: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	36, // 53: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	10, // 54: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 55: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	36, // 56: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
-	2,  // 57: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
-	4,  // 58: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	6,  // 59: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	8,  // 60: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	32, // 61: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	48, // 62: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
-	49, // 63: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
-	48, // 64: boreal.wire.Station.KeepAll:output_type -> boreal.wire.Newest
-	14, // 65: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	33, // 66: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	19, // 67: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	32, // 68: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	27, // 69: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	25, // 70: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	23, // 71: boreal.wire.Sibling.Safe:output_type -> boreal.wire.Safety
-	21, // 72: boreal.wire.Sibling.Timing:output_type -> boreal.wire.KeptTiming
-	29, // 73: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	30, // 74: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	50, // [50:75] is the sub-list for method output_type
-	25, // [25:50] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 12: boreal.wire.ToStation.patch:type_name -> boreal.wire.Patch
+	15, // 13: boreal.wire.ToStation.reply:type_name -> boreal.wire.Reply
+	38, // 14: boreal.wire.Booking.segment:type_name -> boreal.Signed
+	38, // 15: boreal.wire.Booking.larger:type_name -> boreal.Signed
+	12, // 16: boreal.wire.Patch.booking:type_name -> boreal.wire.Booking
+	12, // 17: boreal.wire.Holdings.bookings:type_name -> boreal.wire.Booking
+	38, // 18: boreal.wire.Reply.segment:type_name -> boreal.Signed
+	38, // 19: boreal.wire.Reply.shorter:type_name -> boreal.Signed
+	17, // 20: boreal.wire.FromStation.downlinked:type_name -> boreal.wire.Downlinked
+	19, // 21: boreal.wire.FromStation.plan:type_name -> boreal.wire.Plan
+	18, // 22: boreal.wire.FromStation.passed:type_name -> boreal.wire.Passed
+	12, // 23: boreal.wire.FromStation.lacks:type_name -> boreal.wire.Booking
+	14, // 24: boreal.wire.FromStation.holdings:type_name -> boreal.wire.Holdings
+	38, // 25: boreal.wire.Downlinked.report:type_name -> boreal.Signed
+	45, // 26: boreal.wire.Uplink.contact:type_name -> boreal.Contact
+	38, // 27: boreal.wire.Uplink.segment:type_name -> boreal.Signed
+	38, // 28: boreal.wire.Downlink.report:type_name -> boreal.Signed
+	36, // 29: boreal.wire.Safety.station_clocks:type_name -> boreal.wire.Safety.StationClocksEntry
+	46, // 30: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
+	47, // 31: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
+	9,  // 32: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 33: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	48, // 34: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	38, // 35: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	38, // 36: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
+	49, // 37: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
+	3,  // 38: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	5,  // 39: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	7,  // 40: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	33, // 41: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	46, // 42: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	47, // 43: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	46, // 44: boreal.wire.Station.KeepAll:input_type -> boreal.wire.KeepRequest
+	11, // 45: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	33, // 46: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	20, // 47: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	33, // 48: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	28, // 49: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	26, // 50: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	24, // 51: boreal.wire.Sibling.Safe:input_type -> boreal.wire.SafeRequest
+	22, // 52: boreal.wire.Sibling.Timing:input_type -> boreal.wire.TimingRequest
+	30, // 53: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	30, // 54: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	50, // 55: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	51, // 56: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	52, // 57: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	38, // 58: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	10, // 59: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 60: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	38, // 61: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
+	2,  // 62: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
+	4,  // 63: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	6,  // 64: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	8,  // 65: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	34, // 66: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	50, // 67: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	51, // 68: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	50, // 69: boreal.wire.Station.KeepAll:output_type -> boreal.wire.Newest
+	16, // 70: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	35, // 71: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	21, // 72: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	34, // 73: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	29, // 74: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	27, // 75: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	25, // 76: boreal.wire.Sibling.Safe:output_type -> boreal.wire.Safety
+	23, // 77: boreal.wire.Sibling.Timing:output_type -> boreal.wire.KeptTiming
+	31, // 78: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	32, // 79: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	55, // [55:80] is the sub-list for method output_type
+	30, // [30:55] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
@@ -2503,16 +2686,18 @@ func file_internal_wire_wire_proto_init() {
 	file_internal_wire_wire_proto_msgTypes[11].OneofWrappers = []any{
 		(*ToStation_Timetable)(nil),
 		(*ToStation_Booking)(nil),
+		(*ToStation_Patch)(nil),
 		(*ToStation_Reply)(nil),
 		(*ToStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[16].OneofWrappers = []any{
 		(*FromStation_Downlinked)(nil),
 		(*FromStation_Plan)(nil),
 		(*FromStation_Passed)(nil),
+		(*FromStation_Lacks)(nil),
 		(*FromStation_Heartbeat)(nil),
 	}
-	file_internal_wire_wire_proto_msgTypes[18].OneofWrappers = []any{
+	file_internal_wire_wire_proto_msgTypes[20].OneofWrappers = []any{
 		(*Uplink_Contact)(nil),
 		(*Uplink_Segment)(nil),
 		(*Uplink_Confirmation)(nil),
@@ -2523,7 +2708,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -598,8 +598,8 @@ type StationClient interface {
 	// KeepAll is Keep for a caller that doesn't wait for answers. The station takes the requests in order, flushes all that have come
 	// together, and gives one answer for them. A replica's new stream ends its old one.
 	KeepAll(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[KeepRequest, Newest], error)
-	// Attach is one owner's line to the station. A new line replaces the old,
-	// and the owner sends on it again all that is still of use.
+	// Attach is one owner's line to the station. A new line replaces the old. The station's first
+	// message has its holdings, and the owner sends all else that is still of use.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ToStation, FromStation], error)
 	// Uptime is for every replica of the station's nation; see package timekeeping.
 	Uptime(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*Count, error)
@@ -681,8 +681,8 @@ type StationServer interface {
 	// KeepAll is Keep for a caller that doesn't wait for answers. The station takes the requests in order, flushes all that have come
 	// together, and gives one answer for them. A replica's new stream ends its old one.
 	KeepAll(grpc.BidiStreamingServer[KeepRequest, Newest]) error
-	// Attach is one owner's line to the station. A new line replaces the old,
-	// and the owner sends on it again all that is still of use.
+	// Attach is one owner's line to the station. A new line replaces the old. The station's first
+	// message has its holdings, and the owner sends all else that is still of use.
 	Attach(grpc.BidiStreamingServer[ToStation, FromStation]) error
 	// Uptime is for every replica of the station's nation; see package timekeeping.
 	Uptime(context.Context, *TimeRequest) (*Count, error)

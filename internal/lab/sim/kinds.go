@@ -21,3 +21,6 @@ func (w *world) hasSmallShares() bool { return w.oneIn(11, 3) && !w.treacherous(
 
 // worldwide runs have nine nations in three regions, whose charter names the nearest as witnesses.
 func (w *world) worldwide() bool { return w.oneIn(16, 7) && !w.treacherous() }
+
+// stationsNameHoldings is true of every mixed seed. The others have stations of wire 13, which are sent each segment whole.
+func (w *world) stationsNameHoldings() bool { return w.oneIn(1, 0) }

@@ -171,12 +171,6 @@ func (l *Ledger) noteSealed(ln *lane, start int64) {
 	}
 }
 
-// backlogged reports whether a window needs a partner's station, to which the leader could not send it for now.
-func (l *Ledger) backlogged(p Placement) bool {
-	_, listed := slices.BinarySearch(l.totals.Backlogged, int32(p.Satellite))
-	return listed && l.exposed(&l.lanes[p.Satellite], p.Start)
-}
-
 // assuredFrom is the soonest time by which a new command has had a contact over the nation's own stations, or over those of two partners.
 func (l *Ledger) assuredFrom(ln *lane) int64 {
 	from, firstEnd, firstNation := int64(maxTime), int64(maxTime), -1

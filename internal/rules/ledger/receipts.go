@@ -75,7 +75,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 		if !retry {
 			ln.ReceiptsThrough = max(ln.ReceiptsThrough, report.ReceiptsThrough)
 		}
-		ln.CertificatesHeld = slices.Clone(report.CertificatesHeld)
+		ln.CertificatesHeld, ln.Wire = slices.Clone(report.CertificatesHeld), report.Wire
 		l.noteAboard(ln, report.DeedsHeld)
 		l.saveLane(ln)
 		l.touch(ln)

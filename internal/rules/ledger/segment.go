@@ -37,6 +37,9 @@ type Draft struct {
 	Key ed25519.PublicKey
 	// Whole says that nothing was left out for lack of room.
 	Whole bool
+	// Sealer, if set, seals the targets in blocks. It may be set if TakesBlocks: the satellite opens them, and the draft has left room.
+	Sealer      *msg.Sealer
+	TakesBlocks bool
 }
 
 // LaneRevision changes whenever a satellite's segment does.
@@ -160,7 +163,13 @@ func (l *Ledger) Shorter(answer Draft, report *msg.Report, c Contact) (shorter [
 // signing again.
 func (l *Ledger) Fits(d Draft, c Contact) bool { return d.Whole && d.bytes() <= l.roomBytes(c) }
 
-func (d Draft) bytes() int { return d.Segment.SizeVT() + d.Targets.SizeVT() + envelopeBytes }
+func (d Draft) bytes() int {
+	bytes := d.Segment.SizeVT() + d.Targets.SizeVT() + envelopeBytes
+	if d.TakesBlocks {
+		bytes += msg.TargetBlocksBytes(len(d.Segment.Commands))
+	}
+	return bytes
+}
 
 // blank writes a segment that has no commands.
 func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
@@ -354,6 +363,9 @@ func (l *Ledger) fill(d *Draft, ln *lane, load []booking, how proving) {
 			d.Targets.Targets = append(d.Targets.Targets, target)
 		}
 	}
+	// Grants counted on the commands' allowance, so the blocks must fit in what they leave of it.
+	d.TakesBlocks = ln.Wire >= msg.TargetBlocksWire && len(d.Targets.Targets) > 0 &&
+		(&msg.Segment{Commands: d.Segment.Commands}).SizeVT()+d.Targets.SizeVT()+msg.TargetBlocksBytes(len(load)) <= len(load)*ln.commandBytes
 	proof, given := l.proof(ln, load, how)
 	d.Segment.Given = given
 	for _, deed := range proof {
@@ -368,9 +380,14 @@ func (l *Ledger) mayRun(b booking) bool { return !b.cancelling && b.Start > l.No
 // private half of its Key.
 func (d Draft) Sign(accord msg.Accord, sealKey []byte, key ed25519.PrivateKey) (*msg.Signed, error) {
 	var err error
-	if d.Segment.Targets, err = msg.SealTargets(sealKey, d.Segment, d.Targets); err != nil {
+	if d.Sealer != nil {
+		d.Segment.TargetBlocks, err = d.Sealer.Seal(sealKey, d.Segment, d.Targets)
+	} else {
+		d.Segment.Targets, err = msg.SealTargets(sealKey, d.Segment, d.Targets)
+	}
+	if err != nil {
 		return nil, err
 	}
-	defer func() { d.Segment.Targets = nil }()
+	defer func() { d.Segment.Targets, d.Segment.TargetBlocks = nil, nil }()
 	return accord.Sign(key, d.Segment), nil
 }

@@ -40,7 +40,6 @@ type Totals struct {
 	Unreachable               []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Doubted                   []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                            // as in the last Tick that was probed, but see doubtOldNews
 	LastStarts                []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`    // as in the last Tick
-	Backlogged                []int32                `protobuf:"varint,113,rep,packed,name=backlogged,proto3" json:"backlogged,omitempty"`                      // likewise
 	Behind                    []int32                `protobuf:"varint,1360,rep,packed,name=behind,proto3" json:"behind,omitempty"`                             // likewise, but see doubtOldNews
 	LogHeardAt                []int64                `protobuf:"varint,1361,rep,packed,name=log_heard_at,json=logHeardAt,proto3" json:"log_heard_at,omitempty"` // by nation: when entries of its authority log last came
 	ScheduledTo               int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`         // the first hour without a timetable of the nation's own
@@ -198,13 +197,6 @@ func (x *Totals) GetDoubted() []int32 {
 func (x *Totals) GetLastStarts() []int64 {
 	if x != nil {
 		return x.LastStarts
-	}
-	return nil
-}
-
-func (x *Totals) GetBacklogged() []int32 {
-	if x != nil {
-		return x.Backlogged
 	}
 	return nil
 }
@@ -527,6 +519,7 @@ type LaneState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	LastNumber       uint64                 `protobuf:"varint,1,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
 	Boot             uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	Wire             uint32                 `protobuf:"varint,140,opt,name=wire,proto3" json:"wire,omitempty"` // as that boot has reported it
 	Generation       uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	ReceiptsThrough  uint64                 `protobuf:"varint,4,opt,name=receipts_through,json=receiptsThrough,proto3" json:"receipts_through,omitempty"`
 	CertificatesHeld [][]byte               `protobuf:"bytes,5,rep,name=certificates_held,json=certificatesHeld,proto3" json:"certificates_held,omitempty"`
@@ -600,6 +593,13 @@ func (x *LaneState) GetLastNumber() uint64 {
 func (x *LaneState) GetBoot() uint64 {
 	if x != nil {
 		return x.Boot
+	}
+	return 0
+}
+
+func (x *LaneState) GetWire() uint32 {
+	if x != nil {
+		return x.Wire
 	}
 	return 0
 }
@@ -844,7 +844,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xd1\f\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xb7\f\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -860,10 +860,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12\x19\n" +
 	"\adoubted\x18\x91\x01 \x03(\x05R\adoubted\x12 \n" +
 	"\vlast_starts\x18\xd5\x01 \x03(\x03R\n" +
-	"lastStarts\x12\x1e\n" +
-	"\n" +
-	"backlogged\x18q \x03(\x05R\n" +
-	"backlogged\x12\x17\n" +
+	"lastStarts\x12\x17\n" +
 	"\x06behind\x18\xd0\n" +
 	" \x03(\x05R\x06behind\x12!\n" +
 	"\flog_heard_at\x18\xd1\n" +
@@ -907,15 +904,16 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"ownReplans\x12\"\n" +
 	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStations\x12\x13\n" +
 	"\x04term\x18\xf0\v \x01(\x04R\x04term\x12>\n" +
-	"\x1aunacknowledged_revocations\x18\xfa\v \x03(\fR\x19unacknowledgedRevocationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"X\n" +
+	"\x1aunacknowledged_revocations\x18\xfa\v \x03(\fR\x19unacknowledgedRevocationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\bq\x10rJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"X\n" +
 	"\rBeforeSetting\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x19\n" +
 	"\bboots_to\x18\x02 \x01(\x03R\abootsTo\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xeb\a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x80\b\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
-	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1e\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x13\n" +
+	"\x04wire\x18\x8c\x01 \x01(\rR\x04wire\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12)\n" +

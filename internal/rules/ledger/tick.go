@@ -36,7 +36,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		l.widenLeeways(t.NoticeS)
 	}
 	l.totals.NoticeS, l.totals.Keys, l.totals.MissingKeys = t.NoticeS, t.Keys, t.MissingKeys
-	l.totals.Backlogged, l.totals.Behind = t.Backlogged, t.Behind
+	l.totals.Behind = t.Behind
 	l.copier.noteProgress(l.store, t.Copy)
 	l.tendLife()
 	l.recopySome()

@@ -141,8 +141,6 @@ func (l *Ledger) tryTogether(t *Together, by string) Result {
 		if p.Reason != msg.Reason_NO_REASON || i >= len(noted) && (a.needsSearch(p) || l.waitlist.crosses(a.Request, p)) {
 			t.BorrowedS = h.allowances.DrawnS(a.Request.CapGroup()) - l.allowances.DrawnS(a.Request.CapGroup())
 			return l.waitTogether(&Waiting{Request: a.Request, Sightings: a.Sightings, By: by, Freed: freed, Together: t}, p)
-		} else if l.backlogged(p) {
-			return Result{Err: ErrBacklogged}
 		}
 		h.take(a.Request, p)
 		t.note(a.Request, p)

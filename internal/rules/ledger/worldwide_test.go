@@ -78,7 +78,7 @@ func BenchmarkWorldwide(b *testing.B) {
 		}
 	})
 	b.Run("booker's sweep", func(b *testing.B) {
-		booker, view, elapsed := new(booking.Booker), booking.View{Ledger: l, Streams: slices.Repeat([]uint64{1}, stations)}, time.Duration(0)
+		booker, view, elapsed := new(booking.Booker), booking.View{Ledger: l, Streams: slices.Repeat([]uint64{1}, stations), Held: make([]map[booking.Holding]bool, stations)}, time.Duration(0)
 		sweep := func() (steps int) {
 			elapsed += time.Second
 			for events := []booking.Event{booking.Tick{}}; len(events) > 0; events, steps = events[1:], steps+1 {

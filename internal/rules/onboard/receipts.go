@@ -6,6 +6,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/release"
 )
 
 // maxReportReceipts keeps a report to a few hundred kilobytes.
@@ -159,7 +160,7 @@ func (c *Computer) reportFirst(nation, most int) {
 		Receipts: receipts, ReceiptsThrough: owner.confirmed + uint64(len(receipts)), AnsweredWatchS: owner.lane(mandate).answeredWholeS,
 		HighestOrder: owner.highest.Serial, HighestOrderMandate: owner.highest.Mandate,
 		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS), Blackouts: c.reportedBlackouts(), SafeMode: owner.keptInSafeMode(),
-		TestifyFor: c.testifyFor(nation), Testimonies: c.relayed(nation),
+		TestifyFor: c.testifyFor(nation), Testimonies: c.relayed(nation), Wire: release.Wire,
 	}
 	owner.safeModeSeen = owner.safeModeSeen || report.SafeMode
 	if era := owner.lane(mandate).era; era > 0 {

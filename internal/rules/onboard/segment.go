@@ -93,7 +93,7 @@ func (c *Computer) targets(s *msg.Segment) (map[uint64]*imaging.Aim, error) {
 			return nil, fmt.Errorf("a segment under mandate %d can't speak for mandate %d", s.Mandate, command.Mandate)
 		}
 	}
-	if len(s.Targets) > (len(s.Commands)+1)*maxTargetBytes {
+	if s.SealedBytes() > (len(s.Commands)+1)*maxTargetBytes {
 		return nil, errors.New("the segment has more targets than commands")
 	}
 	opened, err := msg.OpenTargets(c.sealKey, s)

@@ -19,7 +19,7 @@ func Decode(data []byte, into Record) error {
 	left := MaxParts
 	switch into.(type) {
 	case *Segment:
-		left = MaxSegmentCertificates + MaxSegmentDeeds + MaxSegmentCommands + maxSegmentOpenVotes + maxSegmentNested
+		left = MaxSegmentCertificates + MaxSegmentDeeds + MaxSegmentCommands + maxSegmentOpenVotes + maxTargetBlocks + maxSegmentNested
 	case *Ask: // a partner may have many open at once
 		left = MaxParts / 2
 	}

@@ -37,9 +37,9 @@ func DecodeSegment(signed *Signed) (*Segment, error) {
 	if signed.WireBytes() > MaxSegmentBytes {
 		return nil, fmt.Errorf("%w: more than %d bytes", ErrSegmentTooLarge, MaxSegmentBytes)
 	}
-	const certificates, deeds, commands, openVotes, given, testimonies = 8, 9, 10, 14, 17, 1363 // Segment's field numbers
+	const certificates, deeds, commands, openVotes, given, targetBlocks, testimonies = 8, 9, 10, 14, 17, 140, 1363 // Segment's field numbers
 	var counts [openVotes + 1]int
-	nested := 0
+	nested, blocks := 0, 0
 	countNested := func(protowire.Number, []byte) error { nested++; return nil }
 	err := eachRecord(signed.GetBody(), func(field protowire.Number, record []byte) error {
 		switch field {
@@ -48,6 +48,8 @@ func DecodeSegment(signed *Signed) (*Segment, error) {
 			return eachRecord(record, countNested)
 		case given:
 			nested++
+		case targetBlocks:
+			blocks++
 		case testimonies:
 			nested++
 			return eachRecord(record, countNested)
@@ -57,7 +59,7 @@ func DecodeSegment(signed *Signed) (*Segment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("malformed Segment: %w", err)
 	}
-	if !withinCounts(counts[certificates], counts[deeds], counts[commands], nested) || counts[openVotes] > maxSegmentOpenVotes {
+	if !withinCounts(counts[certificates], counts[deeds], counts[commands], nested) || counts[openVotes] > maxSegmentOpenVotes || blocks > maxTargetBlocks {
 		return nil, fmt.Errorf("%w: too many records", ErrSegmentTooLarge)
 	}
 	segment := new(Segment)

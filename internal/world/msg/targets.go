@@ -11,7 +11,7 @@ import (
 // from any other use of the key. Otherwise whoever carried it could attach it to a command of
 // their own, and have the satellite image the target for them.
 func targetsInfo(s *Segment) []byte {
-	digest := sha256.Sum256(Encode(&Segment{Nation: s.Nation, Mandate: s.Mandate, Satellite: s.Satellite, Commands: s.Commands}))
+	digest := sha256.Sum256(Encode(s.with(s.Commands)))
 	return append([]byte("boreal targets 2"), digest[:]...)
 }
 
@@ -30,9 +30,8 @@ func SealTargets(satelliteSealKey []byte, s *Segment, t *Targets) ([]byte, error
 
 // OpenTargets decrypts a segment's targets. It fails if they were sealed for any other sender or commands.
 func OpenTargets(satelliteKey *ecdh.PrivateKey, s *Segment) (*Targets, error) {
-	t := new(Targets)
 	if len(s.Targets) == 0 {
-		return t, nil
+		return openBlocks(satelliteKey, s)
 	}
 	key, err := hpke.NewDHKEMPrivateKey(satelliteKey)
 	if err != nil {
@@ -42,6 +41,7 @@ func OpenTargets(satelliteKey *ecdh.PrivateKey, s *Segment) (*Targets, error) {
 	if err != nil {
 		return nil, fmt.Errorf("can't decrypt the targets: %w", err)
 	}
+	t := new(Targets)
 	if err := t.UnmarshalVT(plain); err != nil {
 		return nil, fmt.Errorf("malformed Targets: %w", err)
 	}

@@ -263,7 +263,7 @@ func (x Data_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Data_Fate.Descriptor instead.
 func (Data_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // A Segment is all that one owner has to tell one satellite. It is signed with
@@ -285,7 +285,8 @@ type Segment struct {
 	Deeds           []*Signed      `protobuf:"bytes,9,rep,name=deeds,proto3" json:"deeds,omitempty"`        // each after those that it rests on, unless boot has those
 	Commands        []*Command     `protobuf:"bytes,10,rep,name=commands,proto3" json:"commands,omitempty"` // in the order of their windows
 	// The commands' Targets, encrypted to the satellite.
-	Targets []byte `protobuf:"bytes,11,opt,name=targets,proto3" json:"targets,omitempty"`
+	Targets      []byte         `protobuf:"bytes,11,opt,name=targets,proto3" json:"targets,omitempty"`
+	TargetBlocks []*TargetBlock `protobuf:"bytes,140,rep,name=target_blocks,json=targetBlocks,proto3" json:"target_blocks,omitempty"` // in its place, only if that boot has reported wire 14 or later
 	// This boot may start the owner's commands this much, and LeastLeewayS, before
 	// the time that the owner has vouched for in written.
 	LeewayS int64 `protobuf:"varint,12,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"`
@@ -417,6 +418,13 @@ func (x *Segment) GetCommands() []*Command {
 func (x *Segment) GetTargets() []byte {
 	if x != nil {
 		return x.Targets
+	}
+	return nil
+}
+
+func (x *Segment) GetTargetBlocks() []*TargetBlock {
+	if x != nil {
+		return x.TargetBlocks
 	}
 	return nil
 }
@@ -863,6 +871,59 @@ func (x *Stretch) GetEpoch() uint32 {
 	return 0
 }
 
+// A TargetBlock has the encrypted Targets of the next so many commands.
+type TargetBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      uint32                 `protobuf:"varint,1,opt,name=commands,proto3" json:"commands,omitempty"`
+	Sealed        []byte                 `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TargetBlock) Reset() {
+	*x = TargetBlock{}
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TargetBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TargetBlock) ProtoMessage() {}
+
+func (x *TargetBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TargetBlock.ProtoReflect.Descriptor instead.
+func (*TargetBlock) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TargetBlock) GetCommands() uint32 {
+	if x != nil {
+		return x.Commands
+	}
+	return 0
+}
+
+func (x *TargetBlock) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
 type Targets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Targets       []*Target              `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
@@ -872,7 +933,7 @@ type Targets struct {
 
 func (x *Targets) Reset() {
 	*x = Targets{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[5]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +945,7 @@ func (x *Targets) String() string {
 func (*Targets) ProtoMessage() {}
 
 func (x *Targets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[5]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +958,7 @@ func (x *Targets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Targets.ProtoReflect.Descriptor instead.
 func (*Targets) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{5}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Targets) GetTargets() []*Target {
@@ -920,7 +981,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[6]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +993,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[6]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1006,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{6}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Target) GetOrder() uint64 {
@@ -986,7 +1047,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[7]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1059,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[7]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1072,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{7}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Point) GetLonDeg() float64 {
@@ -1063,13 +1124,14 @@ type Report struct {
 	SafeMode      bool                `protobuf:"varint,1361,opt,name=safe_mode,json=safeMode,proto3" json:"safe_mode,omitempty"`              // a contact has gone by since it heard the owner, and it still awaits other nations
 	TestifyFor    []int32             `protobuf:"varint,1362,rep,packed,name=testify_for,json=testifyFor,proto3" json:"testify_for,omitempty"` // the nations that await this owner's testimony
 	Testimonies   []*RelayedTestimony `protobuf:"bytes,1363,rep,name=testimonies,proto3" json:"testimonies,omitempty"`                         // those that this owner awaits
+	Wire          uint32              `protobuf:"varint,140,opt,name=wire,proto3" json:"wire,omitempty"`                                       // the newest version that this boot understands. Wire 13 sends none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[8]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1143,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[8]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1156,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{8}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetSatellite() int32 {
@@ -1265,6 +1327,13 @@ func (x *Report) GetTestimonies() []*RelayedTestimony {
 	return nil
 }
 
+func (x *Report) GetWire() uint32 {
+	if x != nil {
+		return x.Wire
+	}
+	return 0
+}
+
 // A RelayedTestimony came to a satellite in a witness's segment.
 type RelayedTestimony struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1277,7 +1346,7 @@ type RelayedTestimony struct {
 
 func (x *RelayedTestimony) Reset() {
 	*x = RelayedTestimony{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[9]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1358,7 @@ func (x *RelayedTestimony) String() string {
 func (*RelayedTestimony) ProtoMessage() {}
 
 func (x *RelayedTestimony) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[9]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1371,7 @@ func (x *RelayedTestimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedTestimony.ProtoReflect.Descriptor instead.
 func (*RelayedTestimony) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{9}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayedTestimony) GetWitness() int32 {
@@ -1338,7 +1407,7 @@ type DeedsHeld struct {
 
 func (x *DeedsHeld) Reset() {
 	*x = DeedsHeld{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[10]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1419,7 @@ func (x *DeedsHeld) String() string {
 func (*DeedsHeld) ProtoMessage() {}
 
 func (x *DeedsHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[10]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1432,7 @@ func (x *DeedsHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedsHeld.ProtoReflect.Descriptor instead.
 func (*DeedsHeld) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{10}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeedsHeld) GetHour() int64 {
@@ -1405,7 +1474,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1486,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[11]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1499,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{11}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetOrder() uint64 {
@@ -1537,7 +1606,7 @@ type Data struct {
 
 func (x *Data) Reset() {
 	*x = Data{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1618,7 @@ func (x *Data) String() string {
 func (*Data) ProtoMessage() {}
 
 func (x *Data) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[12]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1631,7 @@ func (x *Data) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Data.ProtoReflect.Descriptor instead.
 func (*Data) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{12}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Data) GetFate() Data_Fate {
@@ -1605,7 +1674,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[13]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1686,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_uplink_proto_msgTypes[13]
+	mi := &file_internal_world_msg_uplink_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1699,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{13}
+	return file_internal_world_msg_uplink_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetWatchS() int64 {
@@ -1658,7 +1727,7 @@ var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xd9\a\n" +
+	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\x94\b\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1673,7 +1742,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x05deeds\x18\t \x03(\v2\x0e.boreal.SignedR\x05deeds\x12+\n" +
 	"\bcommands\x18\n" +
 	" \x03(\v2\x0f.boreal.CommandR\bcommands\x12\x18\n" +
-	"\atargets\x18\v \x01(\fR\atargets\x12\x19\n" +
+	"\atargets\x18\v \x01(\fR\atargets\x129\n" +
+	"\rtarget_blocks\x18\x8c\x01 \x03(\v2\x13.boreal.TargetBlockR\ftargetBlocks\x12\x19\n" +
 	"\bleeway_s\x18\f \x01(\x03R\aleewayS\x12(\n" +
 	"\x10earlier_boots_to\x18\r \x01(\x03R\x0eearlierBootsTo\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\x10\n" +
@@ -1726,7 +1796,10 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\tcredit_mb\x18\f \x01(\x03R\bcreditMb\":\n" +
 	"\aStretch\x12\x19\n" +
 	"\blength_s\x18\x01 \x01(\x03R\alengthS\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"3\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"A\n" +
+	"\vTargetBlock\x12\x1a\n" +
+	"\bcommands\x18\x01 \x01(\rR\bcommands\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"3\n" +
 	"\aTargets\x12(\n" +
 	"\atargets\x18\x01 \x03(\v2\x0e.boreal.TargetR\atargets\"\xa3\x01\n" +
 	"\x06Target\x12\x14\n" +
@@ -1737,7 +1810,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\f_min_sun_deg\"9\n" +
 	"\x05Point\x12\x17\n" +
 	"\alon_deg\x18\x01 \x01(\x01R\x06lonDeg\x12\x17\n" +
-	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xe0\x06\n" +
+	"\alat_deg\x18\x02 \x01(\x01R\x06latDeg\"\xf5\x06\n" +
 	"\x06Report\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x16\n" +
 	"\x06nation\x18\x02 \x01(\x05R\x06nation\x12\x12\n" +
@@ -1773,7 +1846,8 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	" \x03(\x05R\n" +
 	"testifyFor\x12;\n" +
 	"\vtestimonies\x18\xd3\n" +
-	" \x03(\v2\x18.boreal.RelayedTestimonyR\vtestimonies\"w\n" +
+	" \x03(\v2\x18.boreal.RelayedTestimonyR\vtestimonies\x12\x13\n" +
+	"\x04wire\x18\x8c\x01 \x01(\rR\x04wire\"w\n" +
 	"\x10RelayedTestimony\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\x05R\awitness\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12/\n" +
@@ -1886,7 +1960,7 @@ func file_internal_world_msg_uplink_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_world_msg_uplink_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_world_msg_uplink_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_world_msg_uplink_proto_goTypes = []any{
 	(Reason)(0),              // 0: boreal.Reason
 	(Data_Fate)(0),           // 1: boreal.Data.Fate
@@ -1895,51 +1969,53 @@ var file_internal_world_msg_uplink_proto_goTypes = []any{
 	(*OpenVote)(nil),         // 4: boreal.OpenVote
 	(*Command)(nil),          // 5: boreal.Command
 	(*Stretch)(nil),          // 6: boreal.Stretch
-	(*Targets)(nil),          // 7: boreal.Targets
-	(*Target)(nil),           // 8: boreal.Target
-	(*Point)(nil),            // 9: boreal.Point
-	(*Report)(nil),           // 10: boreal.Report
-	(*RelayedTestimony)(nil), // 11: boreal.RelayedTestimony
-	(*DeedsHeld)(nil),        // 12: boreal.DeedsHeld
-	(*Receipt)(nil),          // 13: boreal.Receipt
-	(*Data)(nil),             // 14: boreal.Data
-	(*Run)(nil),              // 15: boreal.Run
-	(*Certificate)(nil),      // 16: boreal.Certificate
-	(*Signed)(nil),           // 17: boreal.Signed
-	(*Closures)(nil),         // 18: boreal.Closures
-	(*Testimony)(nil),        // 19: boreal.Testimony
-	(*BlackoutsAboard)(nil),  // 20: boreal.BlackoutsAboard
-	(*DeedID)(nil),           // 21: boreal.DeedID
-	(State)(0),               // 22: boreal.State
+	(*TargetBlock)(nil),      // 7: boreal.TargetBlock
+	(*Targets)(nil),          // 8: boreal.Targets
+	(*Target)(nil),           // 9: boreal.Target
+	(*Point)(nil),            // 10: boreal.Point
+	(*Report)(nil),           // 11: boreal.Report
+	(*RelayedTestimony)(nil), // 12: boreal.RelayedTestimony
+	(*DeedsHeld)(nil),        // 13: boreal.DeedsHeld
+	(*Receipt)(nil),          // 14: boreal.Receipt
+	(*Data)(nil),             // 15: boreal.Data
+	(*Run)(nil),              // 16: boreal.Run
+	(*Certificate)(nil),      // 17: boreal.Certificate
+	(*Signed)(nil),           // 18: boreal.Signed
+	(*Closures)(nil),         // 19: boreal.Closures
+	(*Testimony)(nil),        // 20: boreal.Testimony
+	(*BlackoutsAboard)(nil),  // 21: boreal.BlackoutsAboard
+	(*DeedID)(nil),           // 22: boreal.DeedID
+	(State)(0),               // 23: boreal.State
 }
 var file_internal_world_msg_uplink_proto_depIdxs = []int32{
-	16, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
-	17, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
+	17, // 0: boreal.Segment.certificates:type_name -> boreal.Certificate
+	18, // 1: boreal.Segment.deeds:type_name -> boreal.Signed
 	5,  // 2: boreal.Segment.commands:type_name -> boreal.Command
-	4,  // 3: boreal.Segment.open_votes:type_name -> boreal.OpenVote
-	18, // 4: boreal.Segment.blackouts:type_name -> boreal.Closures
-	3,  // 5: boreal.Segment.given:type_name -> boreal.Given
-	19, // 6: boreal.Segment.testimonies:type_name -> boreal.Testimony
-	6,  // 7: boreal.Command.epochs:type_name -> boreal.Stretch
-	8,  // 8: boreal.Targets.targets:type_name -> boreal.Target
-	9,  // 9: boreal.Target.point:type_name -> boreal.Point
-	13, // 10: boreal.Report.receipts:type_name -> boreal.Receipt
-	16, // 11: boreal.Report.certificates:type_name -> boreal.Certificate
-	12, // 12: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
-	20, // 13: boreal.Report.blackouts:type_name -> boreal.BlackoutsAboard
-	11, // 14: boreal.Report.testimonies:type_name -> boreal.RelayedTestimony
-	19, // 15: boreal.RelayedTestimony.testimony:type_name -> boreal.Testimony
-	21, // 16: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
-	22, // 17: boreal.Receipt.state:type_name -> boreal.State
-	0,  // 18: boreal.Receipt.reason:type_name -> boreal.Reason
-	15, // 19: boreal.Receipt.run:type_name -> boreal.Run
-	14, // 20: boreal.Receipt.data:type_name -> boreal.Data
-	1,  // 21: boreal.Data.fate:type_name -> boreal.Data.Fate
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 3: boreal.Segment.target_blocks:type_name -> boreal.TargetBlock
+	4,  // 4: boreal.Segment.open_votes:type_name -> boreal.OpenVote
+	19, // 5: boreal.Segment.blackouts:type_name -> boreal.Closures
+	3,  // 6: boreal.Segment.given:type_name -> boreal.Given
+	20, // 7: boreal.Segment.testimonies:type_name -> boreal.Testimony
+	6,  // 8: boreal.Command.epochs:type_name -> boreal.Stretch
+	9,  // 9: boreal.Targets.targets:type_name -> boreal.Target
+	10, // 10: boreal.Target.point:type_name -> boreal.Point
+	14, // 11: boreal.Report.receipts:type_name -> boreal.Receipt
+	17, // 12: boreal.Report.certificates:type_name -> boreal.Certificate
+	13, // 13: boreal.Report.deeds_held:type_name -> boreal.DeedsHeld
+	21, // 14: boreal.Report.blackouts:type_name -> boreal.BlackoutsAboard
+	12, // 15: boreal.Report.testimonies:type_name -> boreal.RelayedTestimony
+	20, // 16: boreal.RelayedTestimony.testimony:type_name -> boreal.Testimony
+	22, // 17: boreal.DeedsHeld.newest:type_name -> boreal.DeedID
+	23, // 18: boreal.Receipt.state:type_name -> boreal.State
+	0,  // 19: boreal.Receipt.reason:type_name -> boreal.Reason
+	16, // 20: boreal.Receipt.run:type_name -> boreal.Run
+	15, // 21: boreal.Receipt.data:type_name -> boreal.Data
+	1,  // 22: boreal.Data.fate:type_name -> boreal.Data.Fate
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_uplink_proto_init() }
@@ -1949,15 +2025,15 @@ func file_internal_world_msg_uplink_proto_init() {
 	}
 	file_internal_world_msg_authority_proto_init()
 	file_internal_world_msg_flight_proto_init()
-	file_internal_world_msg_uplink_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_world_msg_uplink_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_world_msg_uplink_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_world_msg_uplink_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_uplink_proto_rawDesc), len(file_internal_world_msg_uplink_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

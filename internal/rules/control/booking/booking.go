@@ -8,6 +8,8 @@ package booking
 import (
 	"cmp"
 	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"accord.example/boreal/internal/rules/ledger"
@@ -15,18 +17,19 @@ import (
 )
 
 const (
-	// refreshBytesPerSecond paces the resending of a segment that keeps changing
+	// refreshBytesPerSecond paces the rewriting of a segment that keeps changing
 	// while its cutoff is far. A small one still goes at every tick.
 	refreshBytesPerSecond = 10_000
-	// A segment is rushed, whatever that pace, if a cut would leave a new order in it with no way up. All
-	// that are rushed share one budget, or a flood would resend whole segments at every tick.
-	rushBytesPerSecond, rushBytesAtOnce = 250_000, 1_000_000
-	// While that budget is spent, a satellite is backlogged if its turn is mostWait late, or its usual pace is over longestPace off.
-	mostWait, longestPace = 2 * time.Second, 5 * time.Second
+	// A segment is rushed, whatever that pace, if a cut would leave a new order in it with no way up. All that are rushed share one budget
+	// of time. It pays for drafting, which holds the ledger, and for the bytes that can't go as a patch to a station or satellite of wire 13.
+	draftBytesPerSecond, unpatchedBytesPerSecond = 20_000_000, 250_000
+	rushAtOnce                                   = 4 * time.Second
 	// sweepEvery is half of a notice. That is often enough, because contacts open three notices before their cutoffs.
 	sweepEvery = 500 * time.Millisecond
 	// looksAtOnce is how many satellites with nothing due a step may pass. Each step waits for the ledger, behind a batch of orders.
 	looksAtOnce = 128
+	// A round of fewSatellites is over in a moment, whatever its order.
+	fewSatellites = 8
 )
 
 // A View is what the leader knows at one moment. It must not change during a step.
@@ -34,6 +37,32 @@ type View struct {
 	Ledger *ledger.Ledger
 	// Streams names the open stream to each station, or is 0. A stream delivers all that is sent on it, or else ends.
 	Streams []uint64
+	// Held has what each station held as its stream began. It is nil for one that doesn't say, and takes no patches.
+	Held []map[Holding]bool
+}
+
+// A Holding names a segment that a station has for a contact.
+type Holding struct {
+	Satellite int
+	Contact   ledger.Contact
+	Revision  uint64 // of the lane
+}
+
+// A Label is a station's word for a booking that it holds.
+type Label interface {
+	GetSatellite() int32
+	GetContactStart() int64
+	GetContactEnd() int64
+	GetRevision() uint64
+}
+
+// HeldAt returns a station's part of View.Held.
+func HeldAt[L Label](station int, labels []L) map[Holding]bool {
+	held := make(map[Holding]bool, len(labels))
+	for _, b := range labels {
+		held[Holding{int(b.GetSatellite()), ledger.Contact{Station: station, Start: b.GetContactStart(), End: b.GetContactEnd()}, b.GetRevision()}] = true
+	}
+	return held
 }
 
 // An Event is a Tick or a Signed.
@@ -46,17 +75,18 @@ type (
 	Signed struct{ Segment, Larger *msg.Signed }
 )
 
-// An Action is a Book, a Sign or an Again. Only the last of a step can be one of the latter two.
+// An Action is a Book, a Found, a Sign or an Again. Only the last of a step can be one of the last two.
 type Action interface{ action() }
 
 type (
 	// Book sends a segment to a contact's station. Larger, if any, goes up in its place if other owners leave room.
 	Book struct {
-		Satellite int
-		Contact   ledger.Contact
-		Version   uint64
+		Holding
+		Version uint64
 		Signed
 	}
+	// Found says that a station already has what would have been booked.
+	Found struct{ Holding }
 	// Sign asks for a Signed as the next event. Larger may have no Segment.
 	Sign struct{ Draft, Larger ledger.Draft }
 	// Again asks for another Tick at once.
@@ -66,6 +96,7 @@ type (
 func (Tick) event()   {}
 func (Signed) event() {}
 func (Book) action()  {}
+func (Found) action() {}
 func (Sign) action()  {}
 func (Again) action() {}
 
@@ -100,7 +131,8 @@ type Booker struct {
 
 type dueContact struct {
 	ledger.Contact
-	rush bool
+	rush    bool
+	patches bool // its station takes them
 }
 
 // A lane is what has been sent for one satellite.
@@ -108,19 +140,18 @@ type lane struct {
 	supplied uint64 // 1 + the revision that all its open contacts had, or 0
 	opensAt  int64  // the mission time at which it may have another open
 	sent     map[ledger.Contact]sent
-	// refreshAt is the latest of those in sent.
-	refreshAt time.Duration
 
 	// The last segment is kept, so that further contacts can have it without another signature.
 	revision, version uint64
 	draft             ledger.Draft
 	signed            Signed
+	sealers           [2]*msg.Sealer
+	unblockedBytes    int // of its targets, those that change with any command
 }
 
 type sent struct {
 	stream, revision uint64
 	refreshAt        time.Duration
-	lateAt           time.Duration // mostWait after a rush was first put off, or 0
 }
 
 // Step takes in one event, and returns what to do. It books for one satellite, and drafts at most one segment.
@@ -136,21 +167,19 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 		b.due = nil
 		for looks := min(len(b.round), looksAtOnce); looks > 0 && len(b.due) == 0; looks-- {
 			b.satellite, b.round = b.round[0], b.round[1:]
-			b.due = b.findDue(now, view)
+			b.due, actions = b.findDue(now, view, actions)
 		}
 	} else if b.lanes[b.satellite].signed = signed; signed.Segment == nil {
 		b.due = nil
 	} else { // it goes even if the lane has changed again, or a busy lane would never be sent
+		if b.due[0].rush {
+			b.spend(now, signed.bytes(), draftBytesPerSecond)
+		}
 		actions = append(actions, b.book(now))
 	}
 	for ln := &b.lanes[b.satellite]; len(b.due) > 0; actions = append(actions, b.book(now)) {
 		contact, revision := b.due[0].Contact, l.LaneRevision(b.satellite)
 		if b.due[0].rush && b.spent(now) {
-			for _, due := range b.due {
-				was := ln.sent[due.Contact]
-				was.lateAt = cmp.Or(was.lateAt, now+mostWait)
-				ln.sent[due.Contact] = was
-			}
 			break
 		}
 		if ln.revision != revision || ln.signed.Segment == nil || !l.Fits(ln.draft, contact) {
@@ -159,6 +188,7 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 			if !ln.draft.Whole {
 				sign.Larger = l.Larger(b.satellite, contact)
 			}
+			ln.sealInBlocks(&sign)
 			return append(actions, sign)
 		}
 	}
@@ -168,35 +198,23 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 	return actions
 }
 
-func (b *Booker) spent(now time.Duration) bool {
-	return b.rushPaid-now >= rushBytesAtOnce*time.Second/rushBytesPerSecond
+// sealInBlocks gives each of the lane's two segments a Sealer of its own, since each keeps only its last blocks.
+func (ln *lane) sealInBlocks(sign *Sign) {
+	ln.unblockedBytes = 0
+	for i, draft := range []*ledger.Draft{&sign.Draft, &sign.Larger} {
+		if !draft.TakesBlocks {
+			ln.sealers[i], ln.unblockedBytes = nil, ln.unblockedBytes+draft.Targets.SizeVT()
+		} else if ln.sealers[i] == nil {
+			ln.sealers[i] = new(msg.Sealer)
+		}
+		draft.Sealer = ln.sealers[i]
+	}
 }
 
-// Backlogged returns the satellites whose segments can't be rushed now, and can't count on going soon.
-// The ledger turns away new orders that would have to be, so the nation doesn't acknowledge faster than it can send.
-func (b *Booker) Backlogged(now time.Duration) (satellites []int32) {
-	if !b.spent(now) {
-		return nil
-	}
-	for satellite := range b.lanes {
-		if b.lanes[satellite].backlogged(now) {
-			satellites = append(satellites, int32(satellite))
-		}
-	}
-	return satellites
-}
+func (b *Booker) spent(now time.Duration) bool { return b.rushPaid-now >= rushAtOnce }
 
-// backlogged goes by the wait itself where it can. A crisis often spends the budget, and yet each segment has its turn within a second or so.
-func (ln *lane) backlogged(now time.Duration) bool {
-	if ln.refreshAt <= now+mostWait {
-		return false
-	}
-	for _, was := range ln.sent {
-		if was.lateAt != 0 && now >= was.lateAt && was.refreshAt > now+mostWait {
-			return true
-		}
-	}
-	return ln.refreshAt > now+longestPace
+func (b *Booker) spend(now time.Duration, bytes, perSecond int) {
+	b.rushPaid, b.rushed = max(b.rushPaid, now)+time.Duration(bytes)*time.Second/time.Duration(perSecond), b.satellite
 }
 
 // startRound lists the satellites to look at. In a large fleet most can be skipped, since their segments are unchanged
@@ -207,10 +225,11 @@ func (b *Booker) startRound(now time.Duration, view View) {
 		b.streams = make([]uint64, len(view.Streams))
 	}
 	b.lanes = append(b.lanes, make([]lane, len(l.Charter().Satellites)-len(b.lanes))...) // the fleet can grow
-	sweep := b.contactsRevision != l.ContactsRevision() && now >= b.nextSweep
+	newStream := false
 	for station, stream := range view.Streams {
-		sweep = sweep || stream != 0 && stream != b.streams[station]
+		newStream = newStream || stream != 0 && stream != b.streams[station]
 	}
+	sweep := newStream || b.contactsRevision != l.ContactsRevision() && now >= b.nextSweep
 	if copy(b.streams, view.Streams); sweep {
 		b.contactsRevision, b.nextSweep = l.ContactsRevision(), now+sweepEvery
 	}
@@ -220,12 +239,29 @@ func (b *Booker) startRound(now time.Duration, view View) {
 			b.round = append(b.round, satellite)
 		}
 	}
+	if newStream && len(b.round) > fewSatellites {
+		b.nearestCutoffFirst(l)
+	}
+}
+
+// nearestCutoffFirst sorts a round in which any satellite may be due, as a new leader's first is. That can outlast a notice.
+func (b *Booker) nearestCutoffFirst(l *ledger.Ledger) {
+	next := make([]int64, len(b.lanes))
+	for satellite := range next {
+		next[satellite] = math.MaxInt64
+		for _, contact := range l.Open(satellite) {
+			if contact.Start-l.Charter().CutoffS >= l.Now() {
+				next[satellite] = min(next[satellite], contact.Start)
+			}
+		}
+	}
+	slices.SortStableFunc(b.round, func(x, y int) int { return cmp.Compare(next[x], next[y]) })
 }
 
 // findDue returns the present satellite's contacts that should be sent a segment now, those to be rushed last.
 // A changed segment waits for its refresh time, unless the cutoff is close. After the cutoff it is sent only on
-// a new stream, in case the station has lost its plan.
-func (b *Booker) findDue(now time.Duration, view View) []dueContact {
+// a new stream, in case the station has lost its plan. It adds to actions what stations turn out to have.
+func (b *Booker) findDue(now time.Duration, view View, actions []Action) ([]dueContact, []Action) {
 	l, ln := view.Ledger, &b.lanes[b.satellite]
 	revision := l.LaneRevision(b.satellite)
 	ln.supplied, ln.opensAt = 1+revision, l.OpensMore(b.satellite)
@@ -233,33 +269,42 @@ func (b *Booker) findDue(now time.Duration, view View) []dueContact {
 	var due, rushed []dueContact
 	for _, contact := range l.Open(b.satellite) {
 		was, stream := ln.sent[contact], b.streams[contact.Station]
+		holding, held := Holding{b.satellite, contact, revision}, view.Held[contact.Station]
 		switch leftS := contact.Start - l.Charter().CutoffS - l.Now(); {
 		case stream == 0: // a new one brings a sweep
 			continue
 		case was.stream == stream && (was.revision == revision || leftS < 0):
 			continue
+		case was.stream != stream && held[holding]:
+			ln.note(contact, sent{stream: stream, revision: revision})
+			actions = append(actions, Found{holding})
+			continue
 		case was.stream != stream || leftS <= 2*l.NoticeS() || now > was.refreshAt:
-			due = append(due, dueContact{contact, false})
+			due = append(due, dueContact{Contact: contact})
 		case was.revision < l.Needed(b.satellite, contact):
-			rushed = append(rushed, dueContact{contact, true})
+			rushed = append(rushed, dueContact{Contact: contact, rush: true, patches: held != nil})
 		}
 		ln.supplied = 0
 	}
-	return append(due, rushed...)
+	return append(due, rushed...), actions
 }
 
 // book sends the kept segment to the first contact that is due.
 func (b *Booker) book(now time.Duration) Book {
 	ln, to := &b.lanes[b.satellite], b.due[0]
 	b.due = b.due[1:]
+	ln.note(to.Contact, sent{b.streams[to.Station], ln.revision, now + time.Duration(ln.signed.bytes())*time.Second/refreshBytesPerSecond})
+	if to.rush && !to.patches {
+		b.spend(now, ln.signed.bytes(), unpatchedBytesPerSecond)
+	} else if to.rush {
+		b.spend(now, ln.unblockedBytes, unpatchedBytesPerSecond)
+	}
+	return Book{Holding{b.satellite, to.Contact, ln.revision}, ln.version, ln.signed}
+}
+
+func (ln *lane) note(contact ledger.Contact, s sent) {
 	if ln.sent == nil {
 		ln.sent = map[ledger.Contact]sent{}
 	}
-	size := time.Duration(ln.signed.bytes()) * time.Second
-	ln.sent[to.Contact] = sent{b.streams[to.Station], ln.revision, now + size/refreshBytesPerSecond, 0}
-	ln.refreshAt = max(ln.refreshAt, now+size/refreshBytesPerSecond)
-	if to.rush {
-		b.rushPaid, b.rushed = max(b.rushPaid, now)+size/rushBytesPerSecond, b.satellite
-	}
-	return Book{b.satellite, to.Contact, ln.version, ln.signed}
+	ln.sent[contact] = s
 }

@@ -1,9 +1,10 @@
 package booking
 
 import (
-	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -12,16 +13,19 @@ import (
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/station"
+	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
+	"accord.example/boreal/internal/world/release"
 )
 
 func noContacts(int64) []*msg.Contact { return nil }
 
-// A flood is a leader whose segment for a partner's station has 4,000 orders. Its clock stands still
-// unless a test moves it, so the usual pace sends nothing twice.
+// A flood is a leader whose segment for a partner's station has thousands of orders, with the real station's planner at the
+// far end. Its clock stands still unless a test moves it, so the usual pace sends nothing twice.
 type flood struct {
-	*testing.T
+	testing.TB
 	Booker
 	View
 	keys    *charter.Keyring
@@ -29,6 +33,13 @@ type flood struct {
 	now     int64
 	elapsed time.Duration
 	last    *ledger.Order
+	aimed   bool // its orders have targets
+
+	patcher   wire.Patcher
+	station   *station.Planner
+	lineBytes int           // all that was sent to it
+	atStation time.Duration // that it took
+	found     int
 }
 
 const many = 4000
@@ -41,6 +52,9 @@ func (f *flood) round() (last Book) {
 			switch a := action.(type) {
 			case Book:
 				last = a
+				f.deliver(a)
+			case Found:
+				f.found++
 			case Sign:
 				signed, err := a.Do(func(d ledger.Draft) (*msg.Signed, error) {
 					return d.Sign(c.Fingerprint(), c.Satellites[0].SealKey, f.keys.Nations[0])
@@ -56,36 +70,60 @@ func (f *flood) round() (last Book) {
 	return last
 }
 
+func (f *flood) deliver(a Book) {
+	sent := msg.Encode(f.patcher.Encode(&wire.Booking{
+		Satellite: int32(a.Satellite), ContactStart: a.Contact.Start, ContactEnd: a.Contact.End, Version: a.Version, Revision: a.Revision, Segment: a.Segment, Larger: a.Larger,
+	}))
+	began, message := time.Now(), new(wire.ToStation)
+	err := msg.Decode(sent, message)
+	if message.GetPatch() != nil {
+		err = errors.Join(err, f.station.Patch(f.now, 0, message.GetPatch()))
+	} else {
+		err = errors.Join(err, f.station.Book(f.now, 0, message.GetBooking()))
+	}
+	if f.lineBytes, f.atStation = f.lineBytes+len(sent), f.atStation+time.Since(began); err != nil {
+		f.Fatal(err)
+	}
+}
+
+// reconnect opens a stream on which the station names what it holds.
+func (f *flood) reconnect() {
+	holdings := f.station.Holdings(0)
+	f.patcher.Open(holdings)
+	f.Streams[1], f.Held[1] = f.Streams[1]+1, HeldAt(1, holdings.Bookings)
+}
+
 func (f *flood) apply(command *ledger.Command) ledger.Result {
 	return f.Ledger.Apply(f.saved, &ledger.Batch{Now: f.now, Commands: []*ledger.Command{command}}).Results[0]
 }
 
-func (f *flood) tick(backlogged []int32) {
-	f.apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Backlogged: backlogged}}})
+func (f *flood) tick() {
+	f.apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5}}})
 }
 
 func (f *flood) do(command *ledger.Command) {
 	if err := f.apply(command).Err; err != nil {
 		f.Fatal(err)
 	}
-	f.tick(nil)
+	f.tick()
 }
 
-// admit sends a request, or by default the next of the flood.
-func (f *flood) admit(r *ledger.Request) ledger.Result {
-	r = cmp.Or(r, &ledger.Request{Id: fmt.Sprint(f.last.GetSerial()), DurationS: 1, Acknowledge: ledger.Request_NOW})
-	result := f.apply(&ledger.Command{Does: &ledger.Command_Admit{Admit: &ledger.Admit{Request: r}}})
-	if !errors.Is(result.Err, ledger.ErrBacklogged) {
-		if f.last = result.Order; f.last.GetStart() == 0 {
-			f.Fatalf("order %s got %+v", r.Id, result)
-		}
+// admit grants the next order of the flood.
+func (f *flood) admit() {
+	a := &ledger.Admit{Request: &ledger.Request{Id: fmt.Sprint(f.last.GetSerial()), DurationS: 1, Acknowledge: ledger.Request_NOW}}
+	if f.aimed {
+		a.Request.Target = &msg.Point{LonDeg: float64(f.last.GetSerial()) / 1000, LatDeg: 60.1}
+		a.Sightings = []*ledger.Sighting{{Start: f.now, End: f.now + 24*escrow.HourS}}
 	}
-	return result
+	result := f.apply(&ledger.Command{Does: &ledger.Command_Admit{Admit: a}})
+	if f.last = result.Order; f.last.GetStart() == 0 {
+		f.Fatalf("order %s got %+v", a.Request.Id, result)
+	}
 }
 
 // send gives the booker its turn. It says how many bytes the station was sent, and whether the last order was among them.
 func (f *flood) send() (bytes int, sent bool) {
-	f.tick(nil)
+	f.tick()
 	booking := f.round()
 	if booking.Segment == nil {
 		return 0, false
@@ -97,19 +135,32 @@ func (f *flood) send() (bytes int, sent bool) {
 	return booking.bytes(), slices.ContainsFunc(segment.Commands, func(c *msg.Command) bool { return c.Order == f.last.Serial })
 }
 
-// order grants one more order and sends it, with the ledger told of no backlog.
+// order grants one more order and sends it.
 func (f *flood) order() (bytes int, sent bool) {
-	f.admit(nil)
+	f.admit()
 	return f.send()
 }
 
-func crowd(t *testing.T, own func(now int64) []*msg.Contact) *flood {
-	c, keys, err := charter.Reference(charter.Size{Nations: 2, Stations: 2, Satellites: 2})
+// crowd has a station and a satellite of wire 13.
+func crowd(t testing.TB, own func(now int64) []*msg.Contact) *flood {
+	return crowdWith(t, own, many, func(*flood) {})
+}
+
+// upgraded gives the orders targets, and makes the station and the satellite this release's.
+func upgraded(f *flood) {
+	f.do(&ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: &msg.Report{Boot: 1, Heard: true, Wire: release.Wire}}}})
+	f.aimed = true
+	f.reconnect()
+}
+
+func crowdWith(t testing.TB, own func(now int64) []*msg.Contact, orders int, prepare func(*flood)) *flood {
+	c, keys, err := charter.Reference(charter.Size{Nations: 2, Stations: 2, Satellites: 2 * fewSatellites})
 	if err != nil {
 		t.Fatal(err)
 	}
 	now := c.Start.Unix()
-	f := &flood{T: t, View: View{Streams: []uint64{0, 1}}, keys: keys, saved: store.NewMemory(), now: now}
+	f := &flood{TB: t, View: View{Streams: []uint64{0, 1}, Held: make([]map[Holding]bool, 2)}, keys: keys, saved: store.NewMemory(), now: now}
+	f.station = station.NewPlanner(c, 1, now, nil)
 	if f.Ledger, err = ledger.Load(c, 0, f.saved); err != nil {
 		t.Fatal(err)
 	}
@@ -120,11 +171,12 @@ func crowd(t *testing.T, own func(now int64) []*msg.Contact) *flood {
 	log.Append(theirs, msg.Encode(&msg.Notice{About: &msg.Notice_Timetable{Timetable: timetable}}))
 	f.do(&ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: 1, Chunk: log.Publish(theirs, c, keys.Nations[1], 0, 0)}}})
 
-	for range many - 1 {
-		f.admit(nil)
-		f.tick(nil)
+	prepare(f)
+	for range orders - 1 {
+		f.admit()
+		f.tick()
 	}
-	if _, sent := f.order(); !sent {
+	if bytes, sent := f.order(); bytes == 0 || !sent && orders == many {
 		t.Fatal("the contact was never booked")
 	}
 	if f.round().Segment != nil {
@@ -160,65 +212,109 @@ func TestAFloodOfOrdersRushesOnlySoManyBytes(t *testing.T) {
 		bytes, _ := order()
 		total, largest = total+bytes, max(largest, bytes)
 	}
-	if most := rushBytesAtOnce + largest; total > most {
+	if most := int(rushAtOnce.Seconds())*unpatchedBytesPerSecond + largest; total > most {
 		t.Errorf("%d bytes were sent, and the budget was %d", total, most)
 	}
 }
 
-// The same flood, with the ledger told of the backlog. The desk sends an order that was held back again every tick.
 func TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation(t *testing.T) {
-	const tick = 100 * time.Millisecond
-	f := crowd(t, noContacts)
-	held, longest := 0, time.Duration(0)
-	for i := range 200 {
-		began := f.elapsed
-		for f.tick(f.Backlogged(f.elapsed)); errors.Is(f.admit(nil).Err, ledger.ErrBacklogged); f.tick(f.Backlogged(f.elapsed)) {
-			held, f.elapsed = held+1, f.elapsed+tick
-		}
-		if _, sent := f.send(); !sent {
+	f := crowdWith(t, noContacts, many, upgraded)
+	f.lineBytes = 0
+	const orders = 200
+	for i := range orders {
+		if _, sent := f.order(); !sent {
 			t.Fatalf("order %d has not been sent to the station", i)
 		}
-		longest = max(longest, f.elapsed-began)
 	}
-	if held == 0 || longest > time.Second {
-		t.Errorf("orders were held back %d times, for up to %v", held, longest)
+	if whole := f.lanes[0].signed.bytes(); f.lineBytes/orders > whole/50 {
+		t.Errorf("an order took %d bytes on the line, and the segment has %d", f.lineBytes/orders, whole)
 	}
-}
-
-func TestABacklogHoldsBackOnlyNewOrdersThatNeedAPartnersStation(t *testing.T) {
-	f := crowd(t, noContacts)
-	for range 20 {
-		f.order()
+	contact := &msg.Contact{Station: 1, Start: f.now + 1200, End: f.now + 1800}
+	if err := f.station.Timetable(f.now, &msg.Timetable{Hour: contact.Start / escrow.HourS, Contacts: []*msg.Contact{contact}}); err != nil {
+		t.Fatal(err)
 	}
-	f.do(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{
-		Hour: f.now/escrow.HourS + 12, Contacts: []*msg.Contact{{Start: f.now + 12*escrow.HourS, End: f.now + 12*escrow.HourS + 600}},
-	}}})
-	if got := f.Backlogged(0); !slices.Equal(got, []int32{0}) {
-		t.Fatalf("satellites %v are backlogged", got)
+	c, sealed, segment := f.Ledger.Charter(), f.station.Seal(contact.Start)[0].In[0].Segment, new(msg.Segment)
+	if err := msg.Accord(c.Fingerprint()).Open(sealed, segment, func() (ed25519.PublicKey, error) { return c.Nations[0].Key, nil }); err != nil {
+		t.Fatalf("the segment in the station's plan: %v", err)
 	}
-	f.tick(f.Backlogged(0))
-	if again := f.admit(f.last.Request); again.Err != nil {
-		t.Errorf("an order that was saved now gets %v", again.Err)
-	}
-	if soon := f.admit(&ledger.Request{Id: "soon", NotAfter: f.now + 12*escrow.HourS, DurationS: 1}); !errors.Is(soon.Err, ledger.ErrBacklogged) {
-		t.Errorf("an order before the nation's own contact gets %v", soon)
-	}
-	if later := f.admit(&ledger.Request{Id: "later", DurationS: 1}); later.Order.GetStart() == 0 {
-		t.Errorf("an order that can wait for that contact gets %v", later)
+	if len(segment.Commands) != many+orders || len(segment.TargetBlocks) < 2 {
+		t.Errorf("the plan has %d commands, and %d blocks of targets", len(segment.Commands), len(segment.TargetBlocks))
 	}
 }
 
-func TestASegmentOfACrisisIsBackloggedOnlyOnceItsTurnIsLate(t *testing.T) {
-	f := crowd(t, noContacts)
-	f.rushPaid = time.Minute // by other satellites
-	f.elapsed = f.lanes[0].refreshAt - longestPace
-	if _, sent := f.order(); sent {
-		t.Fatal("the order was rushed")
+// It would skip the blocks, and run the orders with no targets.
+func TestASatelliteOfTheLastReleaseGetsItsTargetsInOnePiece(t *testing.T) {
+	f := crowdWith(t, noContacts, many, upgraded)
+	generation := f.lanes[0].draft.Segment.Generation
+	f.do(&ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: &msg.Report{Boot: 2, Generation: generation}}}})
+	f.reconnect()
+	segment, err := msg.DecodeSegment(f.round().Segment)
+	if err != nil || segment.Boot != 2 || len(segment.Targets) == 0 || len(segment.TargetBlocks) > 0 {
+		t.Errorf("boot %d gets %d bytes of targets and %d blocks: %v", segment.GetBoot(), len(segment.GetTargets()), len(segment.GetTargetBlocks()), err)
 	}
-	if got := f.Backlogged(f.elapsed + mostWait - 1); got != nil {
-		t.Errorf("at first, satellites %v are backlogged", got)
+}
+
+func TestANewLeaderSendsAStationOnlyWhatItLacks(t *testing.T) {
+	f := crowdWith(t, noContacts, many, upgraded)
+	elect := func() (bytes int) {
+		f.Booker, f.patcher, f.found, f.lineBytes = Booker{}, wire.Patcher{}, 0, 0
+		f.reconnect()
+		f.round()
+		return f.lineBytes
 	}
-	if got := f.Backlogged(f.elapsed + mostWait); !slices.Equal(got, []int32{0}) {
-		t.Errorf("once it is late, satellites %v are backlogged", got)
+	restart := func(disk map[string][]byte) { f.station = station.NewPlanner(f.Ledger.Charter(), 1, f.now, disk) }
+	old := f.station.Unsaved()
+	if restart(old); elect() != 0 || f.found != 1 {
+		t.Errorf("a station that had it all was sent %d bytes, and %d bookings were found", f.lineBytes, f.found)
+	}
+	f.admit()
+	if f.tick(); elect() == 0 {
+		t.Error("an order that the last leader did not send is not sent")
+	}
+	damaged := f.station.Unsaved()
+	for _, value := range damaged {
+		value[len(value)/2] ^= 1
+	}
+	for name, disk := range map[string]map[string][]byte{"an old": old, "an empty": nil, "a damaged": damaged} {
+		if restart(disk); elect() < f.lanes[0].signed.bytes() {
+			t.Errorf("a station with %s disk was sent %d bytes", name, f.lineBytes)
+		}
+	}
+}
+
+func TestANewLeaderBooksTheNearestCutoffFirst(t *testing.T) {
+	f := crowd(t, func(now int64) []*msg.Contact {
+		return []*msg.Contact{{Satellite: 7, Start: now + 300, End: now + 400}, {Satellite: 3, Start: now + 600, End: now + 700}}
+	})
+	f.Booker = Booker{}
+	if f.startRound(0, f.View); !slices.Equal(f.Booker.round[:3], []int{7, 3, 0}) {
+		t.Errorf("the satellites go in the order %v", f.Booker.round)
+	}
+}
+
+// BenchmarkOneMoreOrder times the leader and the station, from an order's grant until the station has its segment.
+func BenchmarkOneMoreOrder(b *testing.B) {
+	forms := map[string]func(*flood){
+		"whole":             func(f *flood) { f.aimed = true },
+		"patched":           func(f *flood) { f.aimed = true; f.reconnect() },
+		"patched in blocks": upgraded,
+	}
+	for _, orders := range []int{many, 2 * many} {
+		for _, form := range slices.Sorted(maps.Keys(forms)) {
+			b.Run(fmt.Sprint(orders, "/", form), func(b *testing.B) {
+				f := crowdWith(b, noContacts, orders, forms[form])
+				f.lineBytes, f.atStation = 0, 0
+				for b.Loop() {
+					b.StopTimer()
+					f.admit()
+					f.tick()
+					f.elapsed += time.Hour
+					b.StartTimer()
+					f.round()
+				}
+				b.ReportMetric(float64(f.lineBytes/b.N), "line-B/op")
+				b.ReportMetric(float64(f.atStation)/float64(b.N), "station-ns/op")
+			})
+		}
 	}
 }
