@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/skipindex"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -53,7 +54,7 @@ func TestACharterOfLedger44KeepsItsFingerprintAndItsDeal(t *testing.T) {
 	}
 }
 
-// Ledger 45 has no migration, so the zero of each new field must be right for every earlier record.
+// Ledger 45 rewrites no order, so the zero of each new field must be right for every earlier record.
 func TestTheOrdersOfEarlierLedgersCanBePassedReplacedAndWatched(t *testing.T) {
 	for version := firstVersion; version <= 44; version++ {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
@@ -90,6 +91,45 @@ func TestTheOrdersOfEarlierLedgersCanBePassedReplacedAndWatched(t *testing.T) {
 			}
 			if news, _, err := archive.NewsAfter(watched, false, 10_000); err != nil || len(news) != 2 {
 				t.Errorf("a watch from the upgrade on has %d batches (%v)", len(news), err)
+			}
+		})
+	}
+}
+
+func TestTheOrdersOfEarlierLedgersAreFoundBeforeAndAfterTheyAreIndexed(t *testing.T) {
+	for version := firstVersion; version <= 44; version++ {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			r := upgraded(t, fixture.Fixture{Ledger: version})
+			archive := ledger.Archive{Reader: r.store}
+			search := func(s ledger.Search) (found []uint64, read int) {
+				s.HorizonS = r.ledger.Charter().HorizonS
+				for serial, o := range archive.Search(s) {
+					if read++; o != nil {
+						found = append(found, serial)
+					}
+				}
+				return found, read
+			}
+			for ticks := 0; ; ticks++ {
+				for satellite := range 3 {
+					for _, states := range [][]msg.State{nil, {msg.State_EXECUTED}, {msg.State_REFUSED, msg.State_HELD}} {
+						s := ledger.Search{Satellite: &satellite, States: states, Backward: ticks%2 == 0}
+						want, _ := search(s)
+						s.Index = new(skipindex.Filter)
+						if got, _ := search(s); !slices.Equal(got, want) {
+							t.Fatalf("after %d ticks, %+v found %v, not %v", ticks, s, got, want)
+						}
+					}
+				}
+				_, read := search(ledger.Search{Index: &skipindex.Filter{Label: "none"}})
+				if ticks == 0 && read == 0 || ticks > 100 {
+					t.Fatalf("after %d ticks, a label that no order has takes %d reads", ticks, read)
+				} else if read == 0 {
+					return
+				}
+				tick := &ledger.Command{Does: &ledger.Command_Tick{Tick: new(ledger.Tick)}}
+				r.ledger.Apply(r.store, &ledger.Batch{Now: r.ledger.Now(), Era: r.ledger.Era(), Commands: []*ledger.Command{tick}})
 			}
 		})
 	}

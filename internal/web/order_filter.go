@@ -8,6 +8,7 @@ import (
 	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/skipindex"
 )
 
 // OrderFilterQuery narrows a list or an export of the nation's orders.
@@ -33,6 +34,10 @@ func (s *server) searchFor(q OrderFilterQuery) (ledger.Search, *problem) {
 	box, err := client.ParseBox(q.Box)
 	if q.Box != "" && err != nil {
 		wrong = invalid.about("box", "%v", err)
+	}
+	search.Index = &skipindex.Filter{Label: q.Label, Campaign: q.Campaign, Desk: q.Desk, Note: q.Note, NoCampaign: q.NoScenes}
+	if q.Box != "" {
+		search.Index.Box = new(skipindex.Box(box))
 	}
 	note := strings.ToLower(q.Note)
 	search.Also = func(o *ledger.Order) bool {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger/skipindex"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -16,7 +17,7 @@ const checksumRecords, checksumBytes = 256, 256 << 10
 
 // unswept are the prefixes of Raft's own keys, which differ between replicas, and of the logs and the orders' history. That history is
 // nearly all of the store. To read it would take months, and would keep blocks in the cache that nobody has asked for.
-var unswept = []byte{0, 'f', endedPrefix, idPrefix, submittedPrefix, dayPrefix}
+var unswept = []byte{0, 'f', endedPrefix, idPrefix, submittedPrefix, dayPrefix, skipindex.SummaryPrefix}
 
 // sweep yields the other records, from a key on.
 func sweep(r store.Reader, from []byte) iter.Seq2[[]byte, []byte] {

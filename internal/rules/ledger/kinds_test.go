@@ -21,7 +21,7 @@ import (
 var fates = map[string]string{
 	"in the copy, and in settings below": `keeperset.set closures orbit token terms .policy .bootstrap_mark .bootstrap_kept .bootstrap_life`,
 	"in the copy, or made again from the orders there": `live ended id displaced day straggler enquiry recorder usage timetable vote written
-		campaign.area campaign.campaign campaign.ended campaign.id campaign.last campaign.pending campaign.scene draw
+		campaign.area campaign.campaign campaign.ended campaign.id campaign.last campaign.pending campaign.scene draw Summary
 		.lost_eras .orders .granted .scheduled_to`,
 	"heard again from partners, witnesses or stations": `ruling sequence.ruling sequence.assent fleet.vote nearMiss roster deed kept heard unseenDeed
 		sequence past late testimony doubted rival newVoice .records .last_deed .said_deed .all_read_flight .unacknowledged_revocations`,

@@ -59,6 +59,7 @@ func (l *Ledger) forget(o *Order) {
 	l.store.Set(key(submittedPrefix, o.Filed()), msg.Encode(o.submission()))
 	l.store.Delete(key(endedPrefix, o.Filed()))
 	l.endEnquiry(o)
+	l.skipIndex.Removed(o.Filed())
 	l.allowances.Drop(l.store, o.Filed())
 	byID(o.Request.Id).remove(l.store, o.Filed())
 	if o.Filed() != o.Serial {

@@ -11,6 +11,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger/skipindex"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -21,6 +22,8 @@ type Search struct {
 	Satellite *int
 	States    []msg.State       // nil for all
 	Also      func(*Order) bool // if it is set, the order must pass it too
+	// Index, if it is set, has the search skip blocks of orders. It says what Also asks for, or less. It must be nil while a batch is applied.
+	Index *skipindex.Filter
 	// During, if it is set, must overlap the order's window. For an order that has no window, it
 	// must overlap the range that was asked for.
 	During   *escrow.Run
@@ -156,9 +159,31 @@ func (a Archive) Search(s Search) iter.Seq2[uint64, *Order] {
 
 // sources returns lists that between them hold every match.
 func (a Archive) sources(s Search) (sources []iter.Seq[glance]) {
-	whole := func(prefix byte) iter.Seq[glance] {
+	var prefixes []byte
+	if s.States == nil || !slices.Min(s.States).Ended() {
+		prefixes = append(prefixes, livePrefix)
+	}
+	switch {
+	case s.States != nil && !slices.ContainsFunc(s.States, msg.State.Ended): // no ended order can match
+	case s.During == nil || s.Index.AsksOfRequests():
+		prefixes = append(prefixes, endedPrefix)
+	default:
+		first, last := uint64(s.During.Start/dayS), uint64(s.During.End/dayS)
+		for day, ok := a.nextDay(first); ok && day <= last; day, ok = a.nextDay(day + 1) {
+			sources = append(sources, a.day(day, s))
+		}
+	}
+	if prefixes != nil { // first, so that an ended order's entry for a day stands for it
+		sources = slices.Insert(sources, 0, a.whole(prefixes, s))
+	}
+	return sources
+}
+
+// whole reads the orders under some prefixes, in the ranges that may hold a match.
+func (a Archive) whole(prefixes []byte, s Search) iter.Seq[glance] {
+	under := func(prefix byte, numbers skipindex.Range) iter.Seq[glance] {
 		return func(yield func(glance) bool) {
-			for k, stored := range a.numbered(key(prefix), s.From, s.Backward) {
+			for k, stored := range a.within(prefix, numbers, s.Backward) {
 				g := peek(keyNumber(k, 0), stored)
 				if s.mayMatch(g) {
 					g = glanceAt(decode(stored, new(Order)), s.HorizonS)
@@ -169,20 +194,19 @@ func (a Archive) sources(s Search) (sources []iter.Seq[glance]) {
 			}
 		}
 	}
-	if s.States == nil || !slices.Min(s.States).Ended() {
-		sources = append(sources, whole(livePrefix))
-	}
-	switch {
-	case s.States != nil && !slices.ContainsFunc(s.States, msg.State.Ended): // no ended order can match
-	case s.During == nil:
-		sources = append(sources, whole(endedPrefix))
-	default:
-		first, last := uint64(s.During.Start/dayS), uint64(s.During.End/dayS)
-		for day, ok := a.nextDay(first); ok && day <= last; day, ok = a.nextDay(day + 1) {
-			sources = append(sources, a.day(day, s))
+	return func(yield func(glance) bool) {
+		for numbers := range a.candidates(s) {
+			var lists []iter.Seq[glance]
+			for _, prefix := range prefixes {
+				lists = append(lists, under(prefix, numbers))
+			}
+			for g := range store.Merge(lists, s.Backward, func(g glance) uint64 { return g.serial }) {
+				if !yield(g) {
+					return
+				}
+			}
 		}
 	}
-	return sources
 }
 
 // inPlaces returns one more source, if some orders are to be listed in other places than under their serials.

@@ -10,6 +10,7 @@ import (
 	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/skipindex"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -50,6 +51,9 @@ func TestSearchAgreesWithReadingEveryOrder(t *testing.T) {
 		if rapid.IntRange(0, 3).Draw(t, "by time") < 3 {
 			start := w.start + times(t, "start")*hourS
 			s.During = &escrow.Run{Start: start, End: start + times(t, "hours")*hourS}
+		}
+		if rapid.Bool().Draw(t, "by the index") {
+			s.Index = new(skipindex.Filter)
 		}
 		var want, got []uint64
 		for _, o := range all {

@@ -40,6 +40,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	l.copier.noteProgress(l.store, t.Copy)
 	l.tendLife()
 	l.recopySome()
+	l.archive().backfill(&l.skipIndex, l.store, l.charter.HorizonS)
 	if l.life.FormerVoice != nil && !t.MayBeOld {
 		l.life.FormerVoice = nil
 		l.life.save(l.store)

@@ -64,6 +64,7 @@ func TestCancellingManyRepeatsUnderOneWriteID(t *testing.T) {
 	})(fetch, window.ids = [])`)
 	b.eval(t, "location.hash = 'orders'")
 	b.press(t, "#cancel-all", kb.Enter)
+	b.press(t, "#cancel-these", kb.Enter)
 	b.see(t, ".outcome", "1 cancel")
 	b.expect(t, "[ids.length, ids[0].length > 0, ids[0] === ids[1]]", "2,true,true")
 	b.expect(t, "trouble", "")
