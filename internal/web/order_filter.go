@@ -2,6 +2,8 @@ package web
 
 import (
 	"cmp"
+	"context"
+	"iter"
 	"strings"
 
 	"accord.example/boreal/client"
@@ -47,4 +49,15 @@ func (s *server) searchFor(q OrderFilterQuery) (ledger.Search, *problem) {
 			(q.Box == "" || r.Target != nil && box.Contains(client.Point{r.Target.LonDeg, r.Target.LatDeg}))
 	}
 	return search, cmp.Or(wrong, q.Satellite.check("satellite", len(s.node.Edition().Satellites)))
+}
+
+// whileWanted ends a search once its caller has gone or its time is up. Whoever reads it must then check the context.
+func whileWanted(ctx context.Context, search iter.Seq2[uint64, *ledger.Order]) iter.Seq2[uint64, *ledger.Order] {
+	return func(yield func(uint64, *ledger.Order) bool) {
+		for place, o := range search {
+			if ctx.Err() != nil || !yield(place, o) {
+				return
+			}
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/skipindex"
 	"accord.example/boreal/internal/web/console"
 	"accord.example/boreal/internal/web/stapi"
 	"accord.example/boreal/internal/world/orbit"
@@ -290,14 +291,17 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	search := ledger.Search{Backward: true}
+	search := ledger.Search{Backward: true, Index: &skipindex.Filter{Aimed: true}}
 	if wrong := query.placeAmongOrders(&search); wrong != nil {
 		return nil, wrong
 	}
 	var page client.Page[client.Order]
 	page.Incomplete, err = s.markingDoubt(c.Context(), s.browseOrders, func(archive ledger.Archive) error {
 		search.Began = cmp.Or(search.Began, ledger.ReadTotals(archive.Reader).GetOrders())
-		orders, next := withTargets(archive.Search(search), search.Began, query.Limit)
+		orders, next := withTargets(whileWanted(c.Context(), archive.Search(search)), search.Began, query.Limit)
+		if err := c.Context().Err(); err != nil {
+			return err
+		}
 		for _, o := range orders {
 			page.Items = append(page.Items, s.shown(o, viewOrderWithHistory(o, s.nation, s.node.Now())))
 		}
