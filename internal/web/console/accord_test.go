@@ -32,3 +32,15 @@ func TestAnOpenMotionRaisesAnAlarmUntilItHasCarried(t *testing.T) {
 	b.see(t, "body:not(:has([data-key='Open motion'])) .votes article", "carried")
 	b.expect(t, "trouble", "")
 }
+
+func TestAVoteOnTheFleetRaisesAnAlarmUntilItHasCarried(t *testing.T) {
+	b, accord := signedInTo(t, up)
+	_, err := launchtest.Client(t, accord, 1).ProposeFleetChange(t.Context(), client.FleetProposal{Retire: []int{3}, Reason: "worn out"})
+	check(t, err)
+	b.see(t, ".alarm", "A proposal to retire")
+	b.see(t, ".alarm", "has 1 of the 2 votes that it needs, without ours.")
+	b.press(t, ".alarm a[href='#fleet']", kb.Enter)
+	b.press(t, ".members td button", kb.Enter)
+	b.see(t, "body:not(:has([data-key='Vote on the fleet'])) .members", "carried")
+	b.expect(t, "trouble", "")
+}

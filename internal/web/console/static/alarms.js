@@ -3,7 +3,7 @@
 import { h } from './dom.js';
 import { failures } from './api.js';
 import { isCutOff, isStale, keepers, live, majorityOf, stationOf } from './live.js';
-import { length, nationName, plural, purpose, satelliteName, sentence, stationName, together } from './words.js';
+import { fleetPurpose, length, nationName, plural, purpose, satelliteName, sentence, stationName, together } from './words.js';
 
 const copyLagsAfterS = 60; // of wall time
 
@@ -80,14 +80,25 @@ export function alarms() {
   }
   const open = live.motions.filter(({ carried, failed }) => !carried && !failed);
   if (open.length) raised.push({ level: 'warning', title: 'Open motion', what: describeMotions(open) });
+  const changes = live.fleetChanges.filter(({ carried }) => !carried);
+  if (changes.length) raised.push({ level: 'warning', title: 'Vote on the fleet', what: describeChanges(changes) });
   return [...raised, ...outages(status, granting && !status.revoked_on)];
 }
 
 function describeMotions(open) {
   const us = live.status.nation, motion = open.find(({ nation }) => nation === us) ?? open.find(({ voters }) => !voters.includes(us)) ?? open[0];
-  return [`A motion to ${purpose(motion)} has ${motion.voters.length} of the ${motion.needed} votes that it needs, ${motion.voters.includes(us) ? 'with' : 'without'} ours. `,
-    'See it', open.length > 1 && ` and ${open.length - 1} more`, ' on the ', h('a', { href: '#accord' }, 'Accord page'), '.'];
+  return describeVote(`A motion to ${purpose(motion)}`, motion, open, h('a', { href: '#accord' }, 'Accord page'));
 }
+
+function describeChanges(open) {
+  const change = open.find(({ voters }) => !voters.includes(live.status.nation)) ?? open[0];
+  return describeVote(`A proposal to ${fleetPurpose(change)}`, change, open, h('a', { href: '#fleet' }, 'Fleet page'));
+}
+
+const describeVote = (subject, { voters, needed }, open, page) => [
+  `${subject} has ${voters.length} of the ${needed} votes that it needs, ${voters.includes(live.status.nation) ? 'with' : 'without'} ours. `,
+  'See it', open.length > 1 && ` and ${open.length - 1} more`, ' on the ', page, '.',
+];
 
 const few = names => together(names.length > 5 ? [...names.slice(0, 4), `${names.length - 4} more`] : names);
 

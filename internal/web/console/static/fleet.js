@@ -4,7 +4,7 @@ import { castVote, list, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { live, mayAdminister } from './live.js';
 import { satelliteChoice } from './orders.js';
-import { badge, failure, nationName, satelliteLink, satelliteName, sentence, time, together } from './words.js';
+import { badge, failure, fleetPurpose, nationName, satelliteLink, satelliteName, sentence, time, together } from './words.js';
 
 export const title = 'Fleet';
 
@@ -26,17 +26,12 @@ export function open(root, _, signal) {
     hurry();
   }
   const row = change => h('tr',
-    h('td.change', sentence(purpose(change)), change.reason && h('p.dim', h('bdi', change.reason)), change.add?.map(({ address, key }) => h('p.dim', `${address}, key `, h('code', key)))),
+    h('td.change', sentence(fleetPurpose(change)), change.reason && h('p.dim', h('bdi', change.reason)), change.add?.map(({ address, key }) => h('p.dim', `${address}, key `, h('code', key)))),
     h('td', standing(change)),
     h('td', !change.carried && mayAdminister() && !change.voters.includes(live.status.nation) &&
-      h('button', { 'data-key': change.id, onclick: () => cast(`fleet-changes/${change.id}/votes`, {}, `Vote to ${purpose(change)}?`) }, 'Vote')));
+      h('button', { 'data-key': change.id, onclick: () => cast(`fleet-changes/${change.id}/votes`, {}, `Vote to ${fleetPurpose(change)}?`) }, 'Vote')));
   root.append(panel('members', 'Changes of the fleet', [changes, complaint, mayAdminister() && forms(cast)]), panel('changes', 'Satellites', members));
 }
-
-const purpose = ({ add, retire, retire_at }) => together([
-  add && `add ${together(add.map(({ name, kind }) => `${name} (${kind})`))}`,
-  retire && `retire ${together(retire.map(satelliteName))} at ${time(retire_at)}`,
-].filter(Boolean));
 
 function standing({ carried, voters, needed, signers_needed }) {
   if (carried) return badge('own', 'carried');

@@ -7,7 +7,7 @@ const staleAfterMs = 6000;
 
 export const live = {
   me: null, // null until the nation has said whose the token is
-  status: null, satellites: [], stations: [], replicas: [], motions: [],
+  status: null, satellites: [], stations: [], replicas: [], motions: [], fleetChanges: [],
   rates: [], // for each nation, its orders a wall second, at each of the last polls
   lab: null, // under `boreal up`, for administrators
 };
@@ -28,7 +28,7 @@ export async function connect(onStatusAlone) {
 export function follow(signal) {
   poll(signal, 1000, readStatus);
   poll(signal, 2000, readStations);
-  poll(signal, 5000, async () => { live.motions = await list('motions'); });
+  poll(signal, 5000, async () => { [live.motions, live.fleetChanges] = await Promise.all([list('motions'), list('fleet-changes')]); });
   poll(signal, 30000, async () => { live.replicas = (await list('rosters')).find(({ nation }) => nation === live.status.nation).replicas; });
   poll(signal, 5000, async () => { live.satellites = await list('satellites'); });
 }

@@ -93,3 +93,9 @@ export const purpose = ({ kind, nation, mandate, satellites, lifts, lifts_on_add
   (satellites && revokes_on_added ? ', and on any added satellite' : '') +
   (lifts ? `, and lift its revocation on ${plural(lifts.length, 'satellite')}` : '') +
   (lifts_on_added ? ', and lift its revocation on any added satellite' : '');
+
+// fleetPurpose says what a change of the fleet would do.
+export const fleetPurpose = ({ add, retire, retire_at }) => together([
+  add && `add ${together(add.map(({ name, kind }) => `${name} (${kind})`))}`,
+  retire && `retire ${together(retire.map(satelliteName))} at ${time(retire_at)}`,
+].filter(Boolean));
