@@ -127,3 +127,33 @@ func TestAnOrderThatWaitedTellsItsOutcomeOnAnyPage(t *testing.T) {
 	b.see(t, "body:not(:has(#outcomes p))", "")
 	b.expect(t, "trouble", "")
 }
+
+// A replica at another address is another origin to the browser, and starts with nothing of the first one's tab.
+func TestADeskThatTurnsToAnotherReplicaOrdersNothingTwice(t *testing.T) {
+	b := signedIn(t)
+	forget := func() {
+		b.eval(t, "sessionStorage.removeItem('sent')")
+		b.do(t, chromedp.Reload())
+		b.see(t, "tr.own", "")
+		b.eval(t, "void (window.confirm = question => (document.body.dataset.asked = question, false))")
+	}
+	b.eval(t, "location.hash = 'map?lon=15&lat=82'")
+	b.set(t, "acknowledge", "in_turn")
+	b.eval(t, unanswering)
+	b.eval(t, "window.lose = /^POST/")
+	b.press(t, "tr.own button", kb.Enter)
+	b.see(t, ".outbox", "may have been saved all the same")
+	row := "tr[data-key='" + b.eval(t, "document.activeElement.closest('tr').dataset.key") + "'] button"
+	forget()
+	b.press(t, row, kb.Enter)
+	b.see(t, "body[data-asked*='ordered in this pass already']", "")
+
+	// Now the first order is as good as still on its way, since no list shows it.
+	forget()
+	b.eval(t, `(real => window.fetch = async (path, options) => path.includes('box=') && !window.hidden ? Response.json(window.hidden = { items: [] }) : real(path, options))(fetch)`)
+	b.press(t, ".order [aria-label=Close]", kb.Enter)
+	b.press(t, row, kb.Enter)
+	b.see(t, "body:not([data-asked]) .order .facts", "Window")
+	b.expect(t, howMany("orders"), "1")
+	b.expect(t, "trouble", "")
+}

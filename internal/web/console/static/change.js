@@ -9,7 +9,7 @@ export function changeForm(order, onAnswer) {
   const element = form('request.change', async ({ duration_s, priority, note }) => {
     const { not_before, not_after } = element.elements;
     onAnswer(await outbox.send('orders', {
-      id: outbox.newID(), replaces: [order.id], not_before: timeOf(not_before), not_after: timeOf(not_after),
+      replaces: [order.id], not_before: timeOf(not_before), not_after: timeOf(not_after),
       duration_s: +duration_s || undefined, priority: priority || 'routine', note, ...borrowingOf(element),
     }));
   },

@@ -1,6 +1,6 @@
 // Composing a campaign: its area, its rhythm, and what it would cost.
 
-import { freshID, poll, submit } from './api.js';
+import { poll, submit } from './api.js';
 import { fact, field, form, h, keep, keepForm, numberField, panel, select, show, timeField, timeOf } from './dom.js';
 import { borrowingOf, imagingOf, imagingOptions, priorityField } from './imaging.js';
 import { now, seconds, stamp, tick } from './live.js';
@@ -23,7 +23,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
   const request = form('request', () => change(), finder(goTo), tools, hint, file,
     h('div.fields',
       field('Repeat', select({ name: 'every_s' }, rhythms)), field('For', select({ name: 'span_s' }, spans, 3 * dayS)),
-      field('Name', h('input', { name: 'name', maxlength: 96, pattern: '[A-Za-z0-9][A-Za-z0-9_.:\\-]*', title: 'Letters, digits and - _ . :', autocomplete: 'off' })),
+      field('Name', h('input', { name: 'name', placeholder: 'automatic', maxlength: 96, pattern: '[A-Za-z0-9][A-Za-z0-9_.:\\-]*', title: 'Letters, digits and - _ . :', autocomplete: 'off' })),
       timeField('From, UTC (blank: now)', 'not_before', 'double'), field('Note', h('input', { name: 'note', maxlength: 128, autocomplete: 'off' }))),
     imagingOptions(numberField('Scene, km', 'scene_km', { min: 1, max: 200, step: 'any', placeholder: 40 }), priorityField()),
     verdict, send, unanswered);
@@ -80,8 +80,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
 
   async function launch() {
     if (!request.reportValidity()) return;
-    const asked = sent ??= body(), id = inputs.name.value || inputs.name.placeholder;
-    inputs.name.placeholder = freshID('area');
+    const asked = sent ??= body(), id = inputs.name.value || undefined;
     const answer = await outbox.send('campaigns', { id, ...asked, note: inputs.note.value });
     if (answer && asked === sent && !signal.aborted) onSent(answer.id);
   }
@@ -131,7 +130,7 @@ export function openComposer(root, atlas, signal, { showScenes, onSent }) {
     },
     reset(isShown) {
       section.hidden = !isShown;
-      [inputs.name.value, inputs.name.placeholder] = ['', freshID('area')];
+      inputs.name.value = '';
       editor.set(null);
     },
   };

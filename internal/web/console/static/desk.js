@@ -135,7 +135,7 @@ export function openDesk(root, parameters, signal, map) {
   async function order(o, target) {
     if (!request.reportValidity()) return;
     watch(null);
-    const answer = await outbox.send('orders', { id: outbox.newID(), ...requestFor(o, target) });
+    const answer = await outbox.send('orders', requestFor(o, target));
     if (answer?.window) inputs.replaces.value = '';
     request.dispatchEvent(new Event('input'));
     if (answer) watch(answer.id);

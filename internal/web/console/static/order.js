@@ -102,10 +102,10 @@ export function followOrder(root, signal, onChange) {
   }
 
   async function take({ priority = order.priority, not_after = order.not_after, hold = [] }) {
-    const about = id, held = hold.map(old => ({ id: outbox.newID(), replaces: [old], acknowledge: 'in_turn' }));
+    const about = id, held = hold.map(old => ({ replaces: [old], acknowledge: 'in_turn' }));
     if (held.length && !confirm(`Replace ${together(hold)} with ${plural(hold.length, 'order')} that join the lane in turn? Their windows may move.`)) return;
     sending = true;
-    const answer = await outbox.send('batches', { orders: [...held, { ...requestOf(order), id: outbox.newID(), priority, not_after }] });
+    const answer = await outbox.send('batches', { orders: [...held, { ...requestOf(order), priority, not_after }] });
     const { order: saved } = answer?.results?.at(-1) ?? { order: answer };
     const stuck = answer?.results?.find(result => result.problem)?.problem;
     if (about === id && (saved || stuck)) watch(saved?.id ?? id, stuck && explain({ message: stuck.detail }));

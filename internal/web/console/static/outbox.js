@@ -1,14 +1,14 @@
 // Orders, sets and campaigns that have no answer yet. Each is sent until it has one, whichever page is open. Its ids make a repeat harmless.
 
-import { freshID, get, pause, submit, token } from './api.js';
+import { get, pause, submit, token } from './api.js';
 import { h } from './dom.js';
 import { address, live, now, seconds } from './live.js';
+import { nameCampaign, nameOrders } from './repeats.js';
 import { badge, explain, satelliteName, spaced, time, together } from './words.js';
 
 const entries = new Set();
 const outcomes = []; // of those that had to wait, until each is dismissed
 const waitedAfterMs = 2000;
-const recalled = 200; // answered ones
 
 // For each path: what it saves, and how to read that back as its answer.
 const kinds = {
@@ -18,40 +18,29 @@ const kinds = {
 };
 const partsOf = body => body.orders ?? [body];
 const idOf = body => partsOf(body)[0].id;
-const isRefusal = answer => (answer.results?.at(-1).order ?? answer).state === 'refused';
 
-// The tab keeps what it has sent, so that a reload neither drops a request nor forgets that it was made.
+// The tab keeps what has no answer, so that a reload drops none.
 const sent = () => JSON.parse(sessionStorage.getItem('sent')) ?? [];
 const isOther = (old, { body }) => JSON.stringify(old.body) !== JSON.stringify(body);
 const forget = entry => sessionStorage.setItem('sent', JSON.stringify(sent().filter(old => isOther(old, entry))));
 
-function note(entry, answered) {
-  const others = sent().filter((old, i, all) => isOther(old, entry) && (!old.answered || i >= all.length - recalled));
-  sessionStorage.setItem('sent', JSON.stringify([...others, { path: entry.path, body: entry.body, answered, by: live.me?.name }]));
-}
+const note = entry => sessionStorage.setItem('sent', JSON.stringify([...sent().filter(old => isOther(old, entry)), { path: entry.path, body: entry.body, by: live.me?.name }]));
 
 // A pass that is under way starts later at each search, so its start says nothing.
 const wish = body => JSON.stringify(partsOf(body).map(request => ({ ...request, id: undefined, not_before: request.geometry && request.not_before })));
-const subject = ({ id, geometry, satellite, target, not_after }) => geometry ? JSON.stringify(geometry) : target ? `${satellite} ${target} ${not_after}` : id;
 
-export const newID = () => freshID('console');
-
-// send returns the answer, once what it asks for is saved. Otherwise it returns nothing, and describe says why until the next is sent.
+// send gives a request its ids. It returns the answer, once what it asks for is saved. Otherwise it returns nothing, and describe says why until the next is sent.
 // A request that is still on its way is joined. Another image of the same place in the same pass, or another campaign for the same area,
 // takes a confirmation. Without that, send returns only the id of the earlier one.
 export async function send(path, body) {
   for (const entry of entries) if (entry.over || entry.secret !== token.get()) entries.delete(entry);
-  const pending = [...entries].find(entry => entry.path === path && wish(entry.body) === wish(body));
-  if (pending) return pending.answer;
-  const earlier = findEarlier(partsOf(body));
+  const pending = () => [...entries].find(entry => entry.path === path && !entry.over && wish(entry.body) === wish(body));
+  if (pending()) return pending().answer;
+  const { named, earlier } = await (body.geometry ? nameCampaign(body) : nameOrders(partsOf(body)));
+  if (pending()) return pending().answer;
   const question = earlier && (earlier.geometry ? `This area was ordered already, as ${earlier.id}. Start a second campaign?`
     : `This place was ordered in this pass already, as ${earlier.id}. Order a second image?`);
-  return earlier && !confirm(question) ? { id: earlier.id } : start(path, body, false);
-}
-
-function findEarlier(requests) {
-  const all = sent().flatMap(({ body }) => partsOf(body)), replaced = [...all, ...requests].flatMap(({ replaces = [] }) => replaces);
-  return all.findLast(old => !replaced.includes(old.id) && requests.some(request => subject(request) === subject(old)));
+  return earlier && !confirm(question) ? { id: earlier.id } : start(path, body.orders ? { ...body, orders: named } : named[0], false);
 }
 
 // resume goes on with what this token had on its way when the page was left.
@@ -64,13 +53,12 @@ function start(path, body, inDoubt) {
   const entry = { path, body, inDoubt, secret: token.get(), trouble: null, over: false };
   const beganMs = performance.now();
   entries.add(entry);
-  note(entry, false);
+  note(entry);
   return entry.answer = deliver(entry).then(answer => {
     Object.assign(entry, { over: true, outcome: answer });
     if (answer) entries.delete(entry);
     if (answer && (inDoubt || entry.trouble || performance.now() - beganMs > waitedAfterMs)) outcomes.push(entry);
-    if (answer && !isRefusal(answer)) note(entry, true);
-    else if (answer || token.get() === entry.secret) forget(entry);
+    if (answer || token.get() === entry.secret) forget(entry);
     return answer;
   });
 }

@@ -1,11 +1,12 @@
 // A set of opportunities that are ordered all or not at all, such as a stereo pair. A dry run shows what they would get.
 
-import { submit } from './api.js';
+import { freshID, submit } from './api.js';
 import { h, keep, show } from './dom.js';
 import { orderLink } from './order.js';
 import * as outbox from './outbox.js';
 import { adviceOf, badge, explain, satelliteName, time } from './words.js';
 
+// Its orders' ids serve only for a dry run, since the outbox names what it sends.
 // openSet returns the function that adds a request to the set.
 export function openSet(root, onOrdered) {
   let orders = history.state?.set ?? [], results = [], complaint, decided, busy;
@@ -50,7 +51,7 @@ export function openSet(root, onOrdered) {
     if (busy) return;
     if (decided) clear();
     const replaced = orders.flatMap(order => order.replaces ?? []), replaces = request.replaces?.filter(id => !replaced.includes(id));
-    [orders, results] = [[...orders, { ...request, id: outbox.newID(), replaces: replaces?.length ? replaces : undefined }], []];
+    [orders, results] = [[...orders, { ...request, id: freshID('set'), replaces: replaces?.length ? replaces : undefined }], []];
     draw();
   };
 }
