@@ -81,7 +81,7 @@ func (c *Client) PlanCancellation(ctx context.Context, filter OrderFilter, scene
 		}
 		for _, o := range page.Items {
 			switch {
-			case o.State.Ended():
+			case o.State.Ended(), o.Cancelling:
 			case o.Campaign != "" && !scenes && filter.Campaign == "":
 				plan.SparedScenes++
 			case o.State == Queued:

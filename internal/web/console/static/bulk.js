@@ -58,7 +58,7 @@ export function openBulk(root, filter, openStates) {
     const wanted = filter(), onPage = page => incomplete ??= page.incomplete;
     const found = await list('orders', { ...wanted, state: wanted.state || openStates.join(), limit: 10000 }, { onPage });
     // The queued go first, or they would be granted what the others free.
-    const open = openStates.flatMap(word => found.filter(({ state }) => state === word));
+    const open = openStates.flatMap(word => found.filter(({ state, cancelling }) => state === word && !cancelling));
     return [open.length ? ask(open, Boolean(wanted.campaign), incomplete) : h('p', 'No open order matches.'), doubt(incomplete)];
   }
 
