@@ -100,6 +100,7 @@ type Client struct {
 	window        *window
 	retries       *window // of the calls that got 429
 	pace          pace
+	complaint     complaint
 	replicas      []*replica
 	turn          atomic.Uint64 // whom to try first, modulo the number of replicas
 }
