@@ -6,6 +6,7 @@
 package main
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"log"
@@ -26,12 +27,13 @@ var (
 	ends      = flag.Float64("ends", 0, "send no order after this mission second")
 	computing = flag.Bool("computing", false, "have each leader's commits and planning take the processor time that they take here")
 	profile   = flag.String("cpuprofile", "", "write a profile to this file")
+	shares    = flag.String("shares", "", "give the nations these shares, such as 1,1,2,2,3,5,8")
 )
 
 func main() {
 	log.SetFlags(0)
 	if flag.Parse(); flag.NArg() == 0 {
-		log.Fatal("give workload files, or built-in workloads as NAME:SEED. The name `wide` is a small crisis among 32 nations")
+		log.Fatal("give workload files, or built-in workloads as NAME:SEED. The name `wide` is a small crisis among 32 nations, and raids.go has `blanket`, `raid` and their kin")
 	}
 	if *profile != "" {
 		must(0, pprof.StartCPUProfile(must(os.Create(*profile))))
@@ -49,8 +51,15 @@ func main() {
 				w.Header.Regions = append(w.Header.Regions, []int{0, 1, 0, 2, 0, 1, 0}[nation%7])
 			}
 		}
+		if *shares != "" {
+			must(0, json.Unmarshal([]byte("["+*shares+"]"), &w.Header.Shares))
+		}
 		a := newAccord(w.Header)
 		a.play(w)
+		if kind, _, _ := strings.Cut(name, ":"); raids[kind] != nil {
+			fmt.Println(name, a.grantsByGroup())
+			continue
+		}
 		plan := must(reference.Schedule(a.charter, w, reference.Pooled))
 		fmt.Println(name, a.summary(plan))
 		if *why {
@@ -65,6 +74,9 @@ func load(source string) *workload.Workload {
 		return must(workload.ReadFile(source))
 	}
 	seed := must(strconv.ParseUint(number, 10, 64))
+	if write := raids[name]; write != nil {
+		return drawRaid(write, seed)
+	}
 	if name == "wide" {
 		return must(workload.Scale{Nations: 32, Satellites: 100, Stations: 64, PerHour: 20_000, Ends: 6 * 3600}.Generate(seed))
 	}

@@ -46,10 +46,13 @@ func newNation(a *accord, index int) *nation {
 }
 
 func (n *nation) schedule() {
-	const hours = 14
+	hours := int64(26) // which reach the end of a day's range
+	if n.header.Satellites > 1000 {
+		hours = 14
+	}
 	planner := antenna.NewPlanner(n.charter, n.index)
 	var earlier []antenna.Contact
-	for i := range int64(hours) {
+	for i := range hours {
 		hour := n.now()/escrow.HourS + i
 		contacts := planner.Hour(hour, earlier)
 		timetable := antenna.Timetable(hour, contacts)

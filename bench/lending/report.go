@@ -37,8 +37,8 @@ func (a *accord) slowMs() int64 { return 2*a.usualOneWayMs(0) + 10*commitMs }
 // summary gives the fill, and for each class the part that waited for a partner, the part that was slow, and the p99.
 func (a *accord) summary(plan *reference.Plan) string {
 	fill, longestMs := plan.Score(a.outcomes).Fill, int64(0)
-	line := fmt.Sprintf("fill %.1f hot %.1f worst %.1f, %d asks, %d deeds; waited, slow, p99:",
-		100*fill.Overall, 100*fill.Hot, 100*fill.WorstNation, len(a.asks), a.deeds)
+	line := fmt.Sprintf("fill %.1f hot %.1f worst %.1f, %d refused, %d asks, %d deeds; waited, slow, p99:",
+		100*fill.Overall, 100*fill.Hot, 100*fill.WorstNation, len(a.waitsMs("refused")), len(a.asks), a.deeds)
 	for _, class := range []string{"own", "borrowed", "refused", "local"} {
 		waits := a.waitsMs(class)
 		if len(waits) == 0 {
