@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"rules/control"},
 	{"rules/lending", "rules/placement", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},
-	{"rules/ledger/access", "rules/ledger/witness", "rules/ledger/missiontime", "rules/ledger/flight", "rules/ledger/governance", "rules/ledger/allowance", "rules/ledger/skipindex"}, // the ledger's parts, which can't import it
+	{"rules/ledger/access", "rules/ledger/witness", "rules/ledger/missiontime", "rules/ledger/flight", "rules/ledger/governance", "rules/ledger/allowance", "rules/ledger/skipindex", "rules/ledger/sovereign"}, // the ledger's parts, which can't import it
 	{"rules/ledger/keyspace", "rules/ledger/input"},
 	{"rules/roster", "rules/keeperset", "rules/campaign"},
 	{"rules/fleet"},

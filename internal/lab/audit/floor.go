@@ -8,11 +8,25 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-// A lender's floor is reckoned for each kind of satellite and hour, in typical orders. It counts
-// how many of each length would fit what the lender has left of its share, unclaimed, and could still use alone, on all satellites of that kind.
+// A lender's floor is reckoned for each group of satellites and hour, in typical orders. It counts
+// how many of each length would fit what the lender has left of its share, unclaimed, and could still use alone, on all satellites of the group.
 // No loan may bring a count below a quarter of that for the whole charter share, or below half if
 // the hour is more than farAheadS away. A loan that lowers no count is always allowed.
 const farAheadS = 6 * 3600
+
+// groupsOf numbers each satellite's group. Each kind has one for every whole 32 of its satellites, or else one, and they are dealt out in turn.
+func groupsOf(c *charter.Charter) (groups []int) {
+	var all, dealt [len(typical)]int
+	for i := range c.Satellites {
+		all[c.Satellites[i].Kind]++
+	}
+	for i := range c.Satellites {
+		kind := c.Satellites[i].Kind
+		groups = append(groups, dealt[kind]%max(1, all[kind]/32))
+		dealt[kind]++
+	}
+	return groups
+}
 
 type typicalOrder struct {
 	durationS int64
@@ -34,10 +48,11 @@ var typical = [...][]typicalOrder{
 // counts has room for a number for each typical order of either kind.
 type counts [51]int32
 
-// A fleetHour is what one floor is about.
-type fleetHour struct {
+// A groupHour is what one floor is about.
+type groupHour struct {
 	nation int
 	kind   charter.Kind
+	group  int
 	hour   int64
 }
 
@@ -99,11 +114,11 @@ func (h *holdings) usableAlone(nation, satellite int, at time.Duration) int64 {
 
 // replayFloor follows one floor's counts. A satellite's part of them changes only with the
 // nation's account and claims there, with its lane, and as its own contacts go by.
-func (h *holdings) replayFloor(key fleetHour) timeline[floorCounts] {
+func (h *holdings) replayFloor(key groupHour) timeline[floorCounts] {
 	var differences []step[floorCounts]
 	for satellite := range h.Charter.Satellites {
 		model := &h.Charter.Satellites[satellite]
-		if model.Kind != key.kind {
+		if model.Kind != key.kind || h.groups[satellite] != key.group {
 			continue
 		}
 		accounts := h.slot(satelliteHour{satellite, key.hour}).accounts[key.nation]
@@ -158,7 +173,7 @@ type reserve struct {
 }
 
 // reserve takes the lender's account as it was at the end of a span, and the least room that the
-// rest of the fleet gave it at any moment of that span.
+// rest of the group gave it at any moment of that span.
 func (h *holdings) reserve(lender int, key satelliteHour, during span) reserve {
 	r := reserve{
 		kind: h.Charter.Satellites[key.satellite].Kind, account: h.kept(lender, key, during.to),
@@ -169,7 +184,7 @@ func (h *holdings) reserve(lender int, key satelliteHour, during span) reserve {
 		oneIn = 2
 	}
 	here := r.account.fitting(&h.Charter.Satellites[key.satellite], r.from)
-	for _, s := range h.floor(fleetHour{lender, r.kind, key.hour}).during(during) {
+	for _, s := range h.floor(groupHour{lender, r.kind, h.groups[key.satellite], key.hour}).during(during) {
 		for i := range typical[r.kind] {
 			aboveFloor := s.value.held[i] - (s.value.share[i]+oneIn-1)/oneIn
 			r.orders[i] = max(r.orders[i], here[i]-max(0, aboveFloor))

@@ -18,10 +18,11 @@ type holdings struct {
 	*evidence
 	dated  map[deedID]transfer
 	claims [][]claim // by satellite, then by window
+	groups []int     // by satellite: see groupsOf
 
 	slot     func(satelliteHour) *slot
 	laneEnds func(satellite int) []timeline[int64] // by nation
-	floor    func(fleetHour) timeline[floorCounts]
+	floor    func(groupHour) timeline[floorCounts]
 	sky      func() *orbit.Sky
 }
 
@@ -84,7 +85,7 @@ func budgetOf(g record.Grant) charter.Budget {
 }
 
 func (e *evidence) newHoldings() *holdings {
-	h := &holdings{evidence: e, dated: map[deedID]transfer{}, claims: make([][]claim, len(e.grants))}
+	h := &holdings{evidence: e, groups: groupsOf(e.Charter), dated: map[deedID]transfer{}, claims: make([][]claim, len(e.grants))}
 	h.slot, h.laneEnds, h.floor = memo(h.replaySlot), memo(h.replayLanes), memo(h.replayFloor)
 	h.sky = sync.OnceValue(e.Charter.NewSky)
 	for i := range e.Deeds {

@@ -198,6 +198,9 @@ func (q *windowSearch) searchHour(satellite int, side []bool, within run) *chanc
 	slewS := q.slewS(satellite)
 	within.start -= slewS
 	holders := q.holders(satellite, side, within)
+	if q.isRoutine() {
+		q.withoutHomeSeconds(satellite, within, holders)
+	}
 	var c *chance
 	reserves := map[int64][]reserve{}
 	reservesIn := func(hour int64) []reserve {
@@ -264,6 +267,9 @@ func (q *windowSearch) budget(key satelliteHour, side []bool, reserves []reserve
 		most := accounts[nation].unclaimed()
 		if reserves != nil {
 			most = plus(most, reserves[nation].budget(), -1)
+		}
+		if nation != q.nation && q.isRoutine() {
+			most = lesser(most, q.aboveHome(key, nation, accounts[nation].held))
 		}
 		return charter.Budget{EnergyJ: max(0, most.EnergyJ), StorageMB: max(0, most.StorageMB)}
 	}

@@ -14,7 +14,7 @@ import (
 func steepestAtALender(t *testing.T) (*accord, *ledger.Request) {
 	a := newAccordOf(t, 2)
 	r := a.place(0, 0)
-	r.Image = &ledger.Image{BestAngle: true}
+	r.Image, r.NotAfter = &ledger.Image{BestAngle: true}, r.NotBefore+600 // which is too narrow to be routine
 	for _, holder := range []int{1, 0} {
 		block := a.freeTime(holder)[3]
 		a.sightings = append(a.sightings, &ledger.Sighting{Start: block.Start, End: block.End})

@@ -23,7 +23,7 @@ func (v View) dryPass(floors lending.Floors) dryPass {
 	return dryPass{newBroker(len(v.Partners), 0).newPass(s, nil), floors}
 }
 
-// findAboveFloors is find, and also returns lenders that cover the booking. A floor is a count of the whole fleet, so it
+// findAboveFloors is find, and also returns lenders that cover the booking. A floor is a count of many satellites, so it
 // works out only those of the lenders that a window needs.
 func (p dryPass) findAboveFloors(w *waiter, chances []ledger.Demand, t tier) (b lending.Booking, counted lending.Nations, found bool) {
 	lenders := p.lenders(w, t)

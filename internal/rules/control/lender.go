@@ -8,6 +8,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/msg"
@@ -202,7 +203,7 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 	if want.lendable && s.Ledger.Stalled(want.slot) { // maybe since it was served. A quote would then deny what a pending deed may yet bring
 		want.err = ledger.ErrStalled
 	}
-	headroom, atFloor := errors.AsType[*ledger.Headroom](want.err)
+	headroom, atFloor := errors.AsType[*sovereign.Headroom](want.err)
 	switch {
 	case !s.rules.Timely(want.slot), !want.lendable && want.err != nil:
 		return &msg.Spare{Later: true}

@@ -12,11 +12,11 @@ import (
 // The batch wants more than all nations have, so its orders take the nation's own quota, then loans, and then are refused.
 func TestABatchForOnePlaceFillsEverySightingWithFewSearches(t *testing.T) {
 	for _, image := range []*ledger.Image{nil, {BestAngle: true}} {
-		const sightings, inEach = 24, 10
+		const sightings, inEach = 24, 9 // of 12, since a routine order leaves the lender its home half
 		a := newAccordOf(t, 2)
 		var batch []*ledger.Request
 		for range 400 {
-			r := a.place(sightings, a.Charter.Satellites[0].Budget.EnergyJ/inEach)
+			r := a.place(sightings, a.Charter.Satellites[0].Budget.EnergyJ/12)
 			r.Image, r.DurationS, batch = image, 2, append(batch, r)
 		}
 		for i, s := range a.sightings { // one satellite in each hour, so that no floor binds

@@ -22,6 +22,7 @@ const (
 type usable struct {
 	lenders  lending.Nations // whose seconds count beside the nation's
 	unmoved  bool            // only those of the nation's that no deed has moved
+	routine  bool            // none of a lender's home half; mayFit sets it
 	unbooked bool            // only those that no waiting order has booked
 }
 
@@ -30,6 +31,7 @@ type screen struct {
 	*pass
 	search  *search
 	allowed escrow.Run
+	routine bool
 	since   placement.Reading // it believes nothing older
 	usable  usable
 	index   *placement.Index // of those seconds; nil until it is needed
@@ -37,7 +39,7 @@ type screen struct {
 }
 
 func (p *pass) screen(s *search) *screen {
-	sc := &screen{pass: p, search: s, allowed: s.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
+	sc := &screen{pass: p, search: s, routine: p.Ledger.IsRoutine(s.request), allowed: s.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
 	if !s.eager { // no refusal may rest on what is older than its order
 		sc.since = s.since
 	}
@@ -54,6 +56,7 @@ func (sc *screen) mayFit(sighting *ledger.Sighting, u usable, held bool) bool {
 	if sc.hits++; sc.hits%indexHitsPerRead == 0 {
 		sc.placings++
 	}
+	u.routine = sc.routine && u.lenders != lending.Nations{}
 	if sc.index == nil || u != sc.usable {
 		sc.usable, sc.index = u, sc.broker.searches.indexOf(u)
 	}
@@ -75,7 +78,7 @@ func (sc *screen) mayFit(sighting *ledger.Sighting, u usable, held bool) bool {
 	if claims.Len() < lengthS || held && !sc.holdsBudget(satellite, seen) {
 		return false
 	}
-	vacant := sc.supply.Vacant(satellite, claims, u.lenders, u.unmoved)
+	vacant := sc.supply.Vacant(satellite, claims, u.lenders, u.unmoved, u.routine)
 	if len(vacant) > 0 && len(booked.claims) > 0 {
 		vacant = vacant.Minus(booked.claims)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/fleet"
+	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -66,6 +67,7 @@ func (l *Ledger) changeFleet(rulings ...*msg.Assents) error {
 	}
 	l.rosters, l.charter = after, after.Charter()
 	l.book.Follow(l.charter)
+	l.groups = sovereign.NewGroups(l.charter.Satellites)
 	saved := roster.FleetChain()
 	for i, r := range after.Fleet().Rulings() {
 		if saved.Fleet = append(saved.Fleet, r.Assents); i >= had {

@@ -8,6 +8,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/flight"
+	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -36,7 +37,7 @@ func TestASilentSatelliteGivesNoRoomTowardsTheFloor(t *testing.T) {
 	if f.do(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: missed[:2]}}}); !f.Silent(1) {
 		t.Fatal("it is not silent after two contacts")
 	}
-	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, ledger.ErrFloor) {
+	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, sovereign.ErrFloor) {
 		t.Errorf("it would lend all of the only imager that answers: %v", err)
 	}
 	if err := f.lend(1, &ledger.Give{Trial: true}); err != nil {
@@ -51,7 +52,7 @@ func TestASilentSatelliteGivesNoRoomTowardsTheFloor(t *testing.T) {
 	if err := f.lend(0, &ledger.Give{EnergyJ: c.Share(0, 0).EnergyJ}); err != nil {
 		t.Errorf("with all silent, it keeps more than its floor: %v", err)
 	}
-	if err := f.lend(1, &ledger.Give{Trial: true}); !errors.Is(err, ledger.ErrFloor) {
+	if err := f.lend(1, &ledger.Give{Trial: true}); !errors.Is(err, sovereign.ErrFloor) {
 		t.Errorf("with all silent, it keeps no floor: %v", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/flight"
+	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/release"
@@ -27,8 +28,10 @@ type lenderLedger struct {
 	requests int
 }
 
-func newLender(t *testing.T, hoursAhead int64) *lenderLedger {
-	c, _, err := charter.Reference(charter.Size{Nations: 7, Stations: 7, Satellites: 12})
+func newLender(t *testing.T, hoursAhead int64) *lenderLedger { return newLenderOf(t, 12, hoursAhead) }
+
+func newLenderOf(t *testing.T, satellites int, hoursAhead int64) *lenderLedger {
+	c, _, err := charter.Reference(charter.Size{Nations: 7, Stations: 7, Satellites: satellites})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +51,7 @@ func newLender(t *testing.T, hoursAhead int64) *lenderLedger {
 
 func (f *lenderLedger) do(command *ledger.Command) ledger.Result {
 	result := f.Apply(f.store, &ledger.Batch{Now: f.now, Commands: []*ledger.Command{command}}).Results[0]
-	if err := result.Err; err != nil && !errors.Is(err, ledger.ErrFloor) && !errors.Is(err, ledger.ErrNotFree) {
+	if err := result.Err; err != nil && !errors.Is(err, sovereign.ErrFloor) && !errors.Is(err, ledger.ErrNotFree) {
 		f.t.Fatal(err)
 	}
 	return result
@@ -115,6 +118,20 @@ func TestNoRaidLeavesANationLessThanItsFloor(t *testing.T) {
 	}
 }
 
+// The imagers make three groups.
+func TestARaidOnSeveralGroupsLeavesTheFloorOfTheWholeFleet(t *testing.T) {
+	const satellites = 120
+	f, perS := newLenderOf(t, satellites, 3), charter.Budget{EnergyJ: 200, StorageMB: 100}
+	for bite := int64(1); bite <= 64; bite *= 2 {
+		for satellite := range satellites {
+			_ = f.lend(satellite, &ledger.Give{EnergyJ: f.Charter().Share(satellite, 0).EnergyJ / bite})
+		}
+	}
+	if left, all := f.room(charter.Imaging, 6, perS), newLenderOf(t, satellites, 3).room(charter.Imaging, 6, perS); left < all/4 || left > all/3 {
+		t.Errorf("room is left for %d of %d orders", left, all)
+	}
+}
+
 // Half of the imagers' lanes are past the hour. That leaves less to keep, and no less to be kept.
 func TestTheFloorIsAPartOfTheWholeShareThoughSomeIsOutOfReach(t *testing.T) {
 	f, perS := newLender(t, 3), charter.Budget{EnergyJ: 200, StorageMB: 100}
@@ -141,7 +158,7 @@ func TestACrisisCanHaveAllOfOneSatelliteAndAPersonCanGiveTheFloor(t *testing.T) 
 	satellite := 0
 	for ; all(satellite, "") == nil; satellite++ {
 	}
-	if err := all(satellite, ""); satellite != 5 || !errors.Is(err, ledger.ErrFloor) {
+	if err := all(satellite, ""); satellite != 5 || !errors.Is(err, sovereign.ErrFloor) {
 		t.Fatalf("it lent %d of 10 imagers whole, and then said: %v", satellite, err)
 	}
 	if err := all(satellite, "by-hand"); err != nil {
@@ -158,7 +175,7 @@ func TestAPartnersGiftDoesNotStandInForTheFloor(t *testing.T) {
 	}
 	w.must(w.give(1, &ledger.Give{Hour: hour, Seconds: hourS, EnergyJ: share.EnergyJ, StorageMb: share.StorageMB}).Err)
 	w.must(w.hear(0, 1, false))
-	if err := lend(2 * share.EnergyJ).Err; !errors.Is(err, ledger.ErrFloor) {
+	if err := lend(2 * share.EnergyJ).Err; !errors.Is(err, sovereign.ErrFloor) {
 		t.Errorf("a loan of the gift and all its own energy: %v", err)
 	}
 	w.must(lend(share.EnergyJ / 2).Err)
@@ -166,7 +183,7 @@ func TestAPartnersGiftDoesNotStandInForTheFloor(t *testing.T) {
 		t.Fatalf("a loan beyond its floor must come wholly out of the gift: %+v, %v", r.Deed, r.Err)
 	}
 	w.must(w.give(0, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: share.EnergyJ, Back: true, KeepFloor: true}).Err)
-	if err, free := lend(share.EnergyJ/2).Err, w.nations[0].FreeBudget(0, hour); !errors.Is(err, ledger.ErrFloor) || free.EnergyJ != share.EnergyJ/2 {
+	if err, free := lend(share.EnergyJ/2).Err, w.nations[0].FreeBudget(0, hour); !errors.Is(err, sovereign.ErrFloor) || free.EnergyJ != share.EnergyJ/2 {
 		t.Errorf("a loan of the rest of its own energy got %v, and left %d J", err, free.EnergyJ)
 	}
 	w.compareTwins()
@@ -217,7 +234,7 @@ func TestNoRunOfPartLoansLeavesANationLessThanItsFloor(t *testing.T) {
 					g.Time = append(g.Time, &msg.Span{Start: start, End: min(f.hour.End, start+1+random.Int64N(30))})
 				}
 				satellite := random.IntN(len(f.Charter().Satellites))
-				if room, binds := errors.AsType[*ledger.Headroom](f.lend(satellite, g)); binds {
+				if room, binds := errors.AsType[*sovereign.Headroom](f.lend(satellite, g)); binds {
 					part, time := &ledger.Give{EnergyJ: min(g.EnergyJ, room.Budget.EnergyJ), StorageMb: min(g.StorageMb, room.Budget.StorageMB)}, escrow.Runs{}
 					for _, span := range g.Time {
 						more := slices.Clone(time)
@@ -225,7 +242,7 @@ func TestNoRunOfPartLoansLeavesANationLessThanItsFloor(t *testing.T) {
 							part.Time, time = append(part.Time, span), more
 						}
 					}
-					if err := f.lend(satellite, part); errors.Is(err, ledger.ErrFloor) {
+					if err := f.lend(satellite, part); errors.Is(err, sovereign.ErrFloor) {
 						t.Fatalf("seed %d: a loan within the headroom was refused", seed)
 					}
 				}
@@ -260,7 +277,7 @@ func TestAContactThatIsCalledOffGivesNoRoomTowardsTheFloor(t *testing.T) {
 		t.Fatalf("with two imagers in reach, it keeps some of one: %v", err)
 	}
 	f.do(&ledger.Command{Does: &ledger.Command_Close{Close: &flight.Close{Kind: msg.Closures_OUTAGES, Subject: 2}}})
-	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, ledger.ErrFloor) {
+	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, sovereign.ErrFloor) {
 		t.Errorf("it would lend all of the only imager that it can reach: %v", err)
 	}
 }
@@ -270,7 +287,7 @@ func TestNoFloorOrReserveIsKeptAfterARetirement(t *testing.T) {
 	slot := escrow.Slot{Hour: w.now/hourS + 5}
 	after := escrow.Run{Start: slot.Hour*hourS + 1800, End: escrow.Hour(slot.Hour).End}
 	w.changeFleet(&msg.FleetChange{Number: 1, Retire: []int32{0}, RetireAt: after.Start}, 0, 1, 2)
-	if room, binds := errors.AsType[*ledger.Headroom](w.give(0, &ledger.Give{Receiver: 1, Hour: slot.Hour, Trial: true}).Err); !binds || len(room.Kept.Within(after)) > 0 {
+	if room, binds := errors.AsType[*sovereign.Headroom](w.give(0, &ledger.Give{Receiver: 1, Hour: slot.Hour, Trial: true}).Err); !binds || len(room.Kept.Within(after)) > 0 {
 		t.Errorf("its floor is %#v", room)
 	}
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 25}}}).Err)

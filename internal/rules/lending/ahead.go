@@ -73,9 +73,9 @@ func (v View) rehearse(satellite int, withinS int64, lenders Nations) (r rehears
 		budget := escrow.Excess(b.Budget, m.pool(slot).holders[m.self].budget)
 		var seconds int64
 		if order.scattered {
-			m.takeBudget(slot, b.Budget, lenders, r.wants)
+			m.takeBudget(slot, b.Demand, lenders, r.wants)
 		} else {
-			seconds = b.Claim().Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}).Within(b.Claim()).Len()
+			seconds = b.Claim().Clip(escrow.Hour(slot.Hour)).Len() - m.seconds(slot, Nations{}, false).Within(b.Claim()).Len()
 			m.Take(b, lenders, r.wants)
 		}
 		if budget != (charter.Budget{}) || seconds > 0 {
@@ -113,11 +113,13 @@ func (m *Market) AllOf(d ledger.Demand, lenders Nations) Wants {
 	}
 	for hour := range claims.Hours() {
 		slot := escrow.Slot{Satellite: d.Satellite, Hour: hour}
-		for nation, h := range m.timedPool(slot, lenders).holders {
+		p := m.timedPool(slot, lenders)
+		for nation, h := range p.holders {
 			from := Source{nation, slot}
-			if time := h.time.Within(claims).Minus(h.asked.Time); len(time) > 0 && lenders.Has(nation) && !m.supply.view.NearFloor(from) {
-				budget := escrow.Least(h.budget, escrow.Scale(d.Budget, time.Len(), d.SlewS+d.DurationS))
-				wants[from] = Want{Bundle: escrow.Bundle{Time: time, Budget: budget}}
+			if time := m.supply.openTo(d.Routine, slot, h.time.Within(claims)).Minus(h.asked.Time); len(time) > 0 && lenders.Has(nation) && !m.supply.view.NearFloor(from) {
+				budget, _ := m.budgetOf(slot, p, nation, d.Routine)
+				budget = escrow.Least(budget, escrow.Scale(d.Budget, time.Len(), d.SlewS+d.DurationS))
+				wants[from] = Want{Bundle: escrow.Bundle{Time: time, Budget: budget}, Pressing: !d.Routine}
 			}
 		}
 	}

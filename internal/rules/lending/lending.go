@@ -2,7 +2,8 @@
 //
 // Package control decides when. An order that lacks quota is booked against all that the nation and its partners
 // have free (supply.go, market.go), and the partners' part is asked for (take.go). It may have all that a lender
-// has free, down to the ledger's floor. Each answer says exactly what is left (quote.go).
+// has free, down to its floor, and a routine one leaves the lender's home half too (package sovereign).
+// Each answer says exactly what is left (quote.go).
 //
 // Quota should be there before the order is, so a nation also asks ahead for what its forecast lacks (forecast.go,
 // ahead.go). Against such a guess, a lender keeps what it expects to need, and a "cushion": a little energy and storage

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
-	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -55,7 +55,7 @@ func NewQuote(s *msg.Spare, hour int64) *Quote {
 	q.spare.Time = runsOf(s.GetTime(), hour)
 	q.spare.Budget = escrow.NotNegative(charter.Budget{EnergyJ: s.GetEnergyJ(), StorageMB: s.GetStorageMb()})
 	if f := s.GetFloor(); f != nil {
-		q.floor = &floor{Headroom: &ledger.Headroom{
+		q.floor = &floor{Headroom: &sovereign.Headroom{
 			Kept: runsOf(f.Kept, hour), ShortestS: min(max(f.ShortestS, 1), escrow.HourS), Windows: f.Windows[:min(len(f.Windows), mostLengths)],
 		}}
 	}
@@ -149,7 +149,7 @@ func (v View) deedsTo(to Source) (count int) {
 
 // A floor is a lender's headroom, with a cache of the windows that it rules out.
 type floor struct {
-	*ledger.Headroom
+	*sovereign.Headroom
 	barred map[int64]escrow.Runs // starts, by the windows' length
 }
 

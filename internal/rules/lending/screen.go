@@ -15,7 +15,7 @@ func (s *Supply) mayHaveSeconds(d ledger.Demand, lenders Nations) bool {
 	if claims.Len() > narrowS || s.ahead || d.Supposed != nil || s.Awaits(d.Satellite) {
 		return true
 	}
-	return s.Vacant(d.Satellite, claims, lenders, false).Longest() >= d.SlewS+d.DurationS
+	return s.Vacant(d.Satellite, claims, lenders, false, d.Routine).Longest() >= d.SlewS+d.DurationS
 }
 
 // Awaits reports whether the supply counts deeds for a satellite that the ledger doesn't have yet. Vacant knows nothing of those.
@@ -23,7 +23,8 @@ func (s *Supply) Awaits(satellite int) bool { return s.awaited[satellite] }
 
 // Vacant returns the seconds of a run that the nation or some lenders hold, and have not claimed.
 // With unmoved, it returns only those that the charter dealt the nation, and that have never left it.
-func (s *Supply) Vacant(satellite int, run escrow.Run, lenders Nations, unmoved bool) (vacant escrow.Runs) {
+// With routine, it leaves out the lenders' home halves.
+func (s *Supply) Vacant(satellite int, run escrow.Run, lenders Nations, unmoved, routine bool) (vacant escrow.Runs) {
 	l := s.view.Ledger
 	for hour := range run.Hours() {
 		slot := escrow.Slot{Satellite: satellite, Hour: hour}
@@ -36,7 +37,7 @@ func (s *Supply) Vacant(satellite int, run escrow.Run, lenders Nations, unmoved 
 			free = free.Minus(l.ClaimedWithin(satellite, run))
 		}
 		if !unmoved && lenders != (Nations{}) {
-			free = free.Plus(s.vacantAtLenders(slot, run.Clip(escrow.Hour(hour)), lenders))
+			free = free.Plus(s.openTo(routine, slot, s.vacantAtLenders(slot, run.Clip(escrow.Hour(hour)), lenders)))
 		}
 		if len(vacant) == 0 {
 			vacant = free
@@ -71,7 +72,7 @@ func (m *Market) MayFind(d ledger.Demand, lenders Nations) bool {
 		return false
 	}
 	for hour := range d.Starts().Hours() {
-		if m.affords(escrow.Slot{Satellite: d.Satellite, Hour: hour}, d.Budget, lenders, true) {
+		if m.affords(escrow.Slot{Satellite: d.Satellite, Hour: hour}, d, lenders, true) {
 			return true
 		}
 	}

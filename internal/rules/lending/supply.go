@@ -2,7 +2,7 @@ package lending
 
 import (
 	"accord.example/boreal/internal/rules/escrow"
-	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -14,7 +14,8 @@ type Supply struct {
 	slots map[escrow.Slot]*stock
 	// arrived has deeds to the nation that are on their way into its ledger.
 	arrived map[escrow.Slot][]*escrow.Deed
-	awaited map[int]bool // their satellites
+	awaited map[int]bool                // their satellites
+	homes   map[escrow.Slot]escrow.Runs // those that have been needed
 	reads   int
 }
 
@@ -25,9 +26,9 @@ type stock struct {
 	overdrawn charter.Budget   // what the nation's orders await beyond all that, which any further order must make up first
 	borrowing Nations          // those that hold more than their shares, and so are about to use what they have
 	willing   Nations
-	headrooms map[int]*ledger.Headroom // guessed, of the partners that are near their floors
-	held      []escrow.Runs            // claimed or not; nil until a partner's seconds are needed
-	times     map[int]escrow.Runs      // those that have been needed
+	headrooms map[int]*sovereign.Headroom // guessed, of the partners that are near their floors
+	held      []escrow.Runs               // claimed or not; nil until a partner's seconds are needed
+	times     map[int]escrow.Runs         // those that have been needed
 }
 
 // Supply returns the supply for orders that wait. It counts some deeds that the ledger is about to take in.
@@ -83,7 +84,7 @@ func (s *Supply) stock(slot escrow.Slot) *stock {
 		}
 		if room != nil {
 			if st.headrooms == nil {
-				st.headrooms = map[int]*ledger.Headroom{}
+				st.headrooms = map[int]*sovereign.Headroom{}
 			}
 			st.headrooms[partner], st.budgets[partner] = room, escrow.Least(st.budgets[partner], room.Budget)
 		}
@@ -122,4 +123,36 @@ func (s *Supply) time(slot escrow.Slot, nation int) escrow.Runs {
 	}
 	st.times[nation] = time
 	return time
+}
+
+// home returns the seconds of a slot that no routine order may borrow. The caller must not change them.
+func (s *Supply) home(slot escrow.Slot) escrow.Runs {
+	home, known := s.homes[slot]
+	if !known {
+		if home = sovereign.HomeTime(s.view.Ledger.Charter(), slot, s.view.Ledger.Nation()); s.homes == nil {
+			s.homes = map[escrow.Slot]escrow.Runs{}
+		}
+		s.homes[slot], s.reads = home, s.reads+1
+	}
+	return home
+}
+
+// openTo returns the part of a lender's seconds that a routine order, or another, may borrow.
+func (s *Supply) openTo(routine bool, slot escrow.Slot, time escrow.Runs) escrow.Runs {
+	if !routine || len(time) == 0 {
+		return time
+	}
+	return time.Minus(s.home(slot))
+}
+
+// aboveHome is how much of what a lender holds of a slot's budget may go to routine orders.
+func (s *Supply) aboveHome(slot escrow.Slot, lender int) charter.Budget {
+	l := s.view.Ledger
+	balance := l.Book().Balance(slot.Satellite, slot.Hour, lender)
+	for _, d := range s.arrived[slot] {
+		if d.ID.Giver == lender {
+			balance = escrow.Minus(balance, d.Budget)
+		}
+	}
+	return sovereign.AboveHome(l.Charter(), slot, lender, balance)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -25,13 +26,14 @@ type Want struct {
 	escrow.Bundle
 	Margin   escrow.Runs // seconds that would be welcome too
 	LastCall bool
+	Pressing bool // some order that it is for is not routine
 }
 
 // Plus returns two wants as one.
 func (w Want) Plus(more Want) Want {
 	return Want{
 		escrow.Bundle{Time: union(w.Time, more.Time), Budget: escrow.Plus(w.Budget, more.Budget)},
-		union(w.Margin, more.Margin), w.LastCall || more.LastCall,
+		union(w.Margin, more.Margin), w.LastCall || more.LastCall, w.Pressing || more.Pressing,
 	}
 }
 
@@ -39,7 +41,7 @@ func (w Want) Plus(more Want) Want {
 func (w Want) Message(slot escrow.Slot) *msg.Want {
 	return &msg.Want{
 		Satellite: int32(slot.Satellite), Hour: slot.Hour, Time: spans(w.Time), Margin: spans(w.Margin.Minus(w.Time)),
-		EnergyJ: w.Budget.EnergyJ, StorageMb: w.Budget.StorageMB, LastCall: w.LastCall,
+		EnergyJ: w.Budget.EnergyJ, StorageMb: w.Budget.StorageMB, LastCall: w.LastCall, Routine: !w.Pressing && !w.Empty(),
 	}
 }
 
@@ -63,7 +65,7 @@ func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
 	for _, slot := range slots {
 		m.takeTime(slot, b, lenders, wants)
 	}
-	m.takeBudget(slots[0], b.Budget, lenders, wants)
+	m.takeBudget(slots[0], b.Demand, lenders, wants)
 }
 
 // withMargin returns a booking's window, and the seconds around it that more such orders could soon use.
@@ -77,7 +79,7 @@ func (m *Market) withMargin(b Booking) escrow.Run {
 
 func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wants) {
 	window := b.Claim().Clip(escrow.Hour(slot.Hour))
-	if m.seconds(slot, Nations{}).Covers(window) {
+	if m.seconds(slot, Nations{}, false).Covers(window) {
 		lenders = Nations{}
 	}
 	p := m.timedPool(slot, lenders)
@@ -88,9 +90,9 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 			continue
 		}
 		if nation != m.self && lenders.Has(nation) && len(taken.Minus(h.asked.Time)) > 0 {
-			want := Want{Bundle: escrow.Bundle{Time: taken.Minus(h.asked.Time)}}
+			want := Want{Bundle: escrow.Bundle{Time: taken.Minus(h.asked.Time)}, Pressing: !b.Routine}
 			if h.floor == nil { // or the margin might use up what the floor allows
-				want.Margin = h.time.Within(m.withMargin(b)).Minus(h.asked.Time)
+				want.Margin = m.supply.openTo(b.Routine, slot, h.time.Within(m.withMargin(b))).Minus(h.asked.Time)
 			}
 			if from := (Source{nation, slot}); len(want.Time)+len(want.Margin) > 0 {
 				wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time, want.Margin)
@@ -103,16 +105,19 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 			h.floor = &floor{Headroom: h.floor.Without(taken)}
 		}
 	}
-	for lenders, all := range p.anyones {
+	for open, all := range p.anyones {
 		all.Remove(window)
-		p.anyones[lenders] = all
+		p.anyones[open] = all
 	}
 }
 
 // takeBudget spends the nation's own first, then what has been asked for, then what lenders have spare, and last their cushions.
-func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Nations, wants Wants) {
+func (m *Market) takeBudget(slot escrow.Slot, d ledger.Demand, lenders Nations, wants Wants) {
 	p := m.pool(slot)
-	need, p.overdrawn = escrow.Plus(need, p.overdrawn), charter.Budget{}
+	need := escrow.Plus(d.Budget, p.overdrawn)
+	if p.overdrawn = (charter.Budget{}); !escrow.Covers(p.holders[m.self].budget, need) {
+		defer m.setHomesAside(slot, d.Routine)()
+	}
 	draw := func(from *charter.Budget, most charter.Budget) charter.Budget {
 		taken := escrow.Least(escrow.Least(need, most), *from)
 		need, *from = escrow.Minus(need, taken), escrow.Minus(*from, taken)
@@ -143,10 +148,30 @@ func (m *Market) takeBudget(slot escrow.Slot, need charter.Budget, lenders Natio
 			h.budget, h.cushion, want.LastCall = escrow.Plus(h.budget, h.cushion), charter.Budget{}, m.supply.ahead
 		}
 		if m.supply.ahead && want.Budget == (charter.Budget{}) {
-			want.Time = union(want.Time, m.takeBlocks(from))
+			want.Time = union(want.Time, m.takeBlocks(from, d))
 		}
-		want.Budget = escrow.Plus(want.Budget, draw(&h.budget, need))
+		want.Budget, want.Pressing = escrow.Plus(want.Budget, draw(&h.budget, need)), want.Pressing || !d.Routine
 		wants[from] = want
+	}
+}
+
+// setHomesAside leaves a slot's lenders only the budget that an order may have. putBack ends that, and notes what was taken meanwhile.
+func (m *Market) setHomesAside(slot escrow.Slot, routine bool) (putBack func()) {
+	p := m.pools[slot]
+	type parts struct{ open, budget, cushion charter.Budget }
+	aside := make([]parts, len(p.holders))
+	for nation := range p.holders {
+		h := &p.holders[nation]
+		budget, cushion := m.budgetOf(slot, p, nation, routine)
+		aside[nation] = parts{escrow.Plus(budget, cushion), escrow.Minus(h.budget, budget), escrow.Minus(h.cushion, cushion)}
+		h.budget, h.cushion = budget, cushion
+	}
+	return func() {
+		for nation, a := range aside {
+			h := &p.holders[nation]
+			h.taken = escrow.Plus(h.taken, escrow.Minus(a.open, escrow.Plus(h.budget, h.cushion)))
+			h.budget, h.cushion = escrow.Plus(h.budget, a.budget), escrow.Plus(h.cushion, a.cushion)
+		}
 	}
 }
 
@@ -199,7 +224,7 @@ func (m *Market) ownLender(slot escrow.Slot, need charter.Budget, lenders Nation
 
 // takeBlocks returns most of a lender's seconds, to be asked for along with its budget, and counts them as the
 // nation's. They would otherwise follow one block at a time, each in a deed of its own.
-func (m *Market) takeBlocks(from Source) escrow.Runs {
+func (m *Market) takeBlocks(from Source, d ledger.Demand) escrow.Runs {
 	var one Nations
 	one.Add(from.Lender)
 	p, l, hour := m.timedPool(from.Slot, one), m.supply.view.Ledger, escrow.Hour(from.Hour)
@@ -211,7 +236,7 @@ func (m *Market) takeBlocks(from Source) escrow.Runs {
 		}
 	}
 	lender, own := &p.holders[from.Lender], &p.holders[m.self]
-	blocks = blocks.Intersect(lender.time)
+	blocks = m.supply.openTo(d.Routine, from.Slot, blocks.Intersect(lender.time))
 	lender.time, own.time = lender.time.Minus(blocks), union(own.time, blocks)
 	return blocks
 }

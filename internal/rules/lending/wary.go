@@ -1,17 +1,18 @@
 package lending
 
-// A floor is counted across the fleet, so a lender that has met it on one satellite will meet it on the others too.
+// A floor is counted across a group, and groups fare much alike. So a lender that has met it on one satellite will probably meet it on others.
 // The borrower remembers how much room was left, and works out what that would allow elsewhere. This only steers
 // its first ask. No refusal rests on it.
 
 import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A fleetHour is what one floor is about.
+// A fleetHour is what a remark on a floor is taken to be about.
 type fleetHour struct {
 	lender int
 	kind   charter.Kind
@@ -41,7 +42,7 @@ func (v View) NearFloor(from Source) bool {
 }
 
 // likelyHeadroom returns what a lender's floor probably allows of a slot, or nil if it probably allows all.
-func (v View) likelyHeadroom(from Source) *ledger.Headroom {
+func (v View) likelyHeadroom(from Source) *sovereign.Headroom {
 	if !v.NearFloor(from) {
 		return nil
 	}

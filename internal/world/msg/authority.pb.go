@@ -2632,6 +2632,7 @@ type Want struct {
 	StorageMb     int64                  `protobuf:"varint,5,opt,name=storage_mb,json=storageMb,proto3" json:"storage_mb,omitempty"`
 	LastCall      bool                   `protobuf:"varint,6,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"` // nobody has more than a cushion left, and the nation is about to run out
 	Margin        []*Span                `protobuf:"bytes,7,rep,name=margin,proto3" json:"margin,omitempty"`                      // seconds that would be welcome too, though no order waits for them
+	Routine       bool                   `protobuf:"varint,100,opt,name=routine,proto3" json:"routine,omitempty"`                 // it is only for routine orders, which leave the lender's home half alone
 	Ahead         bool                   `protobuf:"varint,310,opt,name=ahead,proto3" json:"ahead,omitempty"`                     // it is for orders that are expected, and not for any that wait
 	Survey        bool                   `protobuf:"varint,311,opt,name=survey,proto3" json:"survey,omitempty"`                   // nothing is to be given: it only asks what is spare
 	Held          []*DeedID              `protobuf:"bytes,312,rep,name=held,proto3" json:"held,omitempty"`                        // the newest deed of each giver that the borrower has for this hour
@@ -2716,6 +2717,13 @@ func (x *Want) GetMargin() []*Span {
 		return x.Margin
 	}
 	return nil
+}
+
+func (x *Want) GetRoutine() bool {
+	if x != nil {
+		return x.Routine
+	}
+	return false
 }
 
 func (x *Want) GetAhead() bool {
@@ -2986,7 +2994,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\t_confirms\"L\n" +
 	"\x03Ask\x12\"\n" +
 	"\x05wants\x18\x01 \x03(\v2\f.boreal.WantR\x05wants\x12\x15\n" +
-	"\x05early\x18\xf4\x03 \x01(\bR\x05earlyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xb8\x02\n" +
+	"\x05early\x18\xf4\x03 \x01(\bR\x05earlyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd2\x02\n" +
 	"\x04Want\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12 \n" +
@@ -2995,7 +3003,8 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\n" +
 	"storage_mb\x18\x05 \x01(\x03R\tstorageMb\x12\x1b\n" +
 	"\tlast_call\x18\x06 \x01(\bR\blastCall\x12$\n" +
-	"\x06margin\x18\a \x03(\v2\f.boreal.SpanR\x06margin\x12\x15\n" +
+	"\x06margin\x18\a \x03(\v2\f.boreal.SpanR\x06margin\x12\x18\n" +
+	"\aroutine\x18d \x01(\bR\aroutine\x12\x15\n" +
 	"\x05ahead\x18\xb6\x02 \x01(\bR\x05ahead\x12\x17\n" +
 	"\x06survey\x18\xb7\x02 \x01(\bR\x06survey\x12#\n" +
 	"\x04held\x18\xb8\x02 \x03(\v2\x0e.boreal.DeedIDR\x04heldJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +

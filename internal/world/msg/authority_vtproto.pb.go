@@ -2437,6 +2437,18 @@ func (m *Want) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Routine {
+		i--
+		if m.Routine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Margin) > 0 {
 		for iNdEx := len(m.Margin) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Margin[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3566,6 +3578,9 @@ func (m *Want) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Routine {
+		n += 3
 	}
 	if m.Ahead {
 		n += 3
@@ -9184,6 +9199,26 @@ func (m *Want) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Routine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Routine = bool(v != 0)
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)

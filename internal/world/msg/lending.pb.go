@@ -160,7 +160,7 @@ type Spare struct {
 	Unwitnessed   bool                   `protobuf:"varint,8,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // too few witnesses countersign its deeds for that hour
 	Spent         bool                   `protobuf:"varint,9,opt,name=spent,proto3" json:"spent,omitempty"`                                   // it expects to need the rest itself, and gives none of it ahead of need
 	Refused       bool                   `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`                              // it would lend none of that hour, whatever quota came to it
-	FloorRoom     []int64                `protobuf:"varint,540,rep,packed,name=floor_room,json=floorRoom,proto3" json:"floor_room,omitempty"` // if its floor is near: see ledger.Headroom.Room
+	FloorRoom     []int64                `protobuf:"varint,540,rep,packed,name=floor_room,json=floorRoom,proto3" json:"floor_room,omitempty"` // if its floor is near: see sovereign.Headroom.Room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,7 +272,7 @@ func (x *Spare) GetFloorRoom() []int64 {
 	return nil
 }
 
-// Floor limits which seconds may go. See ledger.Headroom.
+// Floor limits which seconds may go. See sovereign.Headroom.
 type Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kept          []*Span                `protobuf:"bytes,1,rep,name=kept,proto3" json:"kept,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/rules/mirror"
 	"accord.example/boreal/internal/world/charter"
@@ -90,7 +91,7 @@ func (a *Accord) Apply(i int, command *ledger.Command) ledger.Result {
 	n := a.Nations[i]
 	outcome := n.Ledger.Apply(n.Store, &ledger.Batch{Now: a.Now, Commands: []*ledger.Command{command}})
 	n.Memory.Observe(outcome.Now, outcome.Demand)
-	if err := outcome.Results[0].Err; err != nil && !errors.Is(err, ledger.ErrFloor) {
+	if err := outcome.Results[0].Err; err != nil && !errors.Is(err, sovereign.ErrFloor) {
 		a.T.Fatal(err)
 	}
 	return outcome.Results[0]
