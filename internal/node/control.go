@@ -204,6 +204,7 @@ func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (contro
 	case answer := <-answered:
 		return answer, nil
 	case <-ctx.Done():
+		d.events.put(control.HungUp{Call: call})
 		return control.Answer{}, ctx.Err()
 	}
 }

@@ -29,6 +29,8 @@ type (
 		Borrower int
 		Ask      *msg.Ask
 	}
+	// HungUp says that nobody waits for the Answer to an Asked any more, so there may be none.
+	HungUp struct{ Call uint64 }
 	// Committed ends a Propose or a Publish.
 	Committed struct {
 		ID      ID
@@ -130,6 +132,7 @@ func Concerns(o *ledger.Outcome) bool {
 		slices.ContainsFunc(o.Results, func(r ledger.Result) bool { return r.Waits != 0 || r.Deed != nil })
 }
 
+func (HungUp) event()    {}
 func (Tick) event()      {}
 func (Applied) event()   {}
 func (Asked) event()     {}

@@ -54,6 +54,8 @@ func (ld *lender) note(s *step, event Event) {
 	switch e := event.(type) {
 	case Asked:
 		ld.calls = append(ld.calls, &call{Asked: e, deadline: s.now + answerWithin + 2*s.Partners[e.Borrower].RoundTrip})
+	case HungUp: // an ask that has been served stays, so that witnesses still deliver its deeds
+		ld.calls = slices.DeleteFunc(ld.calls, func(c *call) bool { return c.Call == e.Call && c.wants == nil })
 	case Committed:
 		ld.committed(s, e.ID, e.Results)
 	case Failed:
@@ -202,6 +204,9 @@ func (c *call) answer(s *step, b *broker) Answer {
 func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 	if want.lendable && s.Ledger.Stalled(want.slot) { // maybe since it was served. A quote would then deny what a pending deed may yet bring
 		want.err = ledger.ErrStalled
+	}
+	if want.lendable && want.GetSurvey() && want.err == nil && s.rules.Timely(want.slot) {
+		want.err = s.Ledger.Survey(borrower, want.slot)
 	}
 	headroom, atFloor := errors.AsType[*sovereign.Headroom](want.err)
 	switch {

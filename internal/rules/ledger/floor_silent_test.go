@@ -30,17 +30,17 @@ func TestASilentSatelliteGivesNoRoomTowardsTheFloor(t *testing.T) {
 		missed = append(missed, &flight.PassOutcome{Satellite: satellite, Start: start})
 	}
 	f.do(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: timetable}})
-	if err := f.lend(0, &ledger.Give{Trial: true}); err != nil {
+	if err := f.survey(0); err != nil {
 		t.Fatalf("with two imagers in reach, it keeps some of one: %v", err)
 	}
 	f.now = timetable.Contacts[1].End
 	if f.do(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Passes: missed[:2]}}}); !f.Silent(1) {
 		t.Fatal("it is not silent after two contacts")
 	}
-	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, sovereign.ErrFloor) {
+	if err := f.survey(0); !errors.Is(err, sovereign.ErrFloor) {
 		t.Errorf("it would lend all of the only imager that answers: %v", err)
 	}
-	if err := f.lend(1, &ledger.Give{Trial: true}); err != nil {
+	if err := f.survey(1); err != nil {
 		t.Errorf("it would not lend all of the silent one: %v", err)
 	}
 
@@ -52,7 +52,7 @@ func TestASilentSatelliteGivesNoRoomTowardsTheFloor(t *testing.T) {
 	if err := f.lend(0, &ledger.Give{EnergyJ: c.Share(0, 0).EnergyJ}); err != nil {
 		t.Errorf("with all silent, it keeps more than its floor: %v", err)
 	}
-	if err := f.lend(1, &ledger.Give{Trial: true}); !errors.Is(err, sovereign.ErrFloor) {
+	if err := f.survey(1); !errors.Is(err, sovereign.ErrFloor) {
 		t.Errorf("with all silent, it keeps no floor: %v", err)
 	}
 }

@@ -62,6 +62,10 @@ func (f *lenderLedger) lend(satellite int, g *ledger.Give) error {
 	return f.do(&ledger.Command{Does: &ledger.Command_Give{Give: g}}).Err
 }
 
+func (f *lenderLedger) survey(satellite int) error {
+	return f.Survey(1, escrow.Slot{Satellite: satellite, Hour: f.hour.Start / hourS})
+}
+
 // room places orders on the satellites of a kind until no more fit, and counts them.
 func (f *lenderLedger) room(kind charter.Kind, durationS int64, perS charter.Budget) (placed int) {
 	for satellite, model := range f.Charter().Satellites {
@@ -206,12 +210,14 @@ func TestTheFloorsCachedCountsFollowOrdersCancellationsAndLoans(t *testing.T) {
 			}}}})
 		}
 		f.now += 10
+		_ = f.lend(satellite, &ledger.Give{EnergyJ: 1}) // which fills the cache, where a survey only reads it
 		restarted, err := *f, error(nil)
 		restarted.store = f.store.Clone()
 		if restarted.Ledger, err = ledger.Load(f.Charter(), 0, restarted.store); err != nil {
 			t.Fatal(err)
 		}
-		got, want := f.lend(satellite, &ledger.Give{Trial: true}), restarted.lend(satellite, &ledger.Give{Trial: true})
+		restarted.Apply(restarted.store, &ledger.Batch{Now: f.now}) // it lends nothing before it has been told the time
+		got, want := f.survey(satellite), restarted.survey(satellite)
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("step %d: the headroom is %#v, and after a restart %#v", step, got, want)
 		} else if got != nil {
@@ -273,11 +279,11 @@ func TestAContactThatIsCalledOffGivesNoRoomTowardsTheFloor(t *testing.T) {
 		}
 		f.do(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: from / hourS, Contacts: contacts}}})
 	}
-	if err := f.lend(0, &ledger.Give{Trial: true}); err != nil {
+	if err := f.survey(0); err != nil {
 		t.Fatalf("with two imagers in reach, it keeps some of one: %v", err)
 	}
 	f.do(&ledger.Command{Does: &ledger.Command_Close{Close: &flight.Close{Kind: msg.Closures_OUTAGES, Subject: 2}}})
-	if err := f.lend(0, &ledger.Give{Trial: true}); !errors.Is(err, sovereign.ErrFloor) {
+	if err := f.survey(0); !errors.Is(err, sovereign.ErrFloor) {
 		t.Errorf("it would lend all of the only imager that it can reach: %v", err)
 	}
 }
@@ -287,7 +293,7 @@ func TestNoFloorOrReserveIsKeptAfterARetirement(t *testing.T) {
 	slot := escrow.Slot{Hour: w.now/hourS + 5}
 	after := escrow.Run{Start: slot.Hour*hourS + 1800, End: escrow.Hour(slot.Hour).End}
 	w.changeFleet(&msg.FleetChange{Number: 1, Retire: []int32{0}, RetireAt: after.Start}, 0, 1, 2)
-	if room, binds := errors.AsType[*sovereign.Headroom](w.give(0, &ledger.Give{Receiver: 1, Hour: slot.Hour, Trial: true}).Err); !binds || len(room.Kept.Within(after)) > 0 {
+	if room, binds := errors.AsType[*sovereign.Headroom](w.nations[0].Survey(1, slot)); !binds || len(room.Kept.Within(after)) > 0 {
 		t.Errorf("its floor is %#v", room)
 	}
 	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Policy{Policy: &ledger.Policy{ReservePercent: 25}}}).Err)

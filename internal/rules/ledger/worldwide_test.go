@@ -9,6 +9,7 @@ import (
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/control/booking"
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/charter"
@@ -101,6 +102,11 @@ func BenchmarkWorldwide(b *testing.B) {
 			steps = sweep()
 		}
 		b.ReportMetric(float64(steps), "locks/op")
+	})
+	b.Run("survey", func(b *testing.B) {
+		for b.Loop() {
+			_ = l.Survey(1, escrow.Slot{Satellite: random.IntN(satellites), Hour: now/hourS + 3})
+		}
 	})
 	b.Run("loan that counts the floor", func(b *testing.B) {
 		for hour := now/hourS + 20; b.Loop(); now += 120 {
