@@ -88,7 +88,7 @@ func (n *Node) DryRun(ctx context.Context, requests []*ledger.Request, allOrNoth
 		batch.Orders[i], faults[i] = shared.find(r, func() (*ledger.Admit, error) {
 			var sighted control.Sighted
 			c, sky := n.Fleet()
-			sight := control.Sight{Request: r, Within: r.Range(now, c.HorizonS), Limit: most, Horizon: now + c.HorizonS}
+			sight := control.Sight{Request: r, Within: r.Range(now, c.HorizonS), Limit: control.SightingsToTry(r, most), Horizon: now + c.HorizonS}
 			err := n.ration.searchers.take(ctx, func() { sighted = sight.Find(c, sky) })
 			return &ledger.Admit{Request: r, Sightings: sighted.Sightings, Darkness: sighted.Darkness}, err
 		})

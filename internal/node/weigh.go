@@ -60,6 +60,7 @@ func (n *Node) readFloors() lending.Floors {
 func weigh(v control.View, r *ledger.Request, o orbit.Opportunity, floors lending.Floors) (offer Offer, sure bool) {
 	one := []*ledger.Sighting{control.SightingOf(o)}
 	placed := v.Ledger.Place(r, one)
+	placed.Routine = false // an order for just this opportunity would be pinned to it
 	offer.Lendable, offer.Reason = v.Lendable(r, placed, floors)
 	offer.Silent = v.Ledger.Silent(o.Satellite)
 	return offer, placed.Reason == msg.Reason_NO_REASON || offer.Lendable || !v.Ledger.AwaitsNews(r, one)

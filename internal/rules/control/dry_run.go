@@ -60,7 +60,16 @@ func (v View) Lendable(r *ledger.Request, placed ledger.Placement, floors lendin
 	return false, p.left.Lack(chances)
 }
 
-// Forecast plans the orders of one dry run. An order for a place comes with its first sightings, up to some number.
+// SightingsToTry is how many sightings a dry run needs for an order, where most need some number. The steepest
+// parts of passes each lie in one holder's seconds, and half of those are closed to a routine order.
+func SightingsToTry(r *ledger.Request, usual int) int {
+	if r.Image.GetBestAngle() {
+		return 2 * usual
+	}
+	return usual
+}
+
+// Forecast plans the orders of one dry run. An order for a place comes with its first sightings, up to its SightingsToTry.
 func (v View) Forecast(mostSightings int, floors lending.Floors) ledger.Forecast {
 	type order struct {
 		lending.Booking
@@ -97,6 +106,6 @@ func (v View) Forecast(mostSightings int, floors lending.Floors) ledger.Forecast
 		} else if silent = p.perhapsReinstated(chances); silent == nil && placed.Short() {
 			placed.Reason = cmp.Or(p.left.Lack(chances), placed.Reason)
 		}
-		return placed, false, silent.Join(&ledger.Missing{Search: len(a.Sightings) == mostSightings})
+		return placed, false, silent.Join(&ledger.Missing{Search: len(a.Sightings) == SightingsToTry(r, mostSightings)})
 	}
 }
