@@ -125,7 +125,7 @@ func TestABurstForOnePlaceTakesSightingAfterSightingInOneRoundOfLoans(t *testing
 	burst := make([]*ledger.Request, 2*len(a.sightings))
 	for i := range burst {
 		burst[i] = a.Request(2, 0)
-		burst[i].Target = new(msg.Point)
+		burst[i].Target, burst[i].NotBefore = new(msg.Point), 0 // so that it is pressing, and may have home halves
 	}
 	desks := a.send(0, false, burst...)
 	a.await(desks...)
