@@ -14,3 +14,12 @@ No witness keeps an earmark any more, and no borrower sends words.
 | Checks that no earmark stands, in the simulator, `expectAtRest` and one test of `node` | Dropped | None can be stored |
 | `TestANewLifeStillAwaitsWhatItsFormerOrdersDid`, `TestNoOrderIsGrantedOnQuotaThatACutCanStillKeepAway` | Lost a check of words, and a field that was ignored | The rest is unchanged |
 | `TestNoOrderRunsLateInSeed60007056`, an expected failure | The seed plays another run without words, and passes. It is pinned in `TestSeedsThatShowedBugs` | **Nothing.** Bug 1240 is not fixed, and no test shows it now. It is listed with 1124, which has the same symptom |
+
+## The home half, and surveys
+
+| test | what became of it | what is as strict |
+|---|---|---|
+| `TestABatchForOnePlaceFillsEverySightingWithFewSearches` | Its orders are routine, so each sighting takes 9 of 12, where it took 10 of 10 | The same test: the count is still exact |
+| `steepestAtALender` (three tests), `TestABurstForOnePlaceTakesSightingAfterSightingInOneRoundOfLoans` | Their orders were routine by accident, and are now pinned or pressing | The same tests. `home_half_test.go` has routine orders |
+| The floor's tests that committed a `Give` with `trial` | Call `Ledger.Survey` | The same tests. That of the cache makes a loan at each step, since a survey no longer fills it |
+| Bug 1124's expected failure, which played seed 7501835 | The seed plays another run, and is pinned in `TestSeedsThatShowedBugs` | A test of the same name in `onboard` shows the bug's second case with no seed. The first case, which no rule can help, has none |

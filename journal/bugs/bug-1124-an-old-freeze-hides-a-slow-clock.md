@@ -15,4 +15,4 @@ The first ends `time_unsure`. Two of them ran after a contact. None ran twice.
 
 The check was not widened.
 
-**Expected to fail.** `TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack`.
+**Expected to fail.** `TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack`, which now plays the second case on the computer alone. The seed has played another run since surveys stopped being committed, and is pinned.

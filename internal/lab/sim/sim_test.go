@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/seeds"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -51,21 +50,14 @@ func TestAFewSeedsOfThePhysicalFleet(t *testing.T) {
 // This seed showed bug 627.
 func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) { play(t, 730051605, 1) }
 
-// Every seed that has ever failed is pinned here for good. While its bug is open, it has a test like the one below.
+// Every seed that has ever failed is pinned here for good. A change of rules gives it another run, so an open bug needs a test of its own.
 func TestSeedsThatShowedBugs(t *testing.T) {
-	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1240": 60007056, "1241": 60007665} {
+	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1124": 7501835, "1240": 60007056, "1241": 60007665} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			play(t, seed, 1)
 		})
 	}
-}
-
-func TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack(t *testing.T) {
-	if knownbug.Open(t, 1124, `runs_once: .* ran late`) {
-		return
-	}
-	play(t, 7501835, 1)
 }
 
 // This seed showed bug 1125.
