@@ -22,7 +22,7 @@ type Life struct {
 	ReadFrom    int    `json:"read_from,omitzero" doc:"From how many keepers it has read the copy"`
 	Asked       string `json:"asked,omitempty" doc:"The number of the new life that it has asked for"`
 
-	AwaitsStations bool `json:"awaits_stations,omitzero" doc:"That life has been voted, and begins once a majority of the nation's stations has been read to the end"`
+	AwaitsStations bool `json:"awaits_stations,omitzero" doc:"That life has been voted, and begins once a majority of the nation's keepers has been read to the end"`
 
 	Mandate           uint32    `json:"mandate,omitzero" doc:"Under which its present life began. Left out for its first"`
 	Began             time.Time `json:"began,omitzero"`

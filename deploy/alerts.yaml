@@ -96,6 +96,14 @@ groups:
           summary: "{{ $labels.partner }} has signed or relayed something that no honest nation would."
           runbook: docs/runbook.md#a-stolen-key
 
+      - alert: BorealKeeperOrSpareLags
+        expr: max by (job, station) (boreal_keeper_level) == 0 unless on (job) boreal_halted == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Station {{ $labels.station }} is down or lacks the nation's newest records, so it can't be a keeper."
+          runbook: docs/keepers.md#when-one-fails
+
       - alert: BorealOwnStationUnreachable
         expr: min by (job) (boreal_unreachable_stations{whose="own"} unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 0
         for: 2m

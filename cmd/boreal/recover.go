@@ -56,7 +56,7 @@ See "A new life" in docs/runbook.md.`,
 			args[0], status.Nation, base64.StdEncoding.EncodeToString(proposal.Key), proposal.NewLife)
 		return err
 	})
-	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "begin the life though most stations can't be read, without the orders that only they have; needs --keys FOLDER, with the nation's keys")
+	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "begin the life though most keepers can't be read, without the orders that only they have; needs --keys FOLDER, with the nation's keys")
 	root.AddCommand(command)
 }
 
@@ -87,23 +87,23 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 	}
 	switch {
 	case life.ReadingCopy:
-		add("copy", `is being read back, which takes a majority of the stations and every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss --keys FOLDER"`)
+		add("copy", `is being read back, which takes a majority of the keepers and every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss --keys FOLDER"`)
 	case status.Halted != "":
-		add("copy", "read back from %d of %d keepers", life.ReadFrom, kept.Keepers)
+		add("copy", "read back from %d of %d holders", life.ReadFrom, kept.Keepers)
 	case kept.Unsent > 0:
-		add("copy", "at %d of %d keepers; lags by %d s; commits unsent: %d", kept.Reached, kept.Keepers, kept.LagS, kept.Unsent)
+		add("copy", "at %d of %d holders; lags by %d s; commits unsent: %d", kept.Reached, kept.Keepers, kept.LagS, kept.Unsent)
 	default:
-		add("copy", "at %d of %d keepers; up to date", kept.Reached, kept.Keepers)
+		add("copy", "at %d of %d holders; up to date", kept.Reached, kept.Keepers)
 	}
 	if status.Keepers.Stations != nil {
 		add("keepers", "%s", printable(describeKeepers(status.Keepers)))
 	}
 	if kept.Unread > 0 {
-		add("former life", "%d keepers are unread, and may hold more of its orders; if they are up, see the leader's log for a missing key", kept.Unread)
+		add("former life", "%d holders are unread, and may hold more of its orders; if they are up, see the leader's log for a missing key", kept.Unread)
 	}
 	switch {
 	case life.AwaitsStations:
-		add("new life", `%s is voted, and waits to read a majority of the stations: start them, and give the replicas every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss --keys FOLDER"`, life.Asked)
+		add("new life", `%s is voted, and waits to read a majority of the keepers: start them, and give the replicas every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss --keys FOLDER"`, life.Asked)
 	case life.Asked != "":
 		add("new life", "%s waits for the partners' vote", life.Asked)
 	case status.Halted != "":

@@ -25,6 +25,18 @@ tests:
           - {labels: '{alertname="BorealNoLeader"}', value: 1}
           - {labels: '{alertname="BorealReplicaDown"}', value: 1}
 
+  - name: a keeper or spare that lags for half an hour is named, unless the nation has halted
+    interval: 1m
+    input_series:
+      - {series: 'boreal_keeper_level{job="boreal", instance="a0", station="Annex"}', values: 1x9 0x60}
+      - {series: 'boreal_halted{job="boreal", instance="a0"}', values: 0x45 1x20}
+    promql_expr_test:
+      - {eval_time: 30m, expr: 'ALERTS{alertname="BorealKeeperOrSpareLags", alertstate="firing"}', exp_samples: []}
+      - eval_time: 42m
+        expr: count by (alertname, station) (ALERTS{alertname="BorealKeeperOrSpareLags", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BorealKeeperOrSpareLags", station="Annex"}', value: 1}]
+      - {eval_time: 50m, expr: 'ALERTS{alertname="BorealKeeperOrSpareLags"}', exp_samples: []}
+
   - name: missing stations are not blamed on the replicas, and hide no fault of theirs
     interval: 1m
     input_series:

@@ -12,7 +12,7 @@ var keyPrefix = regexp.MustCompile(`(\w+(?:Prefix|Key)) += (?:\[\]byte\{)?'(.)'`
 func TestTheLedgersKeyPrefixesAreDistinct(t *testing.T) {
 	names := map[string]string{"f": "package chain", "4": "package campaign"}
 	eachFile(t, []string{".go"}, func(file string, text []byte) {
-		if !strings.HasPrefix(file, "internal/rules/ledger/") {
+		if !strings.HasPrefix(file, "internal/rules/ledger/") && !strings.HasPrefix(file, "internal/rules/keeperset/") {
 			return
 		}
 		for _, found := range keyPrefix.FindAllStringSubmatch(string(text), -1) {

@@ -40,7 +40,7 @@ type QuorumError struct {
 }
 
 func (e *QuorumError) Error() string {
-	why := "this replica has not heard in time that most of the nation's stations have its copy"
+	why := "this replica has not heard in time that most of the nation's keepers have its copy"
 	if len(e.Missing) > 0 {
 		why = fmt.Sprintf("too few of this nation's stations take its copy (stations %v are missing)", e.Missing)
 	}

@@ -45,7 +45,7 @@ func (s *server) mayBeOld() bool {
 	return s.node.CheckCorroborated() != nil && !s.node.Halted() || s.node.AwaitsCopy()
 }
 
-const unreadStations = "this ledger has yet to read a majority of the nation's stations, and may be an old one: send the same request again"
+const unreadStations = "this ledger has yet to read a majority of the nation's keepers, and may be an old one: send the same request again"
 
 func isInvalid(err error) bool { return err != nil && explain(err).Code == client.CodeInvalid }
 

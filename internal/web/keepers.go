@@ -40,6 +40,9 @@ func (s *server) chooseKeepers(ctx context.Context, in *struct{ Body client.Keep
 
 func (s *server) viewKeepers() client.Keepers {
 	state, c := s.node.Keepers(), s.node.Rosters().Charter()
+	if s.node.Halted() { // it sends no copy, so the last survey may be long out of date
+		state.Survey = nil
+	}
 	quorum := state.Set.Quorum(c, s.nation)
 	view := client.Keepers{Chosen: ints(state.Set.GetChoice().GetStations()), Changing: state.Set.Joint(), CanLose: quorum.CanLose(state.Survey)}
 	if ms, ok := quorum.RoundTripMs(state.Survey); ok {

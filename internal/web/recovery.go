@@ -14,7 +14,7 @@ import (
 )
 
 type recoverQuery struct {
-	AcceptLoss bool `query:"accept_loss" doc:"Let the life begin though a majority of the nation's stations can't be read. It then lacks what only those have"`
+	AcceptLoss bool `query:"accept_loss" doc:"Let the life begin though a majority of the nation's keepers can't be read. It then lacks what only those have"`
 }
 
 func (s *server) mountRecovery(r *router) {
@@ -79,7 +79,7 @@ func (s *server) markingDoubt(ctx context.Context, browse func(context.Context, 
 
 const tooFewAnswer = "too few of the nation's stations answer to show that this ledger is current: start them, or remove those that are gone for good"
 
-var errReadingCopy = unavailable.say("this nation has halted, and is reading its orders and its revoked tokens back from its copy, which takes a majority of its stations")
+var errReadingCopy = unavailable.say("this nation has halted, and is reading its orders and its revoked tokens back from its copy, which takes a majority of its keepers")
 
 // awaitCopy waits a little for a halted ledger to read its copy, which may show that the caller's token is revoked.
 func (s *server) awaitCopy(ctx context.Context) error {
@@ -109,7 +109,7 @@ func (s *server) whyIncomplete() (why string) {
 		case l.Halted() != "":
 			why = "this nation has halted, and may have lost part of its ledger"
 		case unread > 0:
-			why = fmt.Sprintf("this nation has begun a new life, and has yet to read its copy at %d keepers", unread)
+			why = fmt.Sprintf("this nation has begun a new life, and has yet to read its copy at %d holders", unread)
 		case l.MayLackOrders():
 			why = "this nation has begun a new life, which may lack the former life's deeds, and orders that its stations no longer held"
 		}

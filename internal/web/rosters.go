@@ -91,7 +91,7 @@ func (s *server) whyRostersMayBeOld() string {
 	if s.node.CheckCorroborated() == nil && !s.node.AwaitsCopy() {
 		return ""
 	}
-	return "this ledger has yet to read a majority of the nation's stations, which may have later changes of the roster"
+	return "this ledger has yet to read a majority of the nation's keepers, which may have later changes of the roster"
 }
 
 func (s *server) listRosters(ctx context.Context, _ *struct{}) (page client.Page[client.Roster], err error) {

@@ -27,7 +27,7 @@ var mendingRoutes = []string{"set-time", "upgrade", "revoke-token", "roster-hear
 // openRoutes are the reads that any token on the replica's disks may make, since operators need them to mend such a nation.
 var openRoutes = []string{"status", "metrics", "versions", "list-stations", "list-rosters", "signed-rosters"}
 
-const needsKeys = "this nation has yet to read a majority of its stations, so it can't tell whether that token is revoked, and has changed nothing. " +
+const needsKeys = "this nation has yet to read a majority of its keepers, so it can't tell whether that token is revoked, and has changed nothing. " +
 	"Start the stations. If they are gone for good, an administrator must prove the nation's keys: " +
 	"run the boreal command with --keys FOLDER, where FOLDER holds the replica's --nation-key and --mandate-keys"
 

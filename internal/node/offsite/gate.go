@@ -9,7 +9,7 @@ import (
 )
 
 // ErrOvertaken means that what was held may never become safe.
-var ErrOvertaken = errors.New("the ledger has halted or been replaced before most stations had its last changes")
+var ErrOvertaken = errors.New("the ledger has halted or been replaced before most keepers had its last changes")
 
 // A Mark is a position in the nation's log of changes, and the log's hash there.
 type Mark struct {

@@ -114,7 +114,7 @@ func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 			senders.Go(func() { c.visit(k, supply) })
 		}
 	}
-	persist(ctx, s.open)
+	senders.Go(func() { persist(ctx, s.open) })
 	s.steward(ctx)
 }
 

@@ -34,18 +34,20 @@ type steward struct {
 	planFor  int // surveys
 }
 
-// steward runs until ctx ends. The start must have been checked.
+// steward runs until ctx ends. It changes no set until the start has been checked.
 func (s *sending) steward(ctx context.Context) {
 	st := &steward{sending: s, levelFor: map[int32]int{}}
 	defer st.court(nil)
 	// Half a beat after the spares' pieces.
 	for len(s.to.stations) > 0 && clock.Pause(ctx, clock.UntilBeat(sendEvery, sendEvery/2)) {
-		s.open() // the set may have changed, with nothing in flight
+		checked := s.open() // the set may have changed, with nothing in flight
 		state, survey := s.Keeping(), st.survey()
 		if survey.Differs(state.Survey) {
 			_ = s.change(ctx, &keeperset.Change{Does: &keeperset.Change_Survey{Survey: survey}}) // the next round tries again
 		}
-		if state.Set.Joint() {
+		if !checked {
+			continue
+		} else if state.Set.Joint() {
 			st.end(ctx, state.Set)
 		} else if next := st.plan(state.Set, survey); next != nil {
 			begin := &keeperset.Change_Begin{Begin: &keeperset.Group{Stations: next}}

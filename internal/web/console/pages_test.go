@@ -58,7 +58,7 @@ func TestAVoterIsToldWhichKeyAGrantNames(t *testing.T) {
 func TestTheAccordPageShowsTheCopyTheReleaseAndOnlyWhatAMotionHas(t *testing.T) {
 	b := signedIn(t)
 	b.eval(t, "location.hash = 'accord'")
-	b.see(t, ".partners .facts", "of its 4 keepers reached")
+	b.see(t, ".partners .facts", "of its 4 holders reached")
 	b.see(t, ".partners .facts", "every replica runs build")
 	b.eval(t, `(form => {
 		[form.elements.kind.value, form.elements.nation.value] = ['revoke', 2];
