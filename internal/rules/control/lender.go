@@ -220,7 +220,7 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 		spare = s.rules.NothingSpare(want.slot)
 		spare.Spent, spare.Refused = true, true
 	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):
-		spare = s.rules.Spare(borrower, want.slot, b.reserved(s.Ledger, want.slot, borrower, false), headroom)
+		spare = s.rules.Spare(want.slot, b.reserved(s.Ledger, want.slot, borrower, false), headroom)
 		if spare.Spent = want.spent || atFloor; !atFloor {
 			spare.FloorRoom = want.floorRoom
 		}

@@ -21,7 +21,7 @@ const (
 
 // Routine reports whether an order for a place is neither pressing nor pinned. It takes all that is left of the order's range.
 func Routine(allowed escrow.Run, durationS, now int64) bool {
-	return allowed.Len() > durationS+pinnedS && allowed.End > now+dueS
+	return allowed.Len() > durationS+pinnedS && (allowed.End > now+dueS || allowed.Start > now+opensS)
 }
 
 // HomeTime returns the seconds of a slot that are in the home halves of a nation's partners, whoever holds them now.
