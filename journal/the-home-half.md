@@ -10,7 +10,7 @@
 | option | what it is |
 |---|---|
 | before | The fleet-wide floor alone |
-| the study's | No floor. Any order that is due in over four hours, and not pinned, keeps off the home half. Beyond four hours a lender opens that in 24 satellite-hours for each borrower. It stops once half of an hour's home halves are gone, by a running sum. Commit STUDY |
+| the study's | No floor. Any order that is due in over four hours, and not pinned, keeps off the home half. Beyond four hours a lender opens that in 24 satellite-hours for each borrower. It stops once half of an hour's home halves are gone, by a running sum. It is the commit "Try the home half with running sums in place of the floor" |
 | 15 minutes | As kept, but an order that can't start for 15 minutes is routine too. It is `opensS = 900` in `sovereign/home.go` |
 | **kept** | The floor as it was, but counted in groups of 32 to 63 satellites. Only orders for places keep off the home half: those due in over four hours, or that can't start for two |
 
@@ -48,8 +48,8 @@ The blanket itself gets 31 to 45% fewer images.
 | `region:1` | 99.6, 100, 98.9 | | 99.3, 98.2, 98.4 | 99.3, 99.2, 98.7 |
 | `region:2` | 98.4, 96.7, 95.0 | | 98.1, 96.8, 94.2 | 98.3, 97.9, 95.0 |
 | `physical:1` | 97.7, 94.8, 90.5 | | **96.8, 93.4, 88.5** | 97.7, 94.5, 90.5 |
-| `long-ranges:1` | LONG | **96.3, 93.3, 90.3** | | 98.7, 98.3, 96.5 |
-MORE
+| `long-ranges:1` | 99.3, 99.2, 98.9, with every range borrowing | **96.3, 93.3, 90.3** | | 98.7, 98.3, 96.5 |
+
 ## Why
 
 - **The study's sum counts what is unlent, and not what is usable.** So a lender whose own lanes had moved on kept 996 orders where it kept 1,800. It would also have undone the fixes for own orders, blackouts, closed stations and silent satellites. A group is small enough to count properly, and needs no running sum, no first count of an hour, and no work at a start.
@@ -60,7 +60,7 @@ MORE
 
 - The home half rests on the borrower's word. The study's did so within four hours too. A liar still meets the floor.
 - A group that the nation's own orders have emptied is no longer made up in another. Groups take every so-manieth satellite, so they fare much alike.
-COST
+
 ## Wrong guesses
 
 - The lender was first trusted to keep its extras off the home half before the commit. Two wants in one ask then overshot it, so the ledger does that.
