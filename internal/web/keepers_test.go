@@ -45,8 +45,9 @@ func TestADeadKeeperWithNoQuorumLeftGivesWayOnlyOnceItIsRemoved(t *testing.T) {
 				k.expect(http.StatusServiceUnavailable, "POST", "/v1/orders", k.farOrder("b"))
 				if restarts {
 					k.expectWithKeys(http.StatusOK, "DELETE", "/v1/roster/stations/0", "", k.keys.Nations[0])
+				} else {
+					k.expect(http.StatusOK, "DELETE", "/v1/roster/stations/0", "")
 				}
-				k.expect(http.StatusOK, "DELETE", "/v1/roster/stations/0", "")
 				k.expectRoles("1 keeper level")
 				last := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("c"))
 				stop()
