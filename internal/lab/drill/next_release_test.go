@@ -53,7 +53,7 @@ func buildNextRelease(t *testing.T) (binary string) {
 			for k, value := range moved.Scan(nil, nil) { l.store.Set(k, value) }
 			l.store.DeleteRange(key('o'), key('o'+1))
 		}}
-	}`, "= 'o'", "= '}'")
+	}`, "= 'o'", "= 0x80") // real prefixes are all ASCII
 	list, err := json.Marshal(map[string]any{"Replace": overlay})
 	must(t, errors.Join(err, os.WriteFile(filepath.Join(dir, "overlay.json"), list, 0o600)))
 	binary = filepath.Join(dir, "boreal")
