@@ -87,3 +87,33 @@ func TestAnAllOrNothingBatchKeepsToItsCap(t *testing.T) {
 	a.expectBatch(a.sendTogether(a.capped(3, 500)...), "refused batch_refused", "refused batch_refused", "refused borrowing_capped")
 	a.expectBatch(a.sendTogether(a.capped(2, 500)...), "held ", "held ")
 }
+
+// Each sighting has room for ten orders, of which the nation's own share takes five.
+func TestOrdersForAPlaceFillTheirShareAndThenBorrowJustUpToTheirCap(t *testing.T) {
+	for _, image := range []*ledger.Image{nil, {BestAngle: true}} {
+		for _, asBatch := range []bool{true, false} {
+			for _, loans := range []int{0, 7} {
+				const sightings, inEach = 24, 10
+				a := newAccordOf(t, 2)
+				var requests []*ledger.Request
+				for range 160 {
+					r := a.place(sightings, a.Charter.Satellites[0].Budget.EnergyJ/inEach)
+					r.Image, r.DurationS, r.Label, r.MaxBorrowedS, requests = image, 2, "flood", new(int64(2*loans)), append(requests, r)
+				}
+				for i, s := range a.sightings { // one satellite in each hour, so that no floor binds
+					s.Start += int64(i-i/3) * 3600
+					s.End = s.Start + 90
+				}
+				desks, got := a.send(0, asBatch, requests...), map[string]int{}
+				a.await(desks...)
+				for _, d := range desks {
+					got[fmt.Sprint(d.Order.Reason.Word(), d.Order.Borrowed)]++
+				}
+				deeds := len(a.leaders[0].ledger.Book().Loans())
+				if own := sightings * inEach / 2; got["false"] != own || got["true"] != loans || got["borrowing_cappedfalse"] != 160-own-loans || deeds > loans {
+					t.Errorf("with %v, a cap of %d and batch %t, they got %v, with loans in %d hours", image, loans, asBatch, got, deeds)
+				}
+			}
+		}
+	}
+}
