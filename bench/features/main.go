@@ -1,4 +1,4 @@
-// Features times every feature of a desk, through the API, STAPI and the command line. It needs a fresh Accord:
+// Features times every feature of a desk, through the API, STAPI, the command line and the console. It needs Chromium, and a fresh Accord:
 //
 //	boreal up --speed 1 --satellites-per-process 20 --dir /tmp/accord
 //	go -C bench run ./features -profile /tmp/accord/profile.json -orders 100000
@@ -24,6 +24,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"accord.example/boreal/client"
 )
 
@@ -43,6 +45,7 @@ type desk struct {
 	random           *rand.Rand
 	now              time.Time
 	satellites       int
+	tab              context.Context // of the console, once it is open
 }
 
 func main() {
@@ -66,6 +69,9 @@ func main() {
 		if wanted.MatchString(s.name) && !s.time() {
 			failed = true
 		}
+	}
+	if d.tab != nil {
+		chromedp.Cancel(d.tab)
 	}
 	if failed {
 		os.Exit(1)

@@ -13,12 +13,12 @@ var harbour = client.Point{18.9, 69.6}
 
 func (d *desk) steps(orders int) []step {
 	var position string
-	batch := min(orders, client.MaxBatch)
+	batch, sheet := min(orders, client.MaxBatch), d.sheet(orders)
 	return slices.Concat([]step{
 		{"watch, open", 1, func(ctx context.Context) (string, error) { return d.watch(ctx, &position, 0) }},
-		d.command(1, "order submit --file - --label sheet --acknowledge in_turn", d.sheet(orders)),
+		d.command(1, sendSheet, sheet),
 		{"watch, resume before the sheet", 1, func(ctx context.Context) (string, error) { return d.watch(ctx, &position, orders) }},
-	}, d.reads(), d.orders(1, 20), d.orders(batch, 1), d.campaign(orders), []step{
+	}, d.reads(), d.changes(sheet), d.console(min(orders, 20_000)), d.orders(1, 20), d.orders(batch, 1), d.campaign(orders), []step{
 		d.command(5, "order submit --satellite 17 --acknowledge in_turn", nil),
 		d.command(5, "order submit --target 12.5,41.9 --priority urgent", nil),
 		d.request("/stapi/products/imaging/orders", d.stapiRequest),
@@ -84,7 +84,8 @@ func (d *desk) stapiRequest() any {
 func (d *desk) reads() (steps []step) {
 	for _, path := range []string{
 		"/v1/status", "/metrics", "/v1/satellites", "/v1/stations", "/v1/tracks", "/v1/passes", "/v1/orbits", "/v1/satellites/17/quota?hours=72",
-		"/v1/orders?newest=true", "/v1/orders?satellite=17", "/v1/orders?state=queued", "/v1/orders?label=none", "/v1/claims", "/v1/deeds", "/v1/loans",
+		"/v1/orders?newest=true", "/v1/orders?satellite=17", "/v1/orders?state=queued", "/v1/orders?label=none",
+		"/v1/orders?note=harbour", "/v1/orders?desk=none", "/v1/orders?box=18,69,20,70", "/v1/claims", "/v1/deeds", "/v1/loans",
 		"/v1/audit", "/v1/mandates", "/v1/rosters", "/v1/upgrade", "/stapi/orders",
 	} {
 		steps = append(steps, d.request(path, nil))
