@@ -18,7 +18,7 @@ func (d *desk) steps(orders int) []step {
 		{"watch, open", 1, func(ctx context.Context) (string, error) { return d.watch(ctx, &position, 0) }},
 		d.command(1, sendSheet, sheet),
 		{"watch, resume before the sheet", 1, func(ctx context.Context) (string, error) { return d.watch(ctx, &position, orders) }},
-	}, d.reads(), d.changes(sheet), d.console(min(orders, 20_000)), d.orders(1, 20), d.orders(batch, 1), d.campaign(orders), []step{
+	}, d.reads(), d.changes(sheet), d.console(min(orders, 19_999)), d.orders(1, 20), d.orders(batch, 1), d.campaign(orders), []step{
 		d.command(5, "order submit --satellite 17 --acknowledge in_turn", nil),
 		d.command(5, "order submit --target 12.5,41.9 --priority urgent", nil),
 		d.request("/stapi/products/imaging/orders", d.stapiRequest),

@@ -8,7 +8,10 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/web/orderfile"
@@ -19,6 +22,8 @@ const (
 	maxFileOrders     = 1_000_000
 	// badRowsShown keeps a mistake that is in every row from filling the screen.
 	badRowsShown = 20
+	// checksAtOnce keeps both ends busy, and is less than a replica takes.
+	checksAtOnce = 3
 )
 
 // submitFile sends a file's orders, with the flags as their defaults, only if none is wrong. It leaves out those that the nation has already.
@@ -70,31 +75,47 @@ func (d *desk) checkRows(ctx context.Context, rows []orderfile.Row) (map[int]cli
 	saved := map[int]client.SavedRow{}
 	bar := d.newProgress("checking", len(rows))
 	defer bar.end()
-	for some := range slices.Chunk(rows, client.MaxBatch) {
-		var text strings.Builder
-		for _, row := range some {
-			line, err := row.Order.MarshalJSON()
-			if err != nil {
-				return nil, err
+	var mu sync.Mutex // guards those two
+	checking, ctx := errgroup.WithContext(ctx)
+	checking.SetLimit(checksAtOnce)
+	for first := 0; first < len(rows) && ctx.Err() == nil; first += client.MaxBatch {
+		checking.Go(func() error {
+			some := rows[first:min(first+client.MaxBatch, len(rows))]
+			found, err := d.checkSome(ctx, some)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, row := range found {
+				saved[first+row.Row] = row
 			}
-			text.Write(line)
-		}
-		checked, err := d.CheckFile(ctx, client.OrderFile{Text: text.String()})
+			bar.advance(len(some))
+			return err
+		})
+	}
+	late := context.Cause(ctx) // since Wait ends that context too
+	if err := cmp.Or(checking.Wait(), late); err != nil {
+		return nil, err
+	}
+	return saved, badRows(rows)
+}
+
+// checkSome marks the rows that are wrong, and returns those that the nation has.
+func (d *desk) checkSome(ctx context.Context, rows []orderfile.Row) ([]client.SavedRow, error) {
+	var text strings.Builder
+	for _, row := range rows {
+		line, err := row.Order.MarshalJSON()
 		if err != nil {
 			return nil, err
 		}
-		for i, order := range checked.Orders {
-			some[i].Order.ID = order.ID // a scene of an export gets another
-		}
-		for _, row := range checked.Saved {
-			saved[bar.done+row.Row] = row
-		}
-		for _, problem := range checked.Problems {
-			some[problem.Row].Err = errors.New(problem.Detail)
-		}
-		bar.advance(len(some))
+		text.Write(line)
 	}
-	return saved, badRows(rows)
+	checked, err := d.CheckFile(ctx, client.OrderFile{Text: text.String()})
+	for i, order := range checked.Orders {
+		rows[i].Order.ID = order.ID // a scene of an export gets another
+	}
+	for _, problem := range checked.Problems {
+		rows[problem.Row].Err = errors.New(problem.Detail)
+	}
+	return checked.Saved, err
 }
 
 func badRows(rows []orderfile.Row) error {

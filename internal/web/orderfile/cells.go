@@ -165,6 +165,9 @@ func readCell(cell string, t reflect.Type) (any, error) {
 var timeSpelling = strings.NewReplacer("/", "-", "OCT", "OCT", " UTC", "Z", "T", " ", " +", "+", " -", "-")
 
 func readTime(cell string) (time.Time, error) {
+	if t, err := time.Parse("2006-01-02T15:04:05Z", cell); err == nil && t.Year() > 0 { // most are, and each failed try is slow
+		return t, nil
+	}
 	cell = timeSpelling.Replace(strings.ToUpper(cell))
 	for _, zone := range []string{"", "Z07:00", "Z0700", "Z07"} {
 		for _, clock := range []string{" 15:04:05", " 15:04", "", " 3:04:05 PM", " 3:04 PM"} {

@@ -6,6 +6,7 @@ package orderfile
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -28,7 +29,8 @@ type Row struct {
 	Order client.Request
 	Err   error
 
-	fields fields // only those that the file gives
+	fields  fields // only those that the file gives
+	decoded bool   // Order is complete, and there are no fields
 }
 
 // stemBytes makes it unlikely that two of a nation's rows share an id: one in 20 million, among 300 million rows.
@@ -43,7 +45,7 @@ func Read(file client.OrderFile, mostRows int) (rows []Row, err error) {
 	text := strings.TrimPrefix(file.Text, "\ufeff")
 	switch start := strings.TrimSpace(text); {
 	case strings.HasPrefix(start, "{"), strings.HasPrefix(start, "["):
-		rows, err = readJSON([]byte(text), file.Ignore, mostRows)
+		rows, err = readJSON([]byte(text), file.Ignore, mostRows, file.Defaults == nil)
 	case start != "":
 		rows, err = readCSV(text, file.Ignore, mostRows)
 	}
@@ -64,10 +66,12 @@ func Read(file client.OrderFile, mostRows int) (rows []Row, err error) {
 	first, alike := map[string]*Row{}, map[[stemBytes]byte]int{}
 	for i := range rows {
 		row := &rows[i]
-		if row.Err == nil {
-			row.Err = row.decode(defaults)
+		if row.decoded {
+			row.Err = row.checkCap()
+		} else if row.Err == nil {
+			row.Err = cmp.Or(row.decode(defaults), row.checkCap())
 		}
-		if row.fields["id"] == nil {
+		if !row.decoded && row.fields["id"] == nil {
 			digest := sha256.Sum256(slices.Concat(defaults["label"], encode(row.fields)))
 			stem := [stemBytes]byte(digest[:])
 			alike[stem]++
@@ -90,10 +94,15 @@ func (row *Row) decode(defaults fields) error {
 		return fmt.Errorf("%s: %s", field, advice)
 	} else if err == nil && row.Order.DurationS == 0 && all["duration_s"] != nil { // once sent, it would pass for left out
 		return errors.New("duration_s: give at least 1, or leave it empty")
-	} else if limit := row.Order.MaxBorrowedS; err == nil && limit != nil && *limit > 0 && row.Order.Label == "" {
-		return errors.New("max_borrowed_s: give the file a label, since orders share a cap only with those that have the same")
 	}
 	return err
+}
+
+func (row *Row) checkCap() error {
+	if limit := row.Order.MaxBorrowedS; limit != nil && *limit > 0 && row.Order.Label == "" {
+		return errors.New("max_borrowed_s: give the file a label, since orders share a cap only with those that have the same")
+	}
+	return nil
 }
 
 // encode is for values that JSON can always hold.
@@ -102,7 +111,8 @@ func encode(value any) jsontext.Value {
 	return text
 }
 
-func readJSON(text []byte, ignore []string, mostRows int) (rows []Row, _ error) {
+// readJSON decodes a whole order in one step if there are no defaults to merge, which takes a quarter of the time.
+func readJSON(text []byte, ignore []string, mostRows int, noDefaults bool) (rows []Row, _ error) {
 	decoder, line, counted := jsontext.NewDecoder(bytes.NewBuffer(text)), 1, int64(0)
 	lineAt := func(offset int64) string {
 		line, counted = line+bytes.Count(text[counted:offset], []byte("\n")), offset
@@ -118,6 +128,10 @@ func readJSON(text []byte, ignore []string, mostRows int) (rows []Row, _ error) 
 			return nil, err
 		}
 		row := Row{Where: lineAt(decoder.InputOffset() - int64(len(value)))}
+		if noDefaults && strict.Unmarshal(value, &row.Order) == nil && row.Order.ID != "" && row.Order.DurationS != 0 {
+			rows = append(rows, Row{Where: row.Where, Order: row.Order, decoded: true})
+			continue
+		}
 		if json.Unmarshal(value, &row.fields) != nil || row.fields == nil {
 			return nil, fmt.Errorf("%s is not a JSON object; write one on each line, with no list around them", row.Where)
 		}

@@ -66,6 +66,9 @@ func TestWhatIsWrongIsNamedByItsLine(t *testing.T) {
 		"satellite\n1\n2\n3\n4":                                 "over 3 orders",
 		"satellite,duration\n1,0":                               "line 2: duration_s: give at least 1",
 		"lat,lon\n18 E,69 N":                                    `line 2: lat: "18 E" is not a number`,
+		"satellite,max_borrowed\n1,60":                          "line 2: max_borrowed_s: give the file a label",
+		`{"id": "a", "satellite": 1, "max_borrowed_s": 60}`:     "line 1: max_borrowed_s: give the file a label",
+		`{"id": "a", "satellite": 1, "duration_s": 0}`:          "line 1: duration_s: give at least 1",
 		"satellite\n1.5":                                        "line 2: satellite: give a whole number",
 		"id,satellite\na,1\na,2":                                `line 3: id: line 2 has "a" too`,
 		"satellite,note\n1,\"open\n2,b":                         "line 2",
@@ -91,5 +94,33 @@ func TestAnExportSaysHowAnImageWasTakenAndWhereItCameDown(t *testing.T) {
 		if got := sheet[1][slices.Index(sheet[0], name)]; got != want {
 			t.Errorf("%s is %q, want %q", name, got, want)
 		}
+	}
+}
+
+// BenchmarkRead is what the command line does to a sheet or an export, and then a replica to the lines that it is sent.
+func BenchmarkRead(b *testing.B) {
+	const rows = 1000
+	start := time.Date(2027, 1, 2, 3, 0, 0, 0, time.UTC)
+	order := client.Order{Satellite: new(17), NotBefore: start, DurationS: 1, Label: "sheet", Note: "row 7.", State: client.Held, Window: &client.Window{Start: start, End: start}}
+	var export, lines strings.Builder
+	WriteCSV(&export, func(yield func(client.Order) bool) {
+		for i := range rows {
+			order.ID = fmt.Sprint(i)
+			yield(order)
+			lines.Write(encode(order.NextAttempt()))
+		}
+	}, nil)
+	defaults := &client.Request{Label: "sheet", Acknowledge: client.InTurn}
+	for name, file := range map[string]client.OrderFile{
+		"sheet":  {Text: "satellite,not_before,duration_s,note\n" + strings.Repeat("17,2027-01-02T03:00:00Z,1,row 7.\n", rows), Defaults: defaults},
+		"export": {Text: export.String(), Defaults: defaults}, "lines": {Text: lines.String()},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if read, err := Read(file, rows); err != nil || read[0].Err != nil {
+					b.Fatal(err, read[0].Err)
+				}
+			}
+		})
 	}
 }
