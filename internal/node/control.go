@@ -80,6 +80,7 @@ func (d *driver) run(ctx context.Context) {
 				d.work(func() control.Event { return d.propose(ctx, a.ID, a.Commands...) })
 			case control.Ask:
 				d.work(func() control.Event { return d.ask(ctx, a) })
+				d.workers.Go(func() { inspector{d.node}.foresee(ctx, a.Ask) })
 			case control.Sight:
 				d.work(func() control.Event { return a.Find(d.node.Fleet()) })
 			case control.Plead, control.Publish:
@@ -133,19 +134,20 @@ func (d *driver) lead(ctx context.Context) {
 		n.watchdog.cameRound(signing)
 		var last control.Plead
 		var signed *msg.Signed // its plea
+		var answers *quorum    // to that
 		for _, action := range d.signing.take() {
 			switch a := action.(type) {
 			case control.Plead:
-				if a.Plea != last.Plea || !a.Key.Equal(last.Key) {
+				if a.Plea != last.Plea || !a.Key.Equal(last.Key) || !a.Panel.Agrees(last.Panel) {
 					key, err := n.keys.find(a.Key)
 					if err != nil { // the next tick tells the ledger that the key is missing
 						d.events.put(a.Open(nil))
 						continue
 					}
-					last, signed = a, n.accord.Sign(key, a.Plea)
+					last, signed, answers = a, n.accord.Sign(key, a.Plea), newQuorum(n.charter.Quorum(), a.Plea)
 				}
-				plea := signed
-				call(a.ID, func() control.Event { return d.plead(ctx, a, plea) })
+				plea, answers := signed, answers
+				call(a.ID, func() control.Event { return d.plead(ctx, a, plea, answers) })
 			case control.Publish:
 				if command, err := a.Sign(n.accord, n.keys.find); err != nil {
 					n.log.Warn("deeds wait to be published", "error", err)
@@ -161,6 +163,11 @@ func (d *driver) lead(ctx context.Context) {
 func (d *driver) propose(ctx context.Context, id control.ID, commands ...*ledger.Command) control.Event {
 	ctx, cancel := context.WithTimeout(ctx, submitWithin)
 	defer cancel()
+	for _, command := range commands {
+		if fetched := command.GetFetched(); fetched != nil {
+			inspector{d.node}.complete(fetched)
+		}
+	}
 	results, err := d.node.propose(ctx, commands...)
 	if err != nil {
 		return control.Failed{ID: id}
@@ -184,14 +191,14 @@ func (d *driver) ask(ctx context.Context, a control.Ask) control.Event {
 	return a.Open(n.Edition(), mandates, taken.Answer)
 }
 
-func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed) control.Event {
+func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed, answers *quorum) control.Event {
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	answer, err := wire.NewPartnerClient(d.node.peers.Leader(a.Witness)).Countersign(ctx, plea)
 	if err != nil && status.Code(err) != codes.InvalidArgument { // which means that it has yet to hear of the plea's mandate
 		return control.Failed{ID: a.ID}
 	}
-	return a.Open(answer.GetSignatures())
+	return a.OpenBy(answer.GetSignatures(), answers.admit)
 }
 
 // answer has the controller answer a partner's ask.

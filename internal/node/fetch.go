@@ -114,6 +114,7 @@ func (n *Node) fetchRound(ctx context.Context, partner int, slots []escrow.Slot)
 			break
 		}
 	}
+	inspector{n}.complete(fetched)
 	fruitful := len(fetched.Deeds) > 0 && n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}).Applied > 0
 	if answered && !fruitful {
 		clock.Pause(ctx, fruitlessRest)

@@ -46,6 +46,8 @@ type nation struct {
 	saysHalted []bool                           // by partner, in its last heartbeat
 	released   map[uint64][]func(ledger.Result) // by turn: the desks that wait
 	lacked     map[ledger.Lack]bool             // at the last look
+	sceptic    ledger.Sceptic
+	believed   map[string]time.Duration // by a forged deed's body: when it was first seen in the book
 	lines      *lines
 	tracker    tracking.Tracker
 	tracking   int // its commands that have yet to be committed
@@ -89,7 +91,7 @@ func (n *nation) start() {
 	n.ledger = n.load(n.disk)
 	n.mirror = mirror.New(n.ledger.Charter(), n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
 	n.down, n.proposals, n.atNextWork = false, nil, nil
-	n.lacked = map[ledger.Lack]bool{}
+	n.lacked, n.sceptic, n.believed = map[ledger.Lack]bool{}, ledger.Sceptic{}, map[string]time.Duration{}
 	n.lines = n.newLines()
 	n.tracker, n.tracking = tracking.Tracker{}, 0
 	n.fetched = map[feed]fetch{}

@@ -14,12 +14,14 @@ import (
 )
 
 // A treacherous run is aimed at loans. It has seven nations. One lender tries to give each loan that it has promised to
-// another nation as well, and one witness helps it. A third nation loses its disks at the worst moment, and begins a new life.
+// another nation as well, and one witness helps it. It also publishes some of those rivals with false countersignatures.
+// A third nation loses its disks at the worst moment, and begins a new life.
 // Such an Accord never comes to rest, so only the checks that are made as it runs apply.
 type treachery struct {
 	lender, witness *nation
 	outdone         map[string]bool // the bodies of promised deeds whose rivals count
 	withheld        map[string]bool // for the body of each deed that the lender has promised: it never pleads for that
+	forged          []*msg.Signed   // the rivals that the lender has published without a quorum
 	lossFrom        time.Duration
 }
 
@@ -35,6 +37,9 @@ func (w *world) runTreacherously() {
 	w.treachery = treachery{
 		lender: w.nations[lender], witness: w.nations[witness], outdone: map[string]bool{}, withheld: map[string]bool{},
 		lossFrom: w.between(opening, w.closing),
+	}
+	for _, n := range w.nations {
+		w.every(time.Second/2, n.whileUp(n.checkForgeries))
 	}
 	w.plan(w.cutOff, opening)
 	w.plan(w.cutOneWay, opening)
@@ -79,6 +84,9 @@ func (n *nation) pushRival(body []byte) {
 	panel, accomplice := n.ledger.Mandates().Panel(n.index), n.treachery.witness
 	key, accomplices := n.anyKey(n.ledger.Mandates().Keys(n.index, int(rival.Satellite), rival.Id.Mandate)), accomplice.anyKey(panel.Keys(accomplice.index))
 	plea := n.accord.Sign(key, &msg.Plea{Giver: rival.Id.Giver, Mandate: rival.Id.Mandate, Deeds: [][]byte{msg.Encode(rival)}})
+	if rival.Id.Number%2 == 0 {
+		n.publishForgery(n.accord.Sign(key, rival))
+	}
 	signatures := map[int][]byte{accomplice.index: panel.Countersign(accomplices, msg.Encode(rival))}
 	counts := func() {
 		signed := n.accord.Sign(key, rival)

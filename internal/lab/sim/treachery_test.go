@@ -12,7 +12,7 @@ func TestPromisedLoansAreSafeFromLiarsAndNewLives(t *testing.T) {
 		return
 	}
 	tally := play(t, firstTreacherousSeed+seeds.OfTree(t), 40)
-	for _, what := range []string{"orders that waited for a loan", "rivals of promised deeds countersigned", "new lives"} {
+	for _, what := range []string{"orders that waited for a loan", "rivals of promised deeds countersigned", "new lives", "forgeries taken as hearsay"} {
 		if tally[what] == 0 {
 			t.Errorf("there were no %s", what)
 		}
@@ -25,4 +25,12 @@ var loanBugs = []bug{{
 	old:     "	return nil\n}\n\nfunc (c *collector) forget",
 	new:     "d := *promised\nd.Signed = &msg.Signed{Body: d.Signed.Body, Signature: d.Signed.Signature, Countersignatures: d.Signed.Signature}\nreturn &d\n}\n\nfunc (c *collector) forget",
 	foundBy: []string{"promises_hold"},
+}, {
+	name: "hearsay is never checked", file: "ledger/hearsay.go",
+	old: "if len(forged) > 0 {", new: "if false {",
+	foundBy: []string{"no_forged_credit", "forgeries_are_dropped"},
+}, {
+	name: "hearsay may stay in doubt", file: "ledger/doubts.go",
+	old: "looks[d] > doubtLooks || number == beyondNews", new: "false",
+	foundBy: []string{"forgeries_are_dropped"},
 }}

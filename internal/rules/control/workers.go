@@ -52,9 +52,14 @@ func (a Answer) Sign(accord msg.Accord, private func(ed25519.PublicKey) (ed25519
 
 // Open checks a witness's countersignatures.
 func (p Plead) Open(signatures [][]byte) Pleaded {
+	return p.OpenBy(signatures, func(_ int, check func() bool) bool { return check() })
+}
+
+// OpenBy is Open for a driver that leaves out the countersignatures that are not needed. It keeps those for which admit returns true.
+func (p Plead) OpenBy(signatures [][]byte, admit func(deed int, check func() bool) bool) Pleaded {
 	pleaded := Pleaded{p.ID, make([][]byte, len(p.Plea.Deeds))}
 	for i, signature := range signatures[:min(len(signatures), len(p.Plea.Deeds))] {
-		if len(signature) > 0 && p.Panel.Verifies(p.Witness, p.Plea.Deeds[i], signature) {
+		if len(signature) > 0 && admit(i, func() bool { return p.Panel.Verifies(p.Witness, p.Plea.Deeds[i], signature) }) {
 			pleaded.Signatures[i] = signature
 		}
 	}

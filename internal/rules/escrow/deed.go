@@ -2,6 +2,7 @@ package escrow
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 
 	"accord.example/boreal/internal/world/charter"
@@ -52,6 +53,10 @@ type Deed struct {
 	Signed    *msg.Signed
 	// Standing is set by the Book that holds the deed.
 	Standing Standing
+	// Lineage is a digest of the deed's body, and of those of its giver's earlier deeds in the slot. The Book sets it as it applies the deed.
+	Lineage [sha256.Size]byte
+	// Hearsay means that the book's keeper has not checked the deed's signatures.
+	Hearsay bool
 	// Unpaid is the part of Budget that doesn't move, since it was spent on board before the deed came. Only a
 	// satellite sets it, before it adds the deed. The Book raises it to what the deed passes on of unpaid credits.
 	Unpaid charter.Budget

@@ -107,7 +107,7 @@ func (p *page) admit(d *Deed) error {
 	if err := p.judge(d); err != nil {
 		return err
 	}
-	d.Standing = Honoured
+	d.Standing, d.Lineage = Honoured, p.lineage(d)
 	p.byID[d.ID], p.applied = d, append(p.applied, d)
 	p.bytes += d.uplinkBytes
 	p.count(d, 1)

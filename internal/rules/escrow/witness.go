@@ -45,18 +45,26 @@ func SignAsAll(c *charter.Charter, keys *charter.Keyring, giver int, key ed25519
 	return signed
 }
 
-func (b *Book) checkCountersignatures(d *Deed) error {
+// countersignatures returns a deed's, unchecked, and the panel on which they must be good.
+func (b *Book) countersignatures(d *Deed) (quorum []byte, panel *Panel, err error) {
 	packed := d.Signed.Countersignatures
 	quorumBytes := b.charter.Quorum() * countersignatureBytes
 	if len(packed) < quorumBytes {
-		return fmt.Errorf("deed %s: %w", d.ID, ErrNoQuorum)
+		return nil, nil, fmt.Errorf("deed %s: %w", d.ID, ErrNoQuorum)
 	}
-	panel, err := b.mandates.panel(d.ID.Giver, packed[quorumBytes:])
+	if panel, err = b.mandates.panel(d.ID.Giver, packed[quorumBytes:]); err != nil {
+		return nil, nil, fmt.Errorf("deed %s: %w", d.ID, err)
+	}
+	return packed[:quorumBytes], panel, nil
+}
+
+func (b *Book) checkCountersignatures(d *Deed) error {
+	quorum, panel, err := b.countersignatures(d)
 	if err != nil {
-		return fmt.Errorf("deed %s: %w", d.ID, err)
+		return err
 	}
 	last := Nobody
-	for one := range slices.Chunk(packed[:quorumBytes], countersignatureBytes) {
+	for one := range slices.Chunk(quorum, countersignatureBytes) {
 		nation := int(one[0])
 		if nation <= last || !panel.Verifies(nation, d.Signed.Body, one[1:]) {
 			return fmt.Errorf("deed %s: %w", d.ID, ErrNoQuorum)

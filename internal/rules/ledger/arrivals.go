@@ -4,6 +4,7 @@ package ledger
 // has credited it, or once it has the deed and its hour is surely over; see late.go.
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -39,13 +40,27 @@ func routeAt(k []byte) route {
 	return route{int64(keyNumber(k, 1)), int32(keyNumber(k, 2)), int32(keyNumber(k, 0)), int32(keyNumber(k, 3))}
 }
 
-func (r route) arrival(deed uint64) *msg.Arrival {
-	return &msg.Arrival{Giver: r.giver, Satellite: r.satellite, Hour: r.hour, Deed: deed}
+func (r route) slot() escrow.Slot { return escrow.Slot{Satellite: int(r.satellite), Hour: r.hour} }
+
+func (r route) arrival(w word) *msg.Arrival {
+	return &msg.Arrival{Giver: r.giver, Satellite: r.satellite, Hour: r.hour, Deed: w.deed, Lineage: []byte(w.lineage)}
 }
+
+// A word is what a receiver has said of a route: the newest deed that has arrived, and that deed's lineage if it gave one.
+type word struct {
+	deed    uint64
+	lineage string
+}
+
+func (w word) encode() []byte {
+	return append(binary.BigEndian.AppendUint64(nil, w.deed), w.lineage...)
+}
+
+func decodeWord(value []byte) word { return word{binary.BigEndian.Uint64(value), string(value[8:])} }
 
 // InTransit reports whether a deed's receiver has yet to say that it has it. The deed must be for an hour
 // that the book still has; Archive.InTransit answers for any.
-func (l *Ledger) InTransit(d *escrow.Deed) bool { return d.ID.Number > l.heard[routeOf(d)] }
+func (l *Ledger) InTransit(d *escrow.Deed) bool { return d.ID.Number > l.heard[routeOf(d)].deed }
 
 // InTransit reports whether a deed's receiver has yet to say that it has it.
 func (a Archive) InTransit(d *escrow.Deed) bool { return d.ID.Number > a.arrived(routeOf(d)) }
@@ -58,17 +73,17 @@ func (a Archive) arrived(way route) uint64 {
 }
 
 func (l *Ledger) loadArrivals(r store.Reader) {
-	l.heard = map[route]uint64{}
+	l.heard = map[route]word{}
 	for receiver := range uint64(len(l.charter.Nations)) {
 		for k, value := range r.Scan(key(heardPrefix, receiver, uint64(max(l.hour()-1, 0))), key(heardPrefix, receiver+1)) {
-			l.heard[routeAt(k)] = binary.BigEndian.Uint64(value)
+			l.heard[routeAt(k)] = decodeWord(value)
 		}
 	}
 }
 
 // noteArrival reports whether it is news.
-func (l *Ledger) noteArrival(way route, deed uint64) bool {
-	had, inBook := l.heard[way], way.hour >= l.hour()-1
+func (l *Ledger) noteArrival(way route, w word) bool {
+	deed, had, inBook := w.deed, l.heard[way].deed, way.hour >= l.hour()-1
 	if !inBook {
 		had = l.archive().arrived(way)
 	}
@@ -76,12 +91,13 @@ func (l *Ledger) noteArrival(way route, deed uint64) bool {
 		return false
 	}
 	if inBook {
-		l.heard[way] = deed
+		l.heard[way] = w
+		l.doubts.review(l, way.slot(), int(way.giver))
 	}
 	if had == 0 && int(way.receiver) != l.self {
-		l.chargeRecord(int(way.receiver), 8)
+		l.chargeRecord(int(way.receiver), 8+sha256.Size)
 	}
-	l.store.Set(way.key(), binary.BigEndian.AppendUint64(nil, deed))
+	l.store.Set(way.key(), w.encode())
 	if int(way.receiver) != l.self && (int(way.giver) != l.self || l.hasLost(way, deed)) {
 		way.noteIfUnseen(l.store, deed)
 	}
@@ -90,8 +106,12 @@ func (l *Ledger) noteArrival(way route, deed uint64) bool {
 
 // arrive notes that a deed to this nation has arrived. Partners are told when the command ends.
 func (l *Ledger) arrive(d *escrow.Deed) {
-	if way := routeOf(d); l.noteArrival(way, d.ID.Number) {
-		l.arrivals = append(l.arrivals, way.arrival(d.ID.Number))
+	way, w := routeOf(d), word{deed: d.ID.Number}
+	if l.book.Find(d.Slot(), d.ID) == d {
+		w.lineage = string(d.Lineage[:])
+	}
+	if l.noteArrival(way, w) {
+		l.arrivals = append(l.arrivals, way.arrival(w))
 	}
 }
 
@@ -109,14 +129,14 @@ func (l *Ledger) takeHeard(receiver int, heard *msg.Heard) error {
 			return errors.New("it has heard from no nation of the charter, or of no satellite")
 		}
 		if a.Hour >= l.totals.KeptFromHour && a.Hour <= l.horizon()/escrow.HourS+witness.SlackHours {
-			l.noteArrival(route{a.Hour, a.Satellite, int32(receiver), a.Giver}, a.Deed)
+			l.noteArrival(route{a.Hour, a.Satellite, int32(receiver), a.Giver}, word{a.Deed, string(a.Lineage[:min(len(a.Lineage), sha256.Size)])})
 		}
 	}
 	return nil
 }
 
 func (l *Ledger) forgetArrivals(beforeHour uint64) {
-	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return way.hour < l.hour()-1 })
+	maps.DeleteFunc(l.heard, func(way route, _ word) bool { return way.hour < l.hour()-1 })
 	for receiver := range uint64(len(l.charter.Nations)) {
 		l.dropArrivals(receiver, 0, beforeHour)
 	}
@@ -141,7 +161,7 @@ func (l *Ledger) repeatArrivals(wasHour int64) {
 	for upTo := l.hour() - everyHours; upTo >= first; upTo -= everyHours {
 		from := max(upTo-min(l.hour()-wasHour, everyHours)+1, 0)
 		for k, value := range l.store.Scan(key(heardPrefix, self, uint64(from)), key(heardPrefix, self, uint64(upTo+1))) {
-			l.arrivals = append(l.arrivals, routeAt(k).arrival(binary.BigEndian.Uint64(value)))
+			l.arrivals = append(l.arrivals, routeAt(k).arrival(word{deed: decodeWord(value).deed}))
 		}
 	}
 	l.tellArrivals()

@@ -27,7 +27,8 @@ func (l *Ledger) forgetWord(nation int) {
 	if l.lostItsRecord(nation) {
 		return
 	}
-	maps.DeleteFunc(l.heard, func(way route, _ uint64) bool { return int(way.receiver) == nation })
+	maps.DeleteFunc(l.heard, func(way route, _ word) bool { return int(way.receiver) == nation })
+	l.doubtAfresh()
 	l.dropArrivals(uint64(nation), uint64(max(l.hour()-1, 0)), math.MaxUint64)
 	l.testimonies.Forget(l.store, nation)
 }

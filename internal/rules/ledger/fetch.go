@@ -1,7 +1,7 @@
 package ledger
 
 // A countersigned deed is good from anyone. So a giver that withholds its log stops no deed that rests on one of its own:
-// whoever has that deed waiting fetches the rest from the waiting deed's giver, which has them if it is honest.
+// whoever has that deed waiting fetches the rest from its giver, and from its receiver once that has it. Each has them if it is honest.
 // And a giver that has missed the countersignatures of its own deed fetches them from the receiver, to which they were delivered.
 // The receiver may have lost its ledger since, after others had fetched the deed. So if pleading is of no use, the giver asks those too.
 
@@ -21,7 +21,7 @@ const (
 	MaxFetchedBytes = 512 << 10
 )
 
-// A Lack is a slot in which a partner has deeds that the nation needs. Either a deed of that partner's waits for one
+// A Lack is a slot in which a partner has deeds that the nation needs. Either a deed from or to that partner waits for one
 // that has not come, or the partner may have a deed which is still pending here. Archive.Unseen has the rest.
 type Lack struct {
 	escrow.Slot
@@ -37,8 +37,11 @@ func (l *Ledger) Lacking() (lacks []Lack) {
 	lacks = l.lackingOwn()
 	for _, slot := range l.book.Incomplete() {
 		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
-			if d.Standing == escrow.Waiting {
-				lacks = append(lacks, Lack{slot, d.ID.Giver})
+			if d.Standing != escrow.Waiting {
+				continue
+			}
+			if lacks = append(lacks, Lack{slot, d.ID.Giver}); d.Receiver != l.self && !l.InTransit(d) {
+				lacks = append(lacks, Lack{slot, d.Receiver})
 			}
 		}
 	}
@@ -139,6 +142,7 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 	} else if !l.timed {
 		return 0, errUntimed
 	}
+	l.takeInspected(f.Inspected)
 	for _, signed := range f.Deeds {
 		d, err := l.openDeed(signed, f.Checked)
 		switch {
@@ -155,6 +159,7 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 				applied += int(l.totals.Records - saved)
 			}
 		case l.weight(d.ID.Giver) < int64(len(l.charter.Nations))*l.deedsRoom(d.ID.Giver):
+			l.checkHearsay(d.Slot(), nil)
 			woken, _ := l.keepDeed(d)
 			applied += len(woken)
 		}

@@ -23,8 +23,8 @@ var fates = map[string]string{
 	"in the copy, or made again from the orders there": `live ended id displaced day straggler enquiry recorder usage timetable vote written
 		campaign.area campaign.campaign campaign.ended campaign.id campaign.last campaign.pending campaign.scene draw Summary
 		.lost_eras .orders .granted .scheduled_to`,
-	"heard again from partners, witnesses or stations": `ruling sequence.ruling sequence.assent fleet.vote nearMiss roster deed kept heard unseenDeed
-		sequence past late testimony doubted rival newVoice .records .last_deed .said_deed .all_read_flight .unacknowledged_revocations`,
+	"heard again from partners, witnesses or stations": `ruling sequence.ruling sequence.assent fleet.vote nearMiss roster deed hearsay kept heard unseenDeed
+		sequence past late testimony doubted rival newVoice .forgers .records .last_deed .said_deed .all_read_flight .unacknowledged_revocations`,
 	"heard again from satellites": `lane aboard hearing`,
 	"assumed at its worst, as life.go explains": `witnessed witnessedCount testified unsigned stalled awaited asked gift lapsed
 		.says_had .says_closed .leeway_s`,

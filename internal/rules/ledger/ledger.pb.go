@@ -1363,7 +1363,9 @@ type Hear struct {
 	OutOfSight []int32 `protobuf:"varint,9,rep,packed,name=out_of_sight,json=outOfSight,proto3" json:"out_of_sight,omitempty"`
 	Doubtful   []int32 `protobuf:"varint,620,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"` // satellites for which it has a contact that the elements in use rule out
 	// Its head may lack its nation's voice: the proposer has seen a later one that bears it, and vouches for these entries.
-	VouchedFor    bool `protobuf:"varint,59,opt,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
+	VouchedFor    bool         `protobuf:"varint,59,opt,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
+	Unchecked     []int32      `protobuf:"varint,120,rep,packed,name=unchecked,proto3" json:"unchecked,omitempty"` // the places in the chunk of the deeds that `checked` doesn't cover, since they may be taken as hearsay
+	Inspected     []*Inspected `protobuf:"bytes,121,rep,name=inspected,proto3" json:"inspected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1440,20 @@ func (x *Hear) GetVouchedFor() bool {
 		return x.VouchedFor
 	}
 	return false
+}
+
+func (x *Hear) GetUnchecked() []int32 {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
+func (x *Hear) GetInspected() []*Inspected {
+	if x != nil {
+		return x.Inspected
+	}
+	return nil
 }
 
 var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
@@ -1546,7 +1562,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
 	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x19\n" +
-	"\aarrived\x18\xde\x02 \x01(\x03R\aarrived\"\xbd\x01\n" +
+	"\aarrived\x18\xde\x02 \x01(\x03R\aarrived\"\x93\x02\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
 	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +
@@ -1555,7 +1571,9 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"outOfSight\x12\x1b\n" +
 	"\bdoubtful\x18\xec\x04 \x03(\x05R\bdoubtful\x12\x1f\n" +
 	"\vvouched_for\x18; \x01(\bR\n" +
-	"vouchedForB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
+	"vouchedFor\x12\x1c\n" +
+	"\tunchecked\x18x \x03(\x05R\tunchecked\x126\n" +
+	"\tinspected\x18y \x03(\v2\x18.boreal.ledger.InspectedR\tinspectedB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
 
 var (
 	file_internal_rules_ledger_ledger_proto_rawDescOnce sync.Once
@@ -1616,6 +1634,7 @@ var file_internal_rules_ledger_ledger_proto_goTypes = []any{
 	(*msg.Report)(nil),             // 42: boreal.Report
 	(*Pass)(nil),                   // 43: boreal.ledger.Pass
 	(*msg.Chunk)(nil),              // 44: boreal.Chunk
+	(*Inspected)(nil),              // 45: boreal.ledger.Inspected
 }
 var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	1,  // 0: boreal.ledger.Batch.commands:type_name -> boreal.ledger.Command
@@ -1668,11 +1687,12 @@ var file_internal_rules_ledger_ledger_proto_depIdxs = []int32{
 	42, // 47: boreal.ledger.Downlink.report:type_name -> boreal.Report
 	43, // 48: boreal.ledger.Downlink.pass:type_name -> boreal.ledger.Pass
 	44, // 49: boreal.ledger.Hear.chunk:type_name -> boreal.Chunk
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	45, // 50: boreal.ledger.Hear.inspected:type_name -> boreal.ledger.Inspected
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_ledger_proto_init() }

@@ -185,7 +185,7 @@ func (l *Ledger) dropPending(gone func(*escrow.Deed) bool) {
 // forgetDeeds deletes all that is kept of the deeds of hours before the given one. One that is still pending is never
 // published: its hour is long past, and partners allow for a gap in the numbers.
 func (l *Ledger) forgetDeeds(beforeHour uint64) {
-	for _, prefix := range []byte{deedPrefix, keptPrefix, pastPrefix, awaitedPrefix} {
+	for _, prefix := range []byte{deedPrefix, hearsayPrefix, keptPrefix, pastPrefix, awaitedPrefix} {
 		l.store.DeleteRange(key(prefix), key(prefix, beforeHour))
 	}
 	witness.Forget(l.store, beforeHour)

@@ -75,6 +75,7 @@ type Totals struct {
 	OwnReplans                uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`                                              // see Ledger.OwnReplans
 	OldStations               []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`                                    // as in the last probe
 	Term                      uint64                 `protobuf:"varint,1520,opt,name=term,proto3" json:"term,omitempty"`                                                                           // the last batch's
+	Forgers                   []int32                `protobuf:"varint,120,rep,packed,name=forgers,proto3" json:"forgers,omitempty"`                                                               // the partners whose hearsay has proved false. None of their deeds is taken unchecked again
 	UnacknowledgedRevocations [][]byte               `protobuf:"bytes,1530,rep,name=unacknowledged_revocations,json=unacknowledgedRevocations,proto3" json:"unacknowledged_revocations,omitempty"` // the ids of those that the revoked partner's own log has yet to show
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
@@ -444,6 +445,13 @@ func (x *Totals) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Totals) GetForgers() []int32 {
+	if x != nil {
+		return x.Forgers
+	}
+	return nil
 }
 
 func (x *Totals) GetUnacknowledgedRevocations() [][]byte {
@@ -844,7 +852,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xb7\f\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xd1\f\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -903,7 +911,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
 	"ownReplans\x12\"\n" +
 	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStations\x12\x13\n" +
-	"\x04term\x18\xf0\v \x01(\x04R\x04term\x12>\n" +
+	"\x04term\x18\xf0\v \x01(\x04R\x04term\x12\x18\n" +
+	"\aforgers\x18x \x03(\x05R\aforgers\x12>\n" +
 	"\x1aunacknowledged_revocations\x18\xfa\v \x03(\fR\x19unacknowledgedRevocationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\bq\x10rJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"X\n" +
 	"\rBeforeSetting\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x19\n" +

@@ -70,8 +70,8 @@ func (l *Ledger) mayHaveLost(way route, number uint64) bool {
 
 // lackingOwn returns where to fetch the deeds that the nation may have lost, in no order.
 func (l *Ledger) lackingOwn() (lacks []Lack) {
-	for way, number := range l.heard {
-		if l.mayHaveLost(way, number) {
+	for way, word := range l.heard {
+		if l.mayHaveLost(way, word.deed) {
 			lacks = append(lacks, Lack{escrow.Slot{Satellite: int(way.satellite), Hour: way.hour}, int(way.receiver)})
 		}
 	}
@@ -83,7 +83,7 @@ func (l *Ledger) beforeLost(slot escrow.Slot) uint64 {
 	before := uint64(math.MaxUint64)
 	for receiver := range l.charter.Nations {
 		way := route{slot.Hour, int32(slot.Satellite), int32(receiver), int32(l.self)}
-		if number := l.heard[way]; l.mayHaveLost(way, number) {
+		if number := l.heard[way].deed; l.mayHaveLost(way, number) {
 			before = min(before, number-1)
 		}
 	}

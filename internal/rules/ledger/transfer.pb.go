@@ -330,6 +330,7 @@ type Fetched struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Deeds         []*msg.Signed          `protobuf:"bytes,1,rep,name=deeds,proto3" json:"deeds,omitempty"`
 	Checked       bool                   `protobuf:"varint,2,opt,name=checked,proto3" json:"checked,omitempty"` // as in Hear
+	Inspected     []*Inspected           `protobuf:"bytes,121,rep,name=inspected,proto3" json:"inspected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +379,82 @@ func (x *Fetched) GetChecked() bool {
 	return false
 }
 
+func (x *Fetched) GetInspected() []*Inspected {
+	if x != nil {
+		return x.Inspected
+	}
+	return nil
+}
+
+// Inspected says that the proposer has checked the signatures of a slot's hearsay. It names deeds by their records' numbers.
+type Inspected struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Hour          int64                  `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Forged        []uint64               `protobuf:"varint,4,rep,packed,name=forged,proto3" json:"forged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inspected) Reset() {
+	*x = Inspected{}
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inspected) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inspected) ProtoMessage() {}
+
+func (x *Inspected) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inspected.ProtoReflect.Descriptor instead.
+func (*Inspected) Descriptor() ([]byte, []int) {
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Inspected) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *Inspected) GetHour() int64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Inspected) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Inspected) GetForged() []uint64 {
+	if x != nil {
+		return x.Forged
+	}
+	return nil
+}
+
 // A Gift is what a Give with an id came to.
 type Gift struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -389,7 +466,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +478,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[5]
+	mi := &file_internal_rules_ledger_transfer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +491,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{5}
+	return file_internal_rules_ledger_transfer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gift) GetGive() *Give {
@@ -463,10 +540,16 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"\tSignature\x12\x12\n" +
 	"\x04deed\x18\x01 \x01(\x04R\x04deed\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
-	"\x11countersignatures\x18\x03 \x01(\fR\x11countersignatures\"I\n" +
+	"\x11countersignatures\x18\x03 \x01(\fR\x11countersignatures\"\x81\x01\n" +
 	"\aFetched\x12$\n" +
 	"\x05deeds\x18\x01 \x03(\v2\x0e.boreal.SignedR\x05deeds\x12\x18\n" +
-	"\achecked\x18\x02 \x01(\bR\achecked\"S\n" +
+	"\achecked\x18\x02 \x01(\bR\achecked\x126\n" +
+	"\tinspected\x18y \x03(\v2\x18.boreal.ledger.InspectedR\tinspected\"o\n" +
+	"\tInspected\x12\x1c\n" +
+	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x12\n" +
+	"\x04hour\x18\x02 \x01(\x03R\x04hour\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06forged\x18\x04 \x03(\x04R\x06forged\"S\n" +
 	"\x04Gift\x12'\n" +
 	"\x04give\x18\x01 \x01(\v2\x13.boreal.ledger.GiveR\x04give\x12\"\n" +
 	"\x04deed\x18\x02 \x01(\v2\x0e.boreal.SignedR\x04deedB-Z+accord.example/boreal/internal/rules/ledgerb\x06proto3"
@@ -483,31 +566,33 @@ func file_internal_rules_ledger_transfer_proto_rawDescGZIP() []byte {
 	return file_internal_rules_ledger_transfer_proto_rawDescData
 }
 
-var file_internal_rules_ledger_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_rules_ledger_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_rules_ledger_transfer_proto_goTypes = []any{
 	(*Asked)(nil),      // 0: boreal.ledger.Asked
 	(*Give)(nil),       // 1: boreal.ledger.Give
 	(*Publish)(nil),    // 2: boreal.ledger.Publish
 	(*Signature)(nil),  // 3: boreal.ledger.Signature
 	(*Fetched)(nil),    // 4: boreal.ledger.Fetched
-	(*Gift)(nil),       // 5: boreal.ledger.Gift
-	(*msg.Want)(nil),   // 6: boreal.Want
-	(*msg.Span)(nil),   // 7: boreal.Span
-	(*msg.Signed)(nil), // 8: boreal.Signed
+	(*Inspected)(nil),  // 5: boreal.ledger.Inspected
+	(*Gift)(nil),       // 6: boreal.ledger.Gift
+	(*msg.Want)(nil),   // 7: boreal.Want
+	(*msg.Span)(nil),   // 8: boreal.Span
+	(*msg.Signed)(nil), // 9: boreal.Signed
 }
 var file_internal_rules_ledger_transfer_proto_depIdxs = []int32{
-	6, // 0: boreal.ledger.Asked.wants:type_name -> boreal.Want
-	7, // 1: boreal.ledger.Give.time:type_name -> boreal.Span
+	7, // 0: boreal.ledger.Asked.wants:type_name -> boreal.Want
+	8, // 1: boreal.ledger.Give.time:type_name -> boreal.Span
 	1, // 2: boreal.ledger.Give.least:type_name -> boreal.ledger.Give
 	3, // 3: boreal.ledger.Publish.signatures:type_name -> boreal.ledger.Signature
-	8, // 4: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
-	1, // 5: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
-	8, // 6: boreal.ledger.Gift.deed:type_name -> boreal.Signed
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 4: boreal.ledger.Fetched.deeds:type_name -> boreal.Signed
+	5, // 5: boreal.ledger.Fetched.inspected:type_name -> boreal.ledger.Inspected
+	1, // 6: boreal.ledger.Gift.give:type_name -> boreal.ledger.Give
+	9, // 7: boreal.ledger.Gift.deed:type_name -> boreal.Signed
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_ledger_transfer_proto_init() }
@@ -521,7 +606,7 @@ func file_internal_rules_ledger_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_ledger_transfer_proto_rawDesc), len(file_internal_rules_ledger_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

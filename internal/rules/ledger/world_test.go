@@ -42,6 +42,7 @@ type world struct {
 	start, now int64
 	lagS       int64 // how far each ledger's time is held back by one replica's clock
 	nations    []*nation
+	hearsay    bool                 // whether logs are heard as a leader hears them, and not checked in Apply
 	laterKeys  []ed25519.PrivateKey // beside laterKey
 
 	satellite *onboard.Computer
@@ -247,7 +248,11 @@ func (w *world) hear(n, from int, again bool) error {
 		if chunk.After <= after && len(chunk.Entries) == 0 {
 			return nil
 		}
-		err := w.do(n, &ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: int32(from), Chunk: chunk}}}).Err
+		hear := &ledger.Hear{Nation: int32(from), Chunk: chunk}
+		if w.hearsay {
+			w.nations[n].InspectChunk(w.nations[n].store, from, ledger.DeedsIn(chunk)).Complete(hear)
+		}
+		err := w.do(n, &ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}).Err
 		if errors.Is(err, chain.ErrReplacedKey) && !swapped {
 			// The two then fetch each other's certificates, as their feeds do.
 			for _, pair := range [][2]int{{n, from}, {from, n}} {

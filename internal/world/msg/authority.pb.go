@@ -1491,11 +1491,14 @@ func (x *Heard) GetArrivals() []*Arrival {
 // An Arrival is the newest deed of one giver that has credited the publisher in one hour of one
 // satellite. That giver's earlier ones there have done so too.
 type Arrival struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Giver         int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
-	Satellite     int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
-	Hour          int64                  `protobuf:"varint,3,opt,name=hour,proto3" json:"hour,omitempty"`
-	Deed          uint64                 `protobuf:"varint,4,opt,name=deed,proto3" json:"deed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Giver     int32                  `protobuf:"varint,1,opt,name=giver,proto3" json:"giver,omitempty"`
+	Satellite int32                  `protobuf:"varint,2,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Hour      int64                  `protobuf:"varint,3,opt,name=hour,proto3" json:"hour,omitempty"`
+	Deed      uint64                 `protobuf:"varint,4,opt,name=deed,proto3" json:"deed,omitempty"`
+	// That deed's escrow.Deed.Lineage, by which a third nation can tell that it has the same deeds as the publisher has checked.
+	// It is empty before wire 14, and once the deed's hour is over.
+	Lineage       []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1559,13 @@ func (x *Arrival) GetDeed() uint64 {
 		return x.Deed
 	}
 	return 0
+}
+
+func (x *Arrival) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // A Testimony is a witness's word on what it has recorded in a giver's name, on one satellite.
@@ -2905,12 +2915,13 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\aReplans\x12(\n" +
 	"\areplans\x18\x01 \x03(\v2\x0e.boreal.ReplanR\areplans\"4\n" +
 	"\x05Heard\x12+\n" +
-	"\barrivals\x18\x04 \x03(\v2\x0f.boreal.ArrivalR\barrivals\"e\n" +
+	"\barrivals\x18\x04 \x03(\v2\x0f.boreal.ArrivalR\barrivals\"\x7f\n" +
 	"\aArrival\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x12\n" +
 	"\x04hour\x18\x03 \x01(\x03R\x04hour\x12\x12\n" +
-	"\x04deed\x18\x04 \x01(\x04R\x04deed\"\x9c\x01\n" +
+	"\x04deed\x18\x04 \x01(\x04R\x04deed\x12\x18\n" +
+	"\alineage\x18x \x01(\fR\alineage\"\x9c\x01\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\x05R\x05giver\x12\x1c\n" +
 	"\tsatellite\x18\x02 \x01(\x05R\tsatellite\x12\x14\n" +

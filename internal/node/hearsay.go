@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
+)
+
+// doubtedSlotsAtOnce keeps the ledger from being held for long, after a cut.
+const doubtedSlotsAtOnce = 32
+
+// An inspector checks the signatures of a ledger's hearsay, away from its lock.
+type inspector struct{ node *Node }
+
+func (in inspector) inspect(drawUp func(*ledger.Ledger, store.Reader) *ledger.Inspection) []*ledger.Inspected {
+	inspection := new(ledger.Inspection)
+	in.node.look(func(l *ledger.Ledger) { inspection = drawUp(l, disk.Reader(in.node.machine.db)) })
+	return inspection.Hearsay()
+}
+
+func (in inspector) slots(slots []escrow.Slot) []*ledger.Inspected {
+	return in.inspect(func(l *ledger.Ledger, r store.Reader) *ledger.Inspection { return l.Inspect(r, slots...) })
+}
+
+// complete adds to a command that brings deeds what is found of their slots.
+func (in inspector) complete(fetched *ledger.Fetched) {
+	fetched.Inspected = in.inspect(func(l *ledger.Ledger, r store.Reader) *ledger.Inspection { return l.InspectDeeds(r, fetched.Deeds) })
+}
+
+func (in inspector) commit(ctx context.Context, found []*ledger.Inspected) {
+	in.node.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: &ledger.Fetched{Inspected: found}}})
+}
+
+// foresee checks the slots of an ask while that crosses. The process remembers good signatures, so the loans then wait
+// for no checking. It commits only a forgery, which may have misled the ask.
+func (in inspector) foresee(ctx context.Context, ask *msg.Ask) {
+	var slots []escrow.Slot
+	for _, want := range ask.Wants {
+		if !want.Ahead && !want.Survey {
+			slots = append(slots, escrow.Slot{Satellite: int(want.Satellite), Hour: want.Hour})
+		}
+	}
+	if slots == nil {
+		return
+	}
+	if found := in.slots(slots); slices.ContainsFunc(found, func(slot *ledger.Inspected) bool { return len(slot.Forged) > 0 }) {
+		in.commit(ctx, found)
+	}
+}
+
+// lead checks the hearsay that stays in doubt, until ctx ends.
+func (in inspector) lead(ctx context.Context) {
+	var sceptic ledger.Sceptic
+	clock.Every(ctx, time.Second, func() {
+		var doubted []escrow.Slot
+		in.node.look(func(l *ledger.Ledger) { doubted = sceptic.Look(l) })
+		for some := range slices.Chunk(doubted, doubtedSlotsAtOnce) {
+			var found []*ledger.Inspected
+			if in.node.checkers.take(ctx, func() { found = in.slots(some) }) == nil && found != nil {
+				in.commit(ctx, found)
+			}
+		}
+	})
+}

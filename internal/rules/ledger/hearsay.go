@@ -1,0 +1,148 @@
+package ledger
+
+// Checking a deed's five signatures costs twenty times as much as applying it, so only the nations that need a deed check it.
+// To the others it is hearsay: it goes into the book on its giver's word, as news of who holds what. Three rules
+// keep a liar from gaining by that. spec/hearsay.pml models them, and journal/hearsay.md has the figures.
+//
+//  1. Hearsay comes only from its giver's log, and only where escrow.Book.Admits it.
+//  2. Before any checked deed is saved, all the hearsay of its slot is checked, and what is forged is dropped. A deed to this
+//     nation is always checked, so none of its quota rests on hearsay. A slot's hearsay is thus the last of its partners' deeds.
+//  3. Hearsay that its receiver does not soon confirm, or that another receiver contradicts, is checked too; see doubts.go.
+//
+// The proposer does the checking, in inspection.go. Apply checks only what has come since.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/escrow"
+	"accord.example/boreal/internal/world/msg"
+)
+
+func hearsayKey(slot escrow.Slot) []byte {
+	return key(hearsayPrefix, uint64(slot.Hour), uint64(slot.Satellite))
+}
+
+// loadHearsay returns the number of the first record that is hearsay, for the slots that have any.
+func loadHearsay(r store.Reader, fromHour int64) map[escrow.Slot]uint64 {
+	first := map[escrow.Slot]uint64{}
+	for k, value := range scan(r, hearsayPrefix, uint64(max(fromHour, 0))) {
+		first[escrow.Slot{Hour: int64(keyNumber(k, 0)), Satellite: int(keyNumber(k, 1))}] = binary.BigEndian.Uint64(value)
+	}
+	return first
+}
+
+// savedHearsay yields a slot's hearsay, each deed with its key.
+func (l *Ledger) savedHearsay(r store.Reader, slot escrow.Slot) iter.Seq2[[]byte, *escrow.Deed] {
+	return func(yield func([]byte, *escrow.Deed) bool) {
+		first, any := r.Get(hearsayKey(slot))
+		if !any {
+			return
+		}
+		hour, satellite := uint64(slot.Hour), uint64(slot.Satellite)
+		for k, value := range r.Scan(key(deedPrefix, hour, satellite, binary.BigEndian.Uint64(first)), key(deedPrefix, hour, satellite+1)) {
+			if d := l.parseDeed(value); d.ID.Giver != l.self && !yield(bytes.Clone(k), d) {
+				return
+			}
+		}
+	}
+}
+
+// needsNoCheck reports whether a deed from a partner's log may be taken as hearsay, or is in the book already.
+// The reader is the ledger's store.
+func (l *Ledger) needsNoCheck(r store.Reader, partner int, d *escrow.Deed) bool {
+	if d.ID.Giver != partner {
+		return false
+	}
+	if known := l.book.Find(d.Slot(), d.ID); known != nil {
+		return bytes.Equal(known.Signed.Body, d.Signed.Body)
+	}
+	mandate, live := l.mandates.Current(partner, d.Satellite)
+	if !live || mandate != d.ID.Mandate || slices.Contains(l.totals.Forgers, int32(partner)) ||
+		d.Hour < l.hour() || d.Hour > l.horizon()/escrow.HourS || l.restsOnUnpublished(d) || !l.book.Admits(d) {
+		return false
+	}
+	_, numberTaken := r.Get(keptKey(d))
+	return !numberTaken
+}
+
+// takeHearsay takes in a deed from a partner's log without checking it, and reports whether it could.
+func (l *Ledger) takeHearsay(partner int, signed *msg.Signed) bool {
+	d, err := l.book.OpenHearsay(signed)
+	if err != nil || !l.needsNoCheck(l.store, partner, d) {
+		return false
+	}
+	l.follow(d)
+	if applied, _ := l.keepDeed(d); len(applied) > 0 {
+		if _, any := l.store.Get(hearsayKey(d.Slot())); !any {
+			l.store.Set(hearsayKey(d.Slot()), binary.BigEndian.AppendUint64(nil, l.totals.Records))
+		}
+		l.doubts.review(l, d.Slot(), partner)
+	}
+	return true
+}
+
+func (l *Ledger) takeInspected(all []*Inspected) {
+	for _, found := range all {
+		l.checkHearsay(escrow.Slot{Satellite: int(found.Satellite), Hour: found.Hour}, found)
+	}
+}
+
+// checkHearsay leaves a slot with only checked deeds. It goes by what the proposer has found, which may be nil, as far as that reaches.
+func (l *Ledger) checkHearsay(slot escrow.Slot, found *Inspected) {
+	var forged []*escrow.Deed
+	var keys [][]byte
+	any := false
+	for k, d := range l.savedHearsay(l.store, slot) {
+		record := keyNumber(k, 2)
+		if any = true; slices.Contains(found.GetForged(), record) || record > found.GetThrough() && !signedWell(l.book, d.Signed) {
+			forged, keys = append(forged, d), append(keys, k, keptKey(d))
+		}
+	}
+	if !any {
+		return
+	}
+	for _, k := range append(keys, hearsayKey(slot)) {
+		l.store.Delete(k)
+	}
+	for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
+		if d.Hearsay {
+			d.Hearsay = false
+			delete(l.doubts, Lack{slot, d.ID.Giver})
+		}
+	}
+	if len(forged) > 0 {
+		l.dropForged(slot, forged)
+	}
+}
+
+func signedWell(book *escrow.Book, deed *msg.Signed) bool {
+	_, err := book.Open(deed)
+	return err == nil
+}
+
+// dropForged takes deeds out of the book, once they are out of the store. A true deed may have the number of one, and is then fetched.
+func (l *Ledger) dropForged(slot escrow.Slot, forged []*escrow.Deed) {
+	l.book.Drop(slot, func(d *escrow.Deed) bool {
+		return slices.ContainsFunc(forged, func(bad *escrow.Deed) bool { return bad.ID == d.ID })
+	})
+	for _, d := range forged {
+		giver := d.ID.Giver
+		for receiver := range l.charter.Nations {
+			way := route{slot.Hour, int32(slot.Satellite), int32(receiver), int32(giver)}
+			if l.archive().arrived(way) == d.ID.Number {
+				way.noteIfUnseen(l.store, d.ID.Number)
+			}
+		}
+		if !slices.Contains(l.totals.Forgers, int32(giver)) {
+			l.totals.Forgers = append(l.totals.Forgers, int32(giver))
+			l.doubtAfresh()
+			l.outcome.Incidents = append(l.outcome.Incidents, Incident{giver, fmt.Errorf("deed %s: %w", d.ID, msg.ErrForged)})
+			l.note("", "incident", "%s published deed %s with a false signature. Each of its deeds is checked from now on", l.charter.Nations[giver].Name, d.ID)
+		}
+	}
+}
