@@ -1,0 +1,62 @@
+# Bystanders take deeds as hearsay
+
+## The problem
+Every nation checked five signatures on every deed, so a deed's cost grew with the Accord. In the profiles of the collapse at scale that was 22% of the replicas' time.
+The plan was that only a deed's parties should commit and check it.
+
+A profile of a cut-down `large` (16 nations of one replica, 1,768 orders, 1,215 deeds, three busy cores) split a deed's cost over all nations:
+
+| for one deed | ms |
+|---|---|
+| nations check it as they read its giver's log | 6.6 |
+| its giver, its witnesses and its receiver sign and check pleas and answers | 1.2 |
+| all nations apply it and its arrival | 0.3 |
+| all nations add chunks to their copies of the logs, timetables included | 0.3 |
+
+**Two guesses were wrong.** Followers never checked deeds: the leader does, and says so in the command. And a bystander's commit costs next to nothing, since
+it [rides with a tick](bystanders-hear-with-the-tick.md). So the signatures were the whole matter.
+
+## Options
+| option | verdict |
+|---|---|
+| **Hearsay: a bystander puts a deed in its book unchecked, and checks a whole slot when it receives there** | Chosen |
+| The same, but check only what the nation's own credits rest on | Not built. By the deeds of `bench/lending`, each would be checked by 1.7 nations of 32, against 4.4 by whole slots and 31 before; in `crisis` by 3.2, 4.2 and 6. But an order's backing counts places in its slot's deeds, and dropping a forgery from among them would move those |
+| Bystanders commit no deed, and keep it in the mirror | Not built. It saves at most the last two rows above, or three times that with three replicas. But each replica would then follow and check every authority log's heads, which only the leader does now, and a head costs more to check than a deed to apply. Lists, holdings and quotes would need a second book |
+| One countersignature for a whole plea, over a tree of its deeds | Not built. That run had 4.4 deeds to an ask, so a plea has about as many. It would save at most three quarters of the second row, 0.9 ms. Each deed would carry 64 to 96 more bytes to its satellite, where small nations lack room already, and satellites of wire 13 could not read it |
+| Check one signature of the five, by lot | Not built. A liar gets past four bystanders in five |
+| **A giver stops checking a plea's answers at a quorum** | Built. It checks four countersignatures of six. By the profile that saves 0.12 ms a deed; it was not timed alone. A borrower still checks all that are delivered, which took 0.02 ms a deed |
+
+## The rules
+1. A deed from its giver's log is hearsay only if the book applies it at once, and its slot has no waiting deed and no deed to the nation. Its form is checked, its mandate must be the live one, and its hour not over.
+2. Before any checked deed is saved, its slot's hearsay is checked, and forgeries are dropped. What rested on them waits, and is fetched. So no credit of the nation's rests on hearsay, and no forgery makes it refuse a true deed.
+3. A receiver's word that a deed has arrived now has a digest of the giver's deeds in that slot. Hearsay is checked if no such word confirms it within 5 s, and at once if a word differs. A receiver of wire 13 gives no digest, so its deeds are checked as before, a second later.
+4. A giver whose hearsay proves forged is reported, all its other hearsay is checked, and it is never believed again.
+
+The leader does the checking, and commits what it found. It checks an order's slots while the ask crosses, so a loan waits for none of it. `Apply` checks only what came in between.
+What earlier ledgers stored was all checked, and has no mark of hearsay, so it needs no migration.
+
+| a liar tries | and gets |
+|---|---|
+| a deed with no quorum, to an honest nation | Its own quota seems to be that nation's for up to 7 s, once. A borrower that asks in that slot drops the deed at once |
+| the same, under the number of a true deed | The receiver's digest differs. The true deed is fetched from the receiver |
+| the same, to an accomplice that confirms it | The two seem to hold other amounts than they do, and the deed is listed. Either could refuse loans anyway. Whoever gets any of that quota checks the slot |
+| a true deed with a false signature | It stays until a nation needs it. That nation's loan then waits for a good copy, which a second ask or a fetch brings. This is the one delay that a liar gains, and it gains it once |
+| a lying witness, or a relay | Nothing new. A witness's signature is checked wherever it matters, and a relay can't change a log |
+| a false word of arrival | The slot is checked, as all were before |
+
+## What the model showed
+`spec/hearsay.pml` has a lying giver, an accomplice and an onward loan, in 7,432 states. It finds each of seven planted mistakes.
+It first failed on a rule that was older than hearsay. A waiting deed's grounds were fetched only from its giver, so two liars could hide for good what an honest receiver holds. They are now asked of that receiver too.
+The model leaves out energy, revocations, restarts and time. The simulator's treacherous runs have those, and their lender now publishes forgeries.
+
+## A failed try
+Doubts were first settled after one or two seconds. On three overloaded cores the receiver's word was later than that, and the bystanders checked nearly all deeds after all: 6.9 s of processor time, against 7.7 before.
+That is the load at which the saving matters, so they now wait 5 s. Under a load that makes the word later still, they are back at the old cost.
+
+## What it gains
+FIGURES
+
+## What is left
+- A deed and its arrival can each cost every nation a check of a log's head.
+- A backlog is mostly checked as before: a chunk with several deeds of one slot is not taken as hearsay, nor is a deed that waits.
+- In a crisis among seven nations most are receivers in the busy slots, so little is saved there.
