@@ -45,6 +45,25 @@ func (b *Book) Admits(d *Deed) bool {
 		p.byID[d.ID] == nil && p.firstMissing(d) == nil && p.judge(d) == nil
 }
 
+// AdmitsAll reports whether the book Admits each of some deeds of one slot, once it has those before it.
+func (b *Book) AdmitsAll(deeds []*Deed) bool {
+	if admits := b.Admits(deeds[0]); !admits || len(deeds) == 1 {
+		return admits
+	}
+	trial := NewBook(b.charter, b.mandates)
+	trial.KeepFor(b.keeper)
+	for _, d := range b.Deeds(deeds[0].Satellite, deeds[0].Hour) {
+		trial.Restore(new(*d))
+	}
+	for _, d := range deeds {
+		if !trial.Admits(d) {
+			return false
+		}
+		trial.Restore(new(*d))
+	}
+	return true
+}
+
 // Drop takes some of a slot's deeds out of the book. Those that rest on them then wait.
 func (b *Book) Drop(slot Slot, gone func(*Deed) bool) {
 	all := b.Deeds(slot.Satellite, slot.Hour)

@@ -52,28 +52,32 @@ func (l *Ledger) savedHearsay(r store.Reader, slot escrow.Slot) iter.Seq2[[]byte
 	}
 }
 
-// needsNoCheck reports whether a deed from a partner's log may be taken as hearsay, or is in the book already.
+// needNoCheck reports whether each of some deeds of one slot, from a partner's log, is in the book already or may be taken as hearsay.
 // The reader is the ledger's store.
-func (l *Ledger) needsNoCheck(r store.Reader, partner int, d *escrow.Deed) bool {
-	if d.ID.Giver != partner {
-		return false
+func (l *Ledger) needNoCheck(r store.Reader, partner int, deeds ...*escrow.Deed) bool {
+	var news []*escrow.Deed
+	for _, d := range deeds {
+		if d.ID.Giver != partner {
+			return false
+		}
+		if known := l.book.Find(d.Slot(), d.ID); known != nil && bytes.Equal(known.Signed.Body, d.Signed.Body) {
+			continue
+		}
+		mandate, live := l.mandates.Current(partner, d.Satellite)
+		_, numberTaken := r.Get(keptKey(d))
+		if numberTaken || !live || mandate != d.ID.Mandate || slices.Contains(l.totals.Forgers, int32(partner)) ||
+			d.Hour < l.hour() || d.Hour > l.horizon()/escrow.HourS || l.restsOnUnpublished(d) {
+			return false
+		}
+		news = append(news, d)
 	}
-	if known := l.book.Find(d.Slot(), d.ID); known != nil {
-		return bytes.Equal(known.Signed.Body, d.Signed.Body)
-	}
-	mandate, live := l.mandates.Current(partner, d.Satellite)
-	if !live || mandate != d.ID.Mandate || slices.Contains(l.totals.Forgers, int32(partner)) ||
-		d.Hour < l.hour() || d.Hour > l.horizon()/escrow.HourS || l.restsOnUnpublished(d) || !l.book.Admits(d) {
-		return false
-	}
-	_, numberTaken := r.Get(keptKey(d))
-	return !numberTaken
+	return news == nil || l.book.AdmitsAll(news)
 }
 
 // takeHearsay takes in a deed from a partner's log without checking it, and reports whether it could.
 func (l *Ledger) takeHearsay(partner int, signed *msg.Signed) bool {
 	d, err := l.book.OpenHearsay(signed)
-	if err != nil || !l.needsNoCheck(l.store, partner, d) {
+	if err != nil || !l.needNoCheck(l.store, partner, d) {
 		return false
 	}
 	l.follow(d)

@@ -123,6 +123,25 @@ func TestADeedThatItsReceiverConfirmsIsNeverCheckedByABystander(t *testing.T) {
 	}
 }
 
+// Apply would have to check the slot itself, if the leader took a deed for hearsay that the book then refused.
+func TestSeveralDeedsOfOneSlotInAChunkAreHearsayOnlyIfAllFit(t *testing.T) {
+	for _, fits := range []bool{true, false} {
+		r := newRumour(t)
+		r.must(r.give(honest, &ledger.Give{Id: "earlier", Receiver: accomplice, Hour: r.slot.Hour, EnergyJ: 7}).Err)
+		r.must(r.hear(bystander, honest, false))
+		first, second := r.lie(honest, r.charter.Share(0, liar).EnergyJ-1), r.lie(honest, 2)
+		if second.Id.Number, second.After = 2, first.Id; fits {
+			second.EnergyJ = 1
+		}
+		l, hear := r.nations[bystander], new(ledger.Hear)
+		l.InspectChunk(l.store, liar, []*msg.Signed{r.collude(liar, msg.Encode(first)), nil, r.collude(liar, msg.Encode(second))}).Complete(hear)
+		if fits != slices.Equal(hear.Unchecked, []int32{0, 2}) || fits != (len(hear.Inspected) == 0) || !fits && hear.Unchecked != nil {
+			t.Errorf("both fit: %t; the leader finds %v", fits, hear)
+		}
+		r.wantGainsJ(honest, -7)
+	}
+}
+
 func TestAForgerIsFoundOutAndNeverBelievedAgain(t *testing.T) {
 	r := newRumour(t)
 	deed := r.forged(r.lie(honest, 1000))

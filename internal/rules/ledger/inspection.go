@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
@@ -54,25 +55,24 @@ func (l *Ledger) InspectDeeds(r store.Reader, deeds []*msg.Signed) *Inspection {
 }
 
 // InspectChunk draws up an inspection of those of a chunk's deeds that can't be hearsay, and of their slots. It takes the chunk's DeedsIn.
-// A deed that shares its slot with another of the chunk is checked, since the book can't yet say whether it would admit both.
+// If one deed of a slot must be checked, so are the rest.
 func (l *Ledger) InspectChunk(r store.Reader, partner int, deeds []*msg.Signed) *Inspection {
-	opened, sharing := make([]*escrow.Deed, len(deeds)), map[escrow.Slot]int{}
+	opened, bySlot, sound := make([]*escrow.Deed, len(deeds)), map[escrow.Slot][]*escrow.Deed{}, true
 	for place, signed := range deeds {
 		if signed == nil {
 			continue
 		}
-		d, err := l.book.OpenHearsay(signed)
-		if opened[place] = d; err != nil {
-			d, err = l.book.Parse(signed) // the chunk may bring its mandate
-		}
-		if err == nil {
-			sharing[d.Slot()]++
+		if d, err := l.book.OpenHearsay(signed); err == nil {
+			opened[place], bySlot[d.Slot()] = d, append(bySlot[d.Slot()], d)
+		} else {
+			sound = false // it is bad, or the chunk brings its mandate
 		}
 	}
+	maps.DeleteFunc(bySlot, func(_ escrow.Slot, some []*escrow.Deed) bool { return !sound || !l.needNoCheck(r, partner, some...) })
 	var due []*msg.Signed
 	var unchecked []int32
 	for place, d := range opened {
-		if d != nil && sharing[d.Slot()] == 1 && l.needsNoCheck(r, partner, d) {
+		if d != nil && bySlot[d.Slot()] != nil {
 			unchecked = append(unchecked, int32(place))
 		} else if deeds[place] != nil {
 			due = append(due, deeds[place])
