@@ -26,12 +26,14 @@ func (in inspector) inspect(drawUp func(*ledger.Ledger, store.Reader) *ledger.In
 }
 
 func (in inspector) slots(slots []escrow.Slot) []*ledger.Inspected {
-	return in.inspect(func(l *ledger.Ledger, r store.Reader) *ledger.Inspection { return l.Inspect(r, slots...) })
+	return in.inspect(func(l *ledger.Ledger, r store.Reader) *ledger.Inspection { return ledger.Inspect(l, r, slots...) })
 }
 
 // complete adds to a command that brings deeds what is found of their slots.
 func (in inspector) complete(fetched *ledger.Fetched) {
-	fetched.Inspected = in.inspect(func(l *ledger.Ledger, r store.Reader) *ledger.Inspection { return l.InspectDeeds(r, fetched.Deeds) })
+	fetched.Inspected = in.inspect(func(l *ledger.Ledger, r store.Reader) *ledger.Inspection {
+		return ledger.InspectDeeds(l, r, fetched.Deeds)
+	})
 }
 
 func (in inspector) commit(ctx context.Context, found []*ledger.Inspected) {

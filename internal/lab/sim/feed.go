@@ -100,7 +100,7 @@ func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
 		}
 		hear := &ledger.Hear{Nation: int32(f.Nation), Chunk: chunk}
 		if _, err := chain.Log(f).Check(n.disk, n.charter, chunk); err == nil {
-			n.ledger.InspectChunk(n.disk, f.Nation, ledger.DeedsIn(chunk)).Complete(hear)
+			ledger.InspectChunk(n.ledger, n.disk, f.Nation, ledger.DeedsIn(chunk)).Complete(hear)
 			n.Tally["deeds heard without a check"] += len(hear.Unchecked)
 		}
 		if len(n.record.Notices) > 0 {

@@ -92,7 +92,7 @@ func (l *Ledger) noteArrival(way route, w word) bool {
 	}
 	if inBook {
 		l.heard[way] = w
-		l.doubts.review(l, way.slot(), int(way.giver))
+		l.hearsay.review(l, way.slot(), int(way.giver))
 	}
 	if had == 0 && int(way.receiver) != l.self {
 		l.chargeRecord(int(way.receiver), 8+sha256.Size)

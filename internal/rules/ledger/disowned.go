@@ -28,7 +28,7 @@ func (l *Ledger) forgetWord(nation int) {
 		return
 	}
 	maps.DeleteFunc(l.heard, func(way route, _ word) bool { return int(way.receiver) == nation })
-	l.doubtAfresh()
+	l.hearsay.reviewAll(l)
 	l.dropArrivals(uint64(nation), uint64(max(l.hour()-1, 0)), math.MaxUint64)
 	l.testimonies.Forget(l.store, nation)
 }

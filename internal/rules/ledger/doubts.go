@@ -18,9 +18,9 @@ type doubts map[Lack][]uint64
 const beyondNews = 0
 
 // review follows any change to a giver's deeds in a slot, or to the words about them.
-func (all doubts) review(l *Ledger, slot escrow.Slot, giver int) {
+func (h *hearsay) review(l *Ledger, slot escrow.Slot, giver int) {
 	given := slices.DeleteFunc(l.book.Deeds(slot.Satellite, slot.Hour), func(d *escrow.Deed) bool { return d.ID.Giver != giver })
-	if delete(all, Lack{slot, giver}); len(given) == 0 || !given[len(given)-1].Hearsay {
+	if delete(h.doubts, Lack{slot, giver}); len(given) == 0 || !given[len(given)-1].Hearsay {
 		return
 	}
 	var numbers []uint64
@@ -45,29 +45,29 @@ func (all doubts) review(l *Ledger, slot escrow.Slot, giver int) {
 		}
 	}
 	if numbers != nil {
-		all[Lack{slot, giver}] = numbers
+		h.doubts[Lack{slot, giver}] = numbers
 	}
 }
 
-// doubtAfresh reviews all the hearsay in the book.
-func (l *Ledger) doubtAfresh() {
-	l.doubts = doubts{}
+// reviewAll reviews all the hearsay in the book.
+func (h *hearsay) reviewAll(l *Ledger) {
+	h.doubts = doubts{}
 	for _, slot := range l.book.Slots() {
 		var givers []int
 		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
 			if d.Hearsay && !slices.Contains(givers, d.ID.Giver) {
 				givers = append(givers, d.ID.Giver)
-				l.doubts.review(l, slot, d.ID.Giver)
+				h.review(l, slot, d.ID.Giver)
 			}
 		}
 	}
 }
 
-// settleDoubts checks the doubted hearsay of hours that the book is about to forget. There is none unless the nation has been down.
-func (l *Ledger) settleDoubts(beforeHour int64) {
-	for _, doubted := range slices.SortedFunc(maps.Keys(l.doubts), Lack.Compare) {
+// settle checks the doubted hearsay of hours that the book is about to forget. There is none unless the nation has been down.
+func (h *hearsay) settle(l *Ledger, beforeHour int64) {
+	for _, doubted := range slices.SortedFunc(maps.Keys(h.doubts), Lack.Compare) {
 		if doubted.Hour < beforeHour {
-			l.checkHearsay(doubted.Slot, nil)
+			h.check(l, doubted.Slot, nil)
 		}
 	}
 }
@@ -87,7 +87,7 @@ type doubt struct {
 // Look returns their slots, in order.
 func (s *Sceptic) Look(l *Ledger) (slots []escrow.Slot) {
 	looks := map[doubt]int{}
-	for about, numbers := range l.doubts {
+	for about, numbers := range l.hearsay.doubts {
 		for _, number := range numbers {
 			d := doubt{about, number}
 			if looks[d] = s.looks[d] + 1; looks[d] > doubtLooks || number == beyondNews {

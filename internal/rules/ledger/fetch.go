@@ -142,7 +142,7 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 	} else if !l.timed {
 		return 0, errUntimed
 	}
-	l.takeInspected(f.Inspected)
+	l.hearsay.takeInspected(l, f.Inspected)
 	for _, signed := range f.Deeds {
 		d, err := l.openDeed(signed, f.Checked)
 		switch {
@@ -159,7 +159,7 @@ func (l *Ledger) takeFetched(f *Fetched) (applied int, err error) {
 				applied += int(l.totals.Records - saved)
 			}
 		case l.weight(d.ID.Giver) < int64(len(l.charter.Nations))*l.deedsRoom(d.ID.Giver):
-			l.checkHearsay(d.Slot(), nil)
+			l.hearsay.check(l, d.Slot(), nil)
 			woken, _ := l.keepDeed(d)
 			applied += len(woken)
 		}

@@ -23,6 +23,9 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
+// hearsay is what a ledger keeps in memory of its unchecked deeds, beside their marks in the book. It all follows from the store.
+type hearsay struct{ doubts doubts }
+
 func hearsayKey(slot escrow.Slot) []byte {
 	return key(hearsayPrefix, uint64(slot.Hour), uint64(slot.Satellite))
 }
@@ -37,7 +40,7 @@ func loadHearsay(r store.Reader, fromHour int64) map[escrow.Slot]uint64 {
 }
 
 // savedHearsay yields a slot's hearsay, each deed with its key.
-func (l *Ledger) savedHearsay(r store.Reader, slot escrow.Slot) iter.Seq2[[]byte, *escrow.Deed] {
+func savedHearsay(l *Ledger, r store.Reader, slot escrow.Slot) iter.Seq2[[]byte, *escrow.Deed] {
 	return func(yield func([]byte, *escrow.Deed) bool) {
 		first, any := r.Get(hearsayKey(slot))
 		if !any {
@@ -54,7 +57,7 @@ func (l *Ledger) savedHearsay(r store.Reader, slot escrow.Slot) iter.Seq2[[]byte
 
 // needNoCheck reports whether each of some deeds of one slot, from a partner's log, is in the book already or may be taken as hearsay.
 // The reader is the ledger's store.
-func (l *Ledger) needNoCheck(r store.Reader, partner int, deeds ...*escrow.Deed) bool {
+func needNoCheck(l *Ledger, r store.Reader, partner int, deeds ...*escrow.Deed) bool {
 	var news []*escrow.Deed
 	for _, d := range deeds {
 		if d.ID.Giver != partner {
@@ -74,10 +77,10 @@ func (l *Ledger) needNoCheck(r store.Reader, partner int, deeds ...*escrow.Deed)
 	return news == nil || l.book.AdmitsAll(news)
 }
 
-// takeHearsay takes in a deed from a partner's log without checking it, and reports whether it could.
-func (l *Ledger) takeHearsay(partner int, signed *msg.Signed) bool {
+// take takes in a deed from a partner's log without checking it, and reports whether it could.
+func (h *hearsay) take(l *Ledger, partner int, signed *msg.Signed) bool {
 	d, err := l.book.OpenHearsay(signed)
-	if err != nil || !l.needNoCheck(l.store, partner, d) {
+	if err != nil || !needNoCheck(l, l.store, partner, d) {
 		return false
 	}
 	l.follow(d)
@@ -85,23 +88,23 @@ func (l *Ledger) takeHearsay(partner int, signed *msg.Signed) bool {
 		if _, any := l.store.Get(hearsayKey(d.Slot())); !any {
 			l.store.Set(hearsayKey(d.Slot()), binary.BigEndian.AppendUint64(nil, l.totals.Records))
 		}
-		l.doubts.review(l, d.Slot(), partner)
+		h.review(l, d.Slot(), partner)
 	}
 	return true
 }
 
-func (l *Ledger) takeInspected(all []*Inspected) {
+func (h *hearsay) takeInspected(l *Ledger, all []*Inspected) {
 	for _, found := range all {
-		l.checkHearsay(escrow.Slot{Satellite: int(found.Satellite), Hour: found.Hour}, found)
+		h.check(l, escrow.Slot{Satellite: int(found.Satellite), Hour: found.Hour}, found)
 	}
 }
 
-// checkHearsay leaves a slot with only checked deeds. It goes by what the proposer has found, which may be nil, as far as that reaches.
-func (l *Ledger) checkHearsay(slot escrow.Slot, found *Inspected) {
+// check leaves a slot with only checked deeds. It goes by what the proposer has found, which may be nil, as far as that reaches.
+func (h *hearsay) check(l *Ledger, slot escrow.Slot, found *Inspected) {
 	var forged []*escrow.Deed
 	var keys [][]byte
 	any := false
-	for k, d := range l.savedHearsay(l.store, slot) {
+	for k, d := range savedHearsay(l, l.store, slot) {
 		record := keyNumber(k, 2)
 		if any = true; slices.Contains(found.GetForged(), record) || record > found.GetThrough() && !signedWell(l.book, d.Signed) {
 			forged, keys = append(forged, d), append(keys, k, keptKey(d))
@@ -116,11 +119,11 @@ func (l *Ledger) checkHearsay(slot escrow.Slot, found *Inspected) {
 	for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
 		if d.Hearsay {
 			d.Hearsay = false
-			delete(l.doubts, Lack{slot, d.ID.Giver})
+			delete(h.doubts, Lack{slot, d.ID.Giver})
 		}
 	}
 	if len(forged) > 0 {
-		l.dropForged(slot, forged)
+		h.dropForged(l, slot, forged)
 	}
 }
 
@@ -130,7 +133,7 @@ func signedWell(book *escrow.Book, deed *msg.Signed) bool {
 }
 
 // dropForged takes deeds out of the book, once they are out of the store. A true deed may have the number of one, and is then fetched.
-func (l *Ledger) dropForged(slot escrow.Slot, forged []*escrow.Deed) {
+func (h *hearsay) dropForged(l *Ledger, slot escrow.Slot, forged []*escrow.Deed) {
 	l.book.Drop(slot, func(d *escrow.Deed) bool {
 		return slices.ContainsFunc(forged, func(bad *escrow.Deed) bool { return bad.ID == d.ID })
 	})
@@ -144,7 +147,7 @@ func (l *Ledger) dropForged(slot escrow.Slot, forged []*escrow.Deed) {
 		}
 		if !slices.Contains(l.totals.Forgers, int32(giver)) {
 			l.totals.Forgers = append(l.totals.Forgers, int32(giver))
-			l.doubtAfresh()
+			h.reviewAll(l)
 			l.outcome.Incidents = append(l.outcome.Incidents, Incident{giver, fmt.Errorf("deed %s: %w", d.ID, msg.ErrForged)})
 			l.note("", "incident", "%s published deed %s with a false signature. Each of its deeds is checked from now on", l.charter.Nations[giver].Name, d.ID)
 		}

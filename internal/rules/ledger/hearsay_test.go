@@ -79,7 +79,7 @@ func (r *rumour) confirm() {
 func (r *rumour) seconds(count int) (checked int) {
 	l := r.nations[bystander]
 	for range count {
-		found := l.Inspect(l.store, r.sceptic.Look(l.Ledger)...).Hearsay()
+		found := ledger.Inspect(l.Ledger, l.store, r.sceptic.Look(l.Ledger)...).Hearsay()
 		r.must(r.do(bystander, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: &ledger.Fetched{Inspected: found}}}).Err)
 		r.fetchUnseen(bystander, honest)
 		checked += len(found)
@@ -134,7 +134,7 @@ func TestSeveralDeedsOfOneSlotInAChunkAreHearsayOnlyIfAllFit(t *testing.T) {
 			second.EnergyJ = 1
 		}
 		l, hear := r.nations[bystander], new(ledger.Hear)
-		l.InspectChunk(l.store, liar, []*msg.Signed{r.collude(liar, msg.Encode(first)), nil, r.collude(liar, msg.Encode(second))}).Complete(hear)
+		ledger.InspectChunk(l.Ledger, l.store, liar, []*msg.Signed{r.collude(liar, msg.Encode(first)), nil, r.collude(liar, msg.Encode(second))}).Complete(hear)
 		if fits != slices.Equal(hear.Unchecked, []int32{0, 2}) || fits != (len(hear.Inspected) == 0) || !fits && hear.Unchecked != nil {
 			t.Errorf("both fit: %t; the leader finds %v", fits, hear)
 		}
@@ -264,7 +264,7 @@ func TestHearsayThatCameAfterTheProposersCheckIsCheckedInApply(t *testing.T) {
 	r.must(r.give(honest, &ledger.Give{Id: "true", Receiver: accomplice, Hour: r.slot.Hour, EnergyJ: 7}).Err)
 	r.must(r.hear(bystander, honest, false))
 	l := r.nations[bystander]
-	found := l.Inspect(l.store, r.slot).Hearsay()
+	found := ledger.Inspect(l.Ledger, l.store, r.slot).Hearsay()
 	r.publish(liar, r.forged(r.lie(honest, 1000)))
 	r.must(r.do(bystander, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: &ledger.Fetched{Inspected: found}}}).Err)
 	r.wantGainsJ(honest, -7)

@@ -26,11 +26,11 @@ type suspects struct {
 }
 
 // Inspect draws up an inspection of some slots' hearsay. The reader is the ledger's store.
-func (l *Ledger) Inspect(r store.Reader, slots ...escrow.Slot) *Inspection {
+func Inspect(l *Ledger, r store.Reader, slots ...escrow.Slot) *Inspection {
 	in := new(Inspection)
 	for _, slot := range slices.Compact(slices.SortedFunc(slices.Values(slots), escrow.Slot.Compare)) {
 		some := suspects{slot: slot}
-		for k, d := range l.savedHearsay(r, slot) {
+		for k, d := range savedHearsay(l, r, slot) {
 			some.records, some.deeds = append(some.records, keyNumber(k, 2)), append(some.deeds, d.Signed)
 		}
 		if some.deeds != nil {
@@ -44,19 +44,19 @@ func (l *Ledger) Inspect(r store.Reader, slots ...escrow.Slot) *Inspection {
 }
 
 // InspectDeeds is Inspect for the slots of some deeds that are about to be fetched.
-func (l *Ledger) InspectDeeds(r store.Reader, deeds []*msg.Signed) *Inspection {
+func InspectDeeds(l *Ledger, r store.Reader, deeds []*msg.Signed) *Inspection {
 	var slots []escrow.Slot
 	for _, signed := range deeds {
 		if d, err := l.book.Parse(signed); err == nil && d.ID.Giver != l.self {
 			slots = append(slots, d.Slot())
 		}
 	}
-	return l.Inspect(r, slots...)
+	return Inspect(l, r, slots...)
 }
 
 // InspectChunk draws up an inspection of those of a chunk's deeds that can't be hearsay, and of their slots. It takes the chunk's DeedsIn.
 // If one deed of a slot must be checked, so are the rest.
-func (l *Ledger) InspectChunk(r store.Reader, partner int, deeds []*msg.Signed) *Inspection {
+func InspectChunk(l *Ledger, r store.Reader, partner int, deeds []*msg.Signed) *Inspection {
 	opened, bySlot, sound := make([]*escrow.Deed, len(deeds)), map[escrow.Slot][]*escrow.Deed{}, true
 	for place, signed := range deeds {
 		if signed == nil {
@@ -68,7 +68,7 @@ func (l *Ledger) InspectChunk(r store.Reader, partner int, deeds []*msg.Signed) 
 			sound = false // it is bad, or the chunk brings its mandate
 		}
 	}
-	maps.DeleteFunc(bySlot, func(_ escrow.Slot, some []*escrow.Deed) bool { return !sound || !l.needNoCheck(r, partner, some...) })
+	maps.DeleteFunc(bySlot, func(_ escrow.Slot, some []*escrow.Deed) bool { return !sound || !needNoCheck(l, r, partner, some...) })
 	var due []*msg.Signed
 	var unchecked []int32
 	for place, d := range opened {
@@ -78,7 +78,7 @@ func (l *Ledger) InspectChunk(r store.Reader, partner int, deeds []*msg.Signed) 
 			due = append(due, deeds[place])
 		}
 	}
-	in := l.InspectDeeds(r, due)
+	in := InspectDeeds(l, r, due)
 	if in.deeds, in.unchecked = due, unchecked; in.book == nil && due != nil {
 		in.book = escrow.NewBook(l.charter, l.mandates.Clone())
 	}

@@ -29,7 +29,7 @@ const (
 	deedPrefix        = 'd' // hour, satellite, record, the time if that is known, and asideMark if it is set aside: Signed deed
 	endedPrefix       = 'e' // serial: Order
 	giftPrefix        = 'g' // id: Gift
-	hearsayPrefix     = '^' // hour, satellite: the record from which on partners' deeds there are hearsay
+	hearsayPrefix     = '<' // hour, satellite: the record from which on partners' deeds there are hearsay
 	heardPrefix       = 'h' // receiver, hour, satellite, giver: the number of the newest deed that has arrived, and its lineage if that was given
 	unseenDeedPrefix  = '7' // as heardPrefix, while the ledger lacks that deed
 	idPrefix          = 'i' // id: serial, or after a fork perhaps several

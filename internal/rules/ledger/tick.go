@@ -191,7 +191,7 @@ func (l *Ledger) retire(ln *lane, limit int) int {
 // is still in force.
 func (l *Ledger) turnHour(was int64) {
 	oldest := l.hour() - 1
-	l.settleDoubts(oldest)
+	l.hearsay.settle(l, oldest)
 	l.arriveLate(oldest)
 	l.book.Forget(oldest)
 	l.forgetAsked()

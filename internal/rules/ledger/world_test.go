@@ -250,7 +250,7 @@ func (w *world) hear(n, from int, again bool) error {
 		}
 		hear := &ledger.Hear{Nation: int32(from), Chunk: chunk}
 		if w.hearsay {
-			w.nations[n].InspectChunk(w.nations[n].store, from, ledger.DeedsIn(chunk)).Complete(hear)
+			ledger.InspectChunk(w.nations[n].Ledger, w.nations[n].store, from, ledger.DeedsIn(chunk)).Complete(hear)
 		}
 		err := w.do(n, &ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}).Err
 		if errors.Is(err, chain.ErrReplacedKey) && !swapped {
