@@ -54,9 +54,20 @@ Doubts were first settled after one or two seconds. On three overloaded cores th
 That is the load at which the saving matters, so they now wait 5 s. Under a load that makes the word later still, they are back at the old cost.
 
 ## What it gains
-FIGURES
+These count the nations that check a deed, apart from its giver. They are from `bench/lending`, with its hearing patched to go by the new rules. `large` had 1,000 satellites, 600,000 orders an hour and 200 mission seconds, with its cut.
+
+| workload | nations | deeds | before | only single deeds of a slot in a chunk | now |
+|---|---|---|---|---|---|
+| `large` | 8 | 2,490 | 7 | 2.0 | 1.2 |
+| `large` | 16 | 4,462 | 15 | 2.7 | 1.5 |
+| `large` | 24 | 7,330 | 23 | 5.6 | 3.2 |
+| `large` | 32 | 9,873 | 31 | 11.2 | 5.4 |
+| `crisis` | 7 | 4,352 | 6 | 4.8 | 4.5 |
+
+What still grows is the nations that receive in a busy slot. The first version checked any chunk's deeds that shared a slot, and with them the whole slot; the leader now tries them on a copy of it.
+In `crisis` the asks (2,497), deeds and waits were the same as without hearsay, since a deed enters the book at the same moment. Commits for a deed are as before: a bystander spends none.
 
 ## What is left
 - A deed and its arrival can each cost every nation a check of a log's head.
-- A backlog is mostly checked as before: a chunk with several deeds of one slot is not taken as hearsay, nor is a deed that waits.
+- A deed that comes before its grounds is checked, with its slot. That is common in a backlog, whose logs are read side by side.
 - In a crisis among seven nations most are receivers in the busy slots, so little is saved there.
