@@ -62,6 +62,16 @@ func (p *pass) search(w *waiter) {
 	}
 }
 
+// searchesPastBookings has an order search, if its sightings can't be booked and others might be. That is far quicker
+// than to wait for the bookings that are in its way, or for a survey.
+func (p *pass) searchesPastBookings(w *waiter) bool {
+	again := w.request.Target != nil && w.mayBeEager() && (w.prospect == unsearched || w.eager && w.pickedIn != p.broker.reading)
+	if again {
+		p.search(w)
+	}
+	return again
+}
+
 // mayBeEager reports whether a few sightings will do for an order. They won't if they are to be saved with it in the queue, ranked by
 // angle, passed on to its repeats, or surveyed because it has asked in vain.
 func (w *waiter) mayBeEager() bool {
@@ -142,7 +152,7 @@ func (ss *searches) begin(p *pass) {
 func (ss *searches) finish(p *pass, s *search) {
 	w := s.waiter
 	w.sightings, w.prospect, w.surveyed = append(s.passed, s.picked...), max(s.best, hopeless), false
-	w.ranked, w.passedInSearch = nil, s.passedOver
+	w.ranked, w.passedInSearch, w.pickedIn = nil, s.passedOver, p.broker.reading
 	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {
 		w.sightings = append(w.sightings, s.doubtful...)
 	}
