@@ -139,7 +139,7 @@ func (ss *searches) begin(p *pass) {
 		}
 		*list, ss.active = (*list)[1:], append(ss.active, s)
 	}
-	for len(ss.waiting) > 0 && len(ss.active) < searchesAtOnce {
+	for len(ss.waiting) > 0 && len(ss.active) < searchesAtOnce*p.stretch {
 		ss.favourIdleToken()
 		start(&ss.waiting)
 	}
