@@ -137,6 +137,9 @@ func (ss *searches) begin(p *pass) {
 		if w.all != nil && p.Ledger.Place(w.request, w.all).Satellite >= 0 { // or else only the sky can say if it is dark
 			s.found, s.limit, w.all = w.all, ledger.FewSightings, nil
 		}
+		if s.found == nil { // the workers can search the sky while it waits for its turn
+			s.lookFurther(p)
+		}
 		*list, ss.active = (*list)[1:], append(ss.active, s)
 	}
 	for len(ss.waiting) > 0 && len(ss.active) < searchesAtOnce*p.stretch {
