@@ -49,9 +49,10 @@ func (w *waiter) mustSearch(placed ledger.Placement) bool {
 
 // picks is what a search has made of the sightings that it has judged.
 type picks struct {
-	judged int
-	enough int // to pick
-	short  int // of those judged, how many were found to lack only quota
+	judged   int
+	enough   int  // to pick
+	heldOnly bool // it takes no interest in loans
+	short    int  // of those judged, how many were found to lack only quota
 
 	best       prospect
 	nearest    ledger.Placement // to a grant, while the best is hopeless
@@ -62,14 +63,14 @@ type picks struct {
 }
 
 func (s *search) pickAfresh() {
-	if s.picks = (picks{enough: eagerSightings}); !s.eager {
+	if s.picks = (picks{enough: eagerLoans}); !s.eager {
 		s.enough = s.wanted()
 	}
 }
 
 // seeksOnlyHeld reports whether a sighting that needs a loan could add nothing to the picks.
 func (s *search) seeksOnlyHeld() bool {
-	return s.best > lendable || s.best == lendable && len(s.picked) >= s.enough
+	return s.heldOnly || s.best > lendable || s.best == lendable && len(s.picked) >= s.enough
 }
 
 // judge goes through the sightings up to some number, or until it has enough of the best that there are.
@@ -103,11 +104,11 @@ func (s *search) judgesWholePass() bool { return s.coarse() && s.judged >= first
 func (s *search) mayHelp(sc *screen, sighting *ledger.Sighting, lenders lending.Nations) bool {
 	switch {
 	case s.seeksOnlyHeld():
-		return sc.mayFit(sighting, usable{unmoved: s.best > given || s.best == given && len(s.picked) >= s.enough, unbooked: s.eager}, true)
+		return sc.mayFit(sighting, usable{unmoved: s.best > given || s.best == given && len(s.picked) >= s.enough, bookable: s.eager}, true)
 	case !s.eager && (s.best < silentLender || s.best < lendable && s.request.Image.GetBestAngle() || s.judgesWholePass()):
 		lenders = lending.Everyone
 	}
-	return sc.mayFit(sighting, usable{lenders: lenders, unbooked: s.eager}, false)
+	return sc.mayFit(sighting, usable{lenders: lenders, bookable: s.eager}, false)
 }
 
 // consider adds a sighting to the picks, if it is good enough. For a whole pass, it reports whether any part may have room.
@@ -143,7 +144,9 @@ func (s *search) consider(p *pass, market *lending.Market, one []*ledger.Sightin
 		if s.best >= lendable && s.movesLane() {
 			s.passed = append(s.passed, s.picked[:min(len(s.picked), ledger.FewSightings)]...)
 		}
-		s.best, s.nearest, s.picked = prospect, placed, one
+		if s.best, s.nearest, s.picked = prospect, placed, one; s.eager && prospect > lendable {
+			s.enough = 1
+		}
 	case same && prospect >= lendable && len(s.picked) < s.enough, same && len(s.picked) < ledger.FewSightings && prospect < lendable && !s.nearest.Beats(placed):
 		s.picked = append(s.picked, sighting)
 	}
@@ -154,7 +157,7 @@ func (s *search) consider(p *pass, market *lending.Market, one []*ledger.Sightin
 // to be had, the rest are only to fall back on, and the screen's word will do.
 func (s *search) bookable(p *pass, placed ledger.Placement) prospect {
 	prospect := room(placed)
-	if placed.Short() && (s.request.OnSatellite || !p.Ledger.Silent(placed.Satellite)) {
+	if placed.Short() && !s.seeksOnlyHeld() && (s.request.OnSatellite || !p.Ledger.Silent(placed.Satellite)) {
 		prospect = lendable
 	}
 	if prospect < lendable || prospect <= s.best || prospect > lendable && len(p.booked(placed.Satellite).claims) == 0 {
@@ -166,6 +169,9 @@ func (s *search) bookable(p *pass, placed ledger.Placement) prospect {
 		if _, ok := p.find(p.left, s.waiter, chances, nobody); ok {
 			return prospect
 		}
+	}
+	if s.seeksOnlyHeld() {
+		return hopeless
 	}
 	if _, ok := p.find(p.left, s.waiter, chances, likely); ok {
 		return lendable

@@ -23,7 +23,7 @@ type usable struct {
 	lenders  lending.Nations // whose seconds count beside the nation's
 	unmoved  bool            // only those of the nation's that no deed has moved
 	routine  bool            // none of a lender's home half; mayFit sets it
-	unbooked bool            // only those that no waiting order has booked
+	bookable bool            // only those that follow a contact, and that no waiting order has booked
 }
 
 // A screen is one search's, for one pass.
@@ -46,8 +46,8 @@ func (p *pass) screen(s *search) *screen {
 	return sc
 }
 
-// mayFit is false only if a sighting has no window after its lane's end, in seconds that are usable. It knows nothing of contacts
-// or blackouts, so nobody's answer could open a sighting that it rules out. With held, the nation must hold the budget too.
+// mayFit is false only if a sighting has no window after its lane's end, in seconds that are usable. Unless those must be bookable, it knows
+// nothing of contacts or blackouts, so nobody's answer could open a sighting that it rules out. With held, the nation must hold the budget too.
 func (sc *screen) mayFit(sighting *ledger.Sighting, u usable, held bool) bool {
 	r, satellite := sc.search.request, int(sighting.Satellite)
 	if findsOtherQuota(r) || sc.supply.Awaits(satellite) {
@@ -70,7 +70,8 @@ func (sc *screen) mayFit(sighting *ledger.Sighting, u usable, held bool) bool {
 		return false
 	}
 	var booked bookedSeconds
-	if u.unbooked {
+	if u.bookable {
+		claims.Start = max(claims.Start, sc.Ledger.Earliest(satellite)-(lengthS-r.DurationS))
 		if booked = sc.booked(satellite); !r.Urgent {
 			claims.Start = max(claims.Start, booked.laneEnd)
 		}

@@ -11,8 +11,8 @@ import (
 
 const (
 	// A place may be seen thousands of times within the horizon. A thorough search picks up to pickedSightings of those,
-	// since other orders may get to the first ones first. An eager one picks only a few to fall back on.
-	pickedSightings, eagerSightings = 64, 4
+	// since other orders may get to the first ones first. An eager one picks only the first, and if that needs a loan, those to guess at.
+	pickedSightings, eagerLoans = 64, 2 + passesAhead
 	// firstSightings is about what a few hours have, in the founding fleet.
 	firstSightings = 128
 	searchesAtOnce = 32
@@ -212,7 +212,14 @@ func (s *search) advance(p *pass) bool {
 func (s *search) coarse() bool { return s.request.Image.GetBestAngle() && !s.dividesAll }
 
 func (s *search) advanceEagerly(p *pass) bool {
-	s.pickAfresh() // other orders have been booked since it last picked
+	s.pickAfresh()      // other orders have been booked since it last picked
+	if !s.movesLane() { // it has no use for a loan, if the nation holds any window
+		s.heldOnly = true
+		if s.judge(p, len(s.found)); s.best == free || s.best > lendable && len(s.found) < s.limit {
+			return true
+		}
+		s.pickAfresh()
+	}
 	switch s.judge(p, len(s.found)); {
 	case s.best == free:
 	case len(s.found) >= s.limit:
