@@ -101,6 +101,13 @@ func (t *throttle) measure(now time.Time, end uint64, confirmed map[int]uint64) 
 	t.room = room
 }
 
+// idle reports whether a measure can be left out, if no order has changed since the last: that was lately, and the room is still ample.
+func (t *throttle) idle(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.room >= unconfirmedChanges && t.behindSince.Load() == 0 && now.Sub(t.marks[len(t.marks)-1].at) < paceOver/4
+}
+
 // roomAt is how many more changes one partner could take in time. It notes in the newest mark what it has taken.
 func (t *throttle) roomAt(partner int, position uint64, newest throttleMark) int64 {
 	if position < t.marks[0].position {
@@ -150,6 +157,8 @@ func (n *Node) measureLag(ctx context.Context) {
 	clock.Every(ctx, throttleEvery, func() {
 		if changes := n.throttle.changes.Load(); changes != counted { // an idle replica is spared the read
 			counted, end = changes, n.feed.OwnClaims()
+		} else if n.throttle.idle(time.Now()) {
+			return
 		}
 		n.throttle.measure(time.Now(), end, n.feed.Confirmed())
 	})
