@@ -56,6 +56,7 @@ to it, or five of seven.`,
 				return err
 			}
 			shrinkHeap()
+			shared.Pad = new(satellite.Pad)
 			fleet, ctx := errgroup.WithContext(cmd.Context())
 			for _, name := range names {
 				fleet.Go(func() error { return runSatellite(ctx, shared, name, keyPath, keysDir) })

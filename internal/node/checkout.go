@@ -3,9 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/ledger"
@@ -34,33 +35,77 @@ func (n *Node) checkOutFleet(ctx context.Context) {
 	if !n.config.CheckOut {
 		return
 	}
-	var calls errgroup.Group
-	calls.SetLimit(checkOutsAtOnce)
-	for satellite := n.config.Replica; satellite < len(n.Edition().Satellites); satellite += len(n.charter.Nations[n.Nation()].Replicas) {
-		calls.Go(func() error {
-			for n.config.Clock.Now() <= n.charter.Start.Unix() {
-				if n.replica.Status().Ready && n.checkOut(ctx, satellite) == nil || !clock.Pause(ctx, 25*time.Millisecond) {
-					break
-				}
-			}
-			return nil
-		})
+	replicas := len(n.charter.Nations[n.Nation()].Replicas)
+	left := map[int]bool{}
+	for satellite := n.config.Replica; satellite < len(n.Edition().Satellites); satellite += replicas {
+		left[satellite] = true
 	}
-	_ = calls.Wait()
+	for len(left) > 0 && n.config.Clock.Now() <= n.charter.Start.Unix() {
+		if n.replica.Status().Ready {
+			left = n.checkOutRound(ctx, left)
+		}
+		if len(left) > 0 && !clock.Pause(ctx, 25*time.Millisecond) {
+			return
+		}
+	}
+}
+
+// checkOutRound tries each satellite once, and returns those that failed. It dials one pad at a time, to learn who else is on
+// that pad. That also keeps a large Accord's handshakes from crowding out its heartbeats.
+func (n *Node) checkOutRound(ctx context.Context, left map[int]bool) (failed map[int]bool) {
+	var pads sync.WaitGroup
+	var mu sync.Mutex // guards failed
+	failed, slots := map[int]bool{}, make(chan struct{}, checkOutsAtOnce)
+	fail := func(satellite int) {
+		mu.Lock()
+		defer mu.Unlock()
+		failed[satellite] = true
+	}
+	for _, dialled := range slices.Sorted(maps.Keys(left)) {
+		if !left[dialled] {
+			continue
+		}
+		conn, err := n.endpoint.Dial(wire.Identity{Role: wire.Satellite, Index: dialled})
+		if err != nil {
+			fail(dialled)
+			continue
+		}
+		pad := wire.NewPadClient(conn)
+		asking, cancel := context.WithTimeout(ctx, checkOutTimeout)
+		neighbours, _ := pad.Neighbours(asking, new(wire.NeighboursRequest)) // a satellite of wire 13 has none
+		cancel()
+		var calls sync.WaitGroup
+		for _, satellite := range append(neighbours.GetSatellites(), int32(dialled)) {
+			if !left[int(satellite)] {
+				continue
+			}
+			delete(left, int(satellite))
+			slots <- struct{}{}
+			calls.Go(func() {
+				defer func() { <-slots }()
+				if n.checkOut(ctx, func(ctx context.Context, segment *msg.Signed) (*msg.Signed, error) {
+					if int(satellite) == dialled {
+						return pad.CheckOut(ctx, segment)
+					}
+					return pad.CheckOutNeighbour(ctx, &wire.NeighbourCall{Satellite: satellite, Segment: segment})
+				}) != nil {
+					fail(int(satellite))
+				}
+			})
+		}
+		pads.Go(func() { calls.Wait(); conn.Close() })
+	}
+	pads.Wait()
+	return failed
 }
 
 // checkOut exchanges reports and segments with a satellite until that has heard the nation.
-func (n *Node) checkOut(ctx context.Context, satellite int) error {
+func (n *Node) checkOut(ctx context.Context, exchange func(context.Context, *msg.Signed) (*msg.Signed, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, checkOutTimeout)
 	defer cancel()
-	conn, err := n.endpoint.Dial(wire.Identity{Role: wire.Satellite, Index: satellite})
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
 	awaitSafe := n.hold()
 	for segment := new(msg.Signed); ; {
-		signed, err := wire.NewPadClient(conn).CheckOut(ctx, segment)
+		signed, err := exchange(ctx, segment)
 		if err != nil {
 			return err
 		}

@@ -64,7 +64,7 @@ var accesses = [relations]access{
 		requestBytes: 512 << 10, answerBytes: MaxAnswerBytes},
 	replicaToStation: {services: []string{Station_ServiceDesc.ServiceName, LogKeeper_ServiceDesc.ServiceName}, patient: true, connections: maxConnectionsPerCaller, calls: 8,
 		requestBytes: segmentBytes, answerBytes: MaxAnswerBytes},
-	replicaToSatellite: {services: []string{Pad_ServiceDesc.ServiceName}, connections: 4, calls: 2, requestBytes: 1 << 10, answerBytes: 64 << 10},
+	replicaToSatellite: {services: []string{Pad_ServiceDesc.ServiceName}, connections: 4, calls: 32, requestBytes: 1 << 10, answerBytes: 64 << 10},
 	stationToSatellite: {services: []string{Satellite_ServiceDesc.ServiceName}, connections: maxConnectionsPerCaller, calls: 8,
 		requestBytes: segmentBytes, answerBytes: MaxAnswerBytes},
 }

@@ -11,6 +11,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -21,25 +22,189 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type NeighboursRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NeighboursRequest) Reset() {
+	*x = NeighboursRequest{}
+	mi := &file_internal_wire_pad_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeighboursRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeighboursRequest) ProtoMessage() {}
+
+func (x *NeighboursRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_pad_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeighboursRequest.ProtoReflect.Descriptor instead.
+func (*NeighboursRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_pad_proto_rawDescGZIP(), []int{0}
+}
+
+type NeighbourList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Satellites    []int32                `protobuf:"varint,1,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NeighbourList) Reset() {
+	*x = NeighbourList{}
+	mi := &file_internal_wire_pad_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeighbourList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeighbourList) ProtoMessage() {}
+
+func (x *NeighbourList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_pad_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeighbourList.ProtoReflect.Descriptor instead.
+func (*NeighbourList) Descriptor() ([]byte, []int) {
+	return file_internal_wire_pad_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NeighbourList) GetSatellites() []int32 {
+	if x != nil {
+		return x.Satellites
+	}
+	return nil
+}
+
+type NeighbourCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Satellite     int32                  `protobuf:"varint,1,opt,name=satellite,proto3" json:"satellite,omitempty"`
+	Segment       *msg.Signed            `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NeighbourCall) Reset() {
+	*x = NeighbourCall{}
+	mi := &file_internal_wire_pad_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeighbourCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeighbourCall) ProtoMessage() {}
+
+func (x *NeighbourCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_pad_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeighbourCall.ProtoReflect.Descriptor instead.
+func (*NeighbourCall) Descriptor() ([]byte, []int) {
+	return file_internal_wire_pad_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NeighbourCall) GetSatellite() int32 {
+	if x != nil {
+		return x.Satellite
+	}
+	return 0
+}
+
+func (x *NeighbourCall) GetSegment() *msg.Signed {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
 var File_internal_wire_pad_proto protoreflect.FileDescriptor
 
 const file_internal_wire_pad_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/pad.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto21\n" +
+	"\x17internal/wire/pad.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\"\x13\n" +
+	"\x11NeighboursRequest\"/\n" +
+	"\rNeighbourList\x12\x1e\n" +
+	"\n" +
+	"satellites\x18\x01 \x03(\x05R\n" +
+	"satellites\"W\n" +
+	"\rNeighbourCall\x12\x1c\n" +
+	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12(\n" +
+	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment2\xbc\x01\n" +
 	"\x03Pad\x12*\n" +
-	"\bCheckOut\x12\x0e.boreal.Signed\x1a\x0e.boreal.SignedB%Z#accord.example/boreal/internal/wireb\x06proto3"
+	"\bCheckOut\x12\x0e.boreal.Signed\x1a\x0e.boreal.Signed\x12H\n" +
+	"\n" +
+	"Neighbours\x12\x1e.boreal.wire.NeighboursRequest\x1a\x1a.boreal.wire.NeighbourList\x12?\n" +
+	"\x11CheckOutNeighbour\x12\x1a.boreal.wire.NeighbourCall\x1a\x0e.boreal.SignedB%Z#accord.example/boreal/internal/wireb\x06proto3"
 
+var (
+	file_internal_wire_pad_proto_rawDescOnce sync.Once
+	file_internal_wire_pad_proto_rawDescData []byte
+)
+
+func file_internal_wire_pad_proto_rawDescGZIP() []byte {
+	file_internal_wire_pad_proto_rawDescOnce.Do(func() {
+		file_internal_wire_pad_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_wire_pad_proto_rawDesc), len(file_internal_wire_pad_proto_rawDesc)))
+	})
+	return file_internal_wire_pad_proto_rawDescData
+}
+
+var file_internal_wire_pad_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_wire_pad_proto_goTypes = []any{
-	(*msg.Signed)(nil), // 0: boreal.Signed
+	(*NeighboursRequest)(nil), // 0: boreal.wire.NeighboursRequest
+	(*NeighbourList)(nil),     // 1: boreal.wire.NeighbourList
+	(*NeighbourCall)(nil),     // 2: boreal.wire.NeighbourCall
+	(*msg.Signed)(nil),        // 3: boreal.Signed
 }
 var file_internal_wire_pad_proto_depIdxs = []int32{
-	0, // 0: boreal.wire.Pad.CheckOut:input_type -> boreal.Signed
-	0, // 1: boreal.wire.Pad.CheckOut:output_type -> boreal.Signed
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: boreal.wire.NeighbourCall.segment:type_name -> boreal.Signed
+	3, // 1: boreal.wire.Pad.CheckOut:input_type -> boreal.Signed
+	0, // 2: boreal.wire.Pad.Neighbours:input_type -> boreal.wire.NeighboursRequest
+	2, // 3: boreal.wire.Pad.CheckOutNeighbour:input_type -> boreal.wire.NeighbourCall
+	3, // 4: boreal.wire.Pad.CheckOut:output_type -> boreal.Signed
+	1, // 5: boreal.wire.Pad.Neighbours:output_type -> boreal.wire.NeighbourList
+	3, // 6: boreal.wire.Pad.CheckOutNeighbour:output_type -> boreal.Signed
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_pad_proto_init() }
@@ -53,12 +218,13 @@ func file_internal_wire_pad_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_pad_proto_rawDesc), len(file_internal_wire_pad_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   0,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_internal_wire_pad_proto_goTypes,
 		DependencyIndexes: file_internal_wire_pad_proto_depIdxs,
+		MessageInfos:      file_internal_wire_pad_proto_msgTypes,
 	}.Build()
 	File_internal_wire_pad_proto = out.File
 	file_internal_wire_pad_proto_goTypes = nil

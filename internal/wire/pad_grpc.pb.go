@@ -20,7 +20,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Pad_CheckOut_FullMethodName = "/boreal.wire.Pad/CheckOut"
+	Pad_CheckOut_FullMethodName          = "/boreal.wire.Pad/CheckOut"
+	Pad_Neighbours_FullMethodName        = "/boreal.wire.Pad/Neighbours"
+	Pad_CheckOutNeighbour_FullMethodName = "/boreal.wire.Pad/CheckOutNeighbour"
 )
 
 // PadClient is the client API for Pad service.
@@ -31,6 +33,10 @@ const (
 type PadClient interface {
 	// CheckOut takes a signed Segment, or an empty message, and gives the caller's signed Report.
 	CheckOut(ctx context.Context, in *msg.Signed, opts ...grpc.CallOption) (*msg.Signed, error)
+	// Neighbours names the satellites that share this one's process, and so its pad. A handshake with each would cost more than its check-out.
+	Neighbours(ctx context.Context, in *NeighboursRequest, opts ...grpc.CallOption) (*NeighbourList, error)
+	// CheckOutNeighbour is CheckOut for one of those. All that it carries is signed, so the satellite in between need not be trusted.
+	CheckOutNeighbour(ctx context.Context, in *NeighbourCall, opts ...grpc.CallOption) (*msg.Signed, error)
 }
 
 type padClient struct {
@@ -51,6 +57,26 @@ func (c *padClient) CheckOut(ctx context.Context, in *msg.Signed, opts ...grpc.C
 	return out, nil
 }
 
+func (c *padClient) Neighbours(ctx context.Context, in *NeighboursRequest, opts ...grpc.CallOption) (*NeighbourList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NeighbourList)
+	err := c.cc.Invoke(ctx, Pad_Neighbours_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *padClient) CheckOutNeighbour(ctx context.Context, in *NeighbourCall, opts ...grpc.CallOption) (*msg.Signed, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(msg.Signed)
+	err := c.cc.Invoke(ctx, Pad_CheckOutNeighbour_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PadServer is the server API for Pad service.
 // All implementations must embed UnimplementedPadServer
 // for forward compatibility.
@@ -59,6 +85,10 @@ func (c *padClient) CheckOut(ctx context.Context, in *msg.Signed, opts ...grpc.C
 type PadServer interface {
 	// CheckOut takes a signed Segment, or an empty message, and gives the caller's signed Report.
 	CheckOut(context.Context, *msg.Signed) (*msg.Signed, error)
+	// Neighbours names the satellites that share this one's process, and so its pad. A handshake with each would cost more than its check-out.
+	Neighbours(context.Context, *NeighboursRequest) (*NeighbourList, error)
+	// CheckOutNeighbour is CheckOut for one of those. All that it carries is signed, so the satellite in between need not be trusted.
+	CheckOutNeighbour(context.Context, *NeighbourCall) (*msg.Signed, error)
 	mustEmbedUnimplementedPadServer()
 }
 
@@ -71,6 +101,12 @@ type UnimplementedPadServer struct{}
 
 func (UnimplementedPadServer) CheckOut(context.Context, *msg.Signed) (*msg.Signed, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckOut not implemented")
+}
+func (UnimplementedPadServer) Neighbours(context.Context, *NeighboursRequest) (*NeighbourList, error) {
+	return nil, status.Error(codes.Unimplemented, "method Neighbours not implemented")
+}
+func (UnimplementedPadServer) CheckOutNeighbour(context.Context, *NeighbourCall) (*msg.Signed, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckOutNeighbour not implemented")
 }
 func (UnimplementedPadServer) mustEmbedUnimplementedPadServer() {}
 func (UnimplementedPadServer) testEmbeddedByValue()             {}
@@ -111,6 +147,42 @@ func _Pad_CheckOut_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Pad_Neighbours_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NeighboursRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PadServer).Neighbours(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Pad_Neighbours_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PadServer).Neighbours(ctx, req.(*NeighboursRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Pad_CheckOutNeighbour_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NeighbourCall)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PadServer).CheckOutNeighbour(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Pad_CheckOutNeighbour_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PadServer).CheckOutNeighbour(ctx, req.(*NeighbourCall))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Pad_ServiceDesc is the grpc.ServiceDesc for Pad service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -121,6 +193,14 @@ var Pad_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckOut",
 			Handler:    _Pad_CheckOut_Handler,
+		},
+		{
+			MethodName: "Neighbours",
+			Handler:    _Pad_Neighbours_Handler,
+		},
+		{
+			MethodName: "CheckOutNeighbour",
+			Handler:    _Pad_CheckOutNeighbour_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -20,6 +21,10 @@ type Readiness struct {
 
 // patience is how long a start may go on with no further replica getting ready.
 const patience = 2 * time.Minute
+
+// checkOutTakes is ample for one nation's check-out of one satellite, on one core that also carries the Accord's heartbeats.
+// No replica is ready before most of those are done, and the worldwide Accord has 180,000.
+const checkOutTakes = 50 * time.Millisecond
 
 // asker keeps no connections, so that it can't be left holding one to a dead
 // process, and ignores any proxy in the environment.
@@ -62,11 +67,12 @@ func ask(ctx context.Context, url string) (answer Readiness) {
 
 func (a *Accord) awaitReady(ctx context.Context) error {
 	total, done := len(a.Charter.Nations)*len(a.Charter.Nations[0].Replicas), 0
+	checkingOut := checkOutTakes * time.Duration(len(a.Charter.Nations)*len(a.Charter.Satellites)/runtime.GOMAXPROCS(0))
 	for nation := range a.Charter.Nations {
 		for replica, url := range a.APIs(nation) {
 			a.config.OnProgress(Progress{"replicas ready", done, total})
 			var answer Readiness
-			bounded, cancel := context.WithTimeout(ctx, patience)
+			bounded, cancel := context.WithTimeout(ctx, patience+checkingOut)
 			err := poll(bounded, func() bool {
 				answer = ask(ctx, url)
 				return answer.Ready
