@@ -40,6 +40,7 @@ type line struct {
 	stations *stations
 	station  int
 	awake    clock.Bell
+	overdue  clock.Bell // rings at each of the detector's ticks while the station is not Up
 	replies  chan *wire.Reply
 	reports  chan arrival
 	room     *semaphore.Weighted // in bytes, for reports
@@ -63,7 +64,7 @@ type stationNews struct {
 
 func newLine(s *stations, station int) *line {
 	return &line{
-		node: s.node, stations: s, station: station, awake: clock.NewBell(), lineBookings: newLineBookings(),
+		node: s.node, stations: s, station: station, awake: clock.NewBell(), overdue: clock.NewBell(), lineBookings: newLineBookings(),
 		replies: make(chan *wire.Reply, 64), reports: make(chan arrival, 64), room: semaphore.NewWeighted(waitingBytes),
 	}
 }
@@ -149,7 +150,13 @@ func (ln *line) awaitBetter(ctx context.Context, onDetour bool) (better *peers.S
 				return own
 			}
 		}
-		if ln.up() {
+		if own == nil {
+			select {
+			case <-ln.overdue:
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() != nil || ln.up() {
 			continue
 		}
 		silent, stop := context.WithCancel(ctx)

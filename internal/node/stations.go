@@ -106,6 +106,9 @@ func (s *stations) watch() {
 				s.detector.Heard(s.now(), station, time.Since(at)+news.unheard)
 			}
 		}
+		if s.detector.State(s.now(), station) != health.Up {
+			s.lines[station].overdue.Ring()
+		}
 	}
 }
 
