@@ -36,6 +36,9 @@ func (p *Peers) dialStation(path wire.Path, to wire.Identity) (conn *StationConn
 // and returns the first connection that then completes its handshake. It returns nil once ctx has ended.
 func (p *Peers) FindStation(ctx context.Context, station int, answered func()) (found *StationConn) {
 	const knockEvery, headStart = time.Second, 20 * time.Millisecond
+	if p.stationSearches.Wait(ctx) != nil {
+		return nil
+	}
 	to := wire.Identity{Role: wire.Station, Index: station}
 	paths := []wire.Path{p.config.Endpoint.Path(to)}
 	for _, sibling := range p.nations[p.self.Nation].direct {
