@@ -25,6 +25,8 @@ func (a *Accord) layOut() {
 	replicaThreads := min(runtime.GOMAXPROCS(0), 8)
 	if a.crowded() {
 		replicaThreads = 1
+	} else if a.overlinked() {
+		replicaThreads = min(replicaThreads, 2)
 	}
 	add := func(p *process) {
 		if s := a.config.Spread; s != nil && !s.isHere(p.addresses[0]) {
@@ -81,18 +83,28 @@ func (a *Accord) large() bool { return len(a.Charter.Stations)+len(a.folder.Host
 // crowded reports whether merely waking the processes takes much of the machine.
 func (a *Accord) crowded() bool {
 	const processesPerCore = 40
-	cores := runtime.GOMAXPROCS(0)
-	if s := a.config.Spread; s != nil {
-		cores *= len(s.Hosts)
-	}
-	return len(a.Charter.Stations)+len(a.folder.Hosts) > processesPerCore*cores
+	return len(a.Charter.Stations)+len(a.folder.Hosts) > processesPerCore*a.cores()
 }
 
-// niceness is by how much the Accord's processes yield to the launcher. Where there are relays, a few threads carry
+// overlinked reports whether the heartbeats between nations take much of the machine. They grow with the square of their number.
+func (a *Accord) overlinked() bool {
+	const pairsPerCore = 100 // of a replica and a partner
+	nations := len(a.Charter.Nations)
+	return nations*len(a.Charter.Nations[0].Replicas)*(nations-1) > pairsPerCore*a.cores()
+}
+
+func (a *Accord) cores() int {
+	if s := a.config.Spread; s != nil {
+		return runtime.GOMAXPROCS(0) * len(s.Hosts)
+	}
+	return runtime.GOMAXPROCS(0)
+}
+
+// niceness is by how much the Accord's processes yield to the launcher. Among many nations, a few threads carry
 // what hundreds send. If those waited for a core like the rest, every link would seem to be cut.
 func (a *Accord) niceness() int {
 	switch {
-	case len(a.network.RelayPIDs()) > 0:
+	case len(a.network.RelayPIDs()) > 0 || a.overlinked():
 		return 15
 	case a.crowded() || a.large():
 		return 5
@@ -115,7 +127,7 @@ func (a *Accord) nodeArgs(nation, replica int) []string {
 		args = append(args, "--check-out")
 	}
 	timeout := a.config.ElectionTimeout
-	if timeout == 0 && a.crowded() {
+	if timeout == 0 && (a.crowded() || a.overlinked()) {
 		// A healthy leader can wait a second for its turn on a core, and an
 		// election would only add to the crowd.
 		timeout = 3 * time.Second

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -67,7 +66,7 @@ func ask(ctx context.Context, url string) (answer Readiness) {
 
 func (a *Accord) awaitReady(ctx context.Context) error {
 	total, done := len(a.Charter.Nations)*len(a.Charter.Nations[0].Replicas), 0
-	checkingOut := checkOutTakes * time.Duration(len(a.Charter.Nations)*len(a.Charter.Satellites)/runtime.GOMAXPROCS(0))
+	checkingOut := checkOutTakes * time.Duration(len(a.Charter.Nations)*len(a.Charter.Satellites)/a.cores())
 	for nation := range a.Charter.Nations {
 		for replica, url := range a.APIs(nation) {
 			a.config.OnProgress(Progress{"replicas ready", done, total})
