@@ -61,7 +61,7 @@ func TestAnExportLoadsAgainAsItIs(t *testing.T) {
 	far := `"acknowledge":"in_turn","not_before":` + d.after(30)
 	for _, body := range []string{
 		`{"id":"plain","satellite":1,"energy_j":0,"note":" =1+1, \"or\"\nso ","label":"'quoted"}`,
-		`{"id":"place","target":[-20.123456789,80],"priority":"urgent","min_sun_deg":0,"max_off_nadir_deg":44.5,"prefer":"best_angle","max_borrowed_s":0,` + far + `}`,
+		`{"id":"place","target":[-20.123456789,80],"priority":"urgent","min_sun_deg":0,"max_off_nadir_deg":44.5,"prefer":"best_angle","max_borrowed_s":9,` + far + `}`,
 		`{"id":"pass","target":[20,80],"satellite":0,"min_sun_deg":0,"if_short":"queue","duration_s":2,` + far + `}`,
 		`{"id":"changed","replaces":["pass"],"duration_s":3}`,
 	} {

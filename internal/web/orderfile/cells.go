@@ -53,8 +53,8 @@ func readHeader(names, ignore []string) (columns header, _ error) {
 	for _, name := range names {
 		field := fieldOf(name)
 		switch {
-		case field == "", columns.exported && name == onSatellite:
-		case columns.exported && outcomes[name]:
+		case field == "", columns.exported && field == onSatellite:
+		case columns.exported && outcomes[word(name)]:
 			field = ignored
 		case slices.ContainsFunc(ignore, func(other string) bool { return word(other) == word(name) }):
 			field = ignored

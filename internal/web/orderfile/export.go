@@ -87,7 +87,10 @@ func cellsText(cell string) string {
 }
 
 func isExport(names []string) bool {
-	return slices.Contains(names, "state") && slices.Contains(names, "serial")
+	has := func(wanted string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return word(name) == wanted })
+	}
+	return has("state") && has("serial")
 }
 
 // outcomes are the columns and properties of an export that a new order takes nothing from. What an order

@@ -66,10 +66,8 @@ func Read(file client.OrderFile, mostRows int) (rows []Row, err error) {
 	first, alike := map[string]*Row{}, map[[stemBytes]byte]int{}
 	for i := range rows {
 		row := &rows[i]
-		if row.decoded {
-			row.Err = row.checkCap()
-		} else if row.Err == nil {
-			row.Err = cmp.Or(row.decode(defaults), row.checkCap())
+		if !row.decoded && row.Err == nil {
+			row.Err = row.decode(defaults)
 		}
 		if !row.decoded && row.fields["id"] == nil {
 			digest := sha256.Sum256(slices.Concat(defaults["label"], encode(row.fields)))
@@ -94,15 +92,10 @@ func (row *Row) decode(defaults fields) error {
 		return fmt.Errorf("%s: %s", field, advice)
 	} else if err == nil && row.Order.DurationS == 0 && all["duration_s"] != nil { // once sent, it would pass for left out
 		return errors.New("duration_s: give at least 1, or leave it empty")
-	}
-	return err
-}
-
-func (row *Row) checkCap() error {
-	if limit := row.Order.MaxBorrowedS; limit != nil && *limit > 0 && row.Order.Label == "" {
+	} else if err == nil && row.fields["max_borrowed_s"] == nil && *cmp.Or(row.Order.MaxBorrowedS, new(int64)) > 0 && row.Order.Label == "" {
 		return errors.New("max_borrowed_s: give the file a label, since orders share a cap only with those that have the same")
 	}
-	return nil
+	return err
 }
 
 // encode is for values that JSON can always hold.

@@ -66,8 +66,6 @@ func TestWhatIsWrongIsNamedByItsLine(t *testing.T) {
 		"satellite\n1\n2\n3\n4":                                 "over 3 orders",
 		"satellite,duration\n1,0":                               "line 2: duration_s: give at least 1",
 		"lat,lon\n18 E,69 N":                                    `line 2: lat: "18 E" is not a number`,
-		"satellite,max_borrowed\n1,60":                          "line 2: max_borrowed_s: give the file a label",
-		`{"id": "a", "satellite": 1, "max_borrowed_s": 60}`:     "line 1: max_borrowed_s: give the file a label",
 		`{"id": "a", "satellite": 1, "duration_s": 0}`:          "line 1: duration_s: give at least 1",
 		"satellite\n1.5":                                        "line 2: satellite: give a whole number",
 		"id,satellite\na,1\na,2":                                `line 3: id: line 2 has "a" too`,
@@ -94,6 +92,21 @@ func TestAnExportSaysHowAnImageWasTakenAndWhereItCameDown(t *testing.T) {
 		if got := sheet[1][slices.Index(sheet[0], name)]; got != want {
 			t.Errorf("%s is %q, want %q", name, got, want)
 		}
+	}
+}
+
+func TestAWholeFilesCapOnBorrowingNeedsALabel(t *testing.T) {
+	for text, refused := range map[string]bool{"satellite\n1": true, "satellite,label\n1,a": false, "satellite,max borrowed\n1,8": false} {
+		if got := read(client.OrderFile{Text: text, Defaults: &client.Request{MaxBorrowedS: new(int64(60))}}); strings.Contains(got, "give the file a label") != refused {
+			t.Errorf("%q gave %s", text, got)
+		}
+	}
+}
+
+func TestAnExportLoadsWithItsHeadingsRespelt(t *testing.T) {
+	got := read(client.OrderFile{Text: "ID;State ;Satellite;Latitude;Longitude;Off Nadir Deg;On satellite;Serial;Note\na;held;5;69,6;18,9;28,6;FALSE;2;'=x"})
+	if want := `{"id":"a","target":[18.9,69.6],"duration_s":4,"note":"=x"}`; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }
 
