@@ -57,11 +57,15 @@ func TestASheetGrowsAndItsCancellationSparesACampaign(t *testing.T) {
 
 	b.press(t, "#cancel-all", kb.Enter)
 	b.see(t, ".doomed", "Campaigns have 1 order that would stay")
-	b.press(t, "#cancel-these", kb.Enter)
-	b.see(t, ".outcome", "2 cancel")
+	cancel := func(some, left string) {
+		b.see(t, "#cancel-these", some)
+		b.press(t, "#cancel-these", kb.Enter)
+		b.see(t, ".bulk:has(.tools:not([inert])):not(:has(.doomed)) .outcome", "cancel")
+		b.expect(t, "import('./api.js').then(api => api.list('orders')).then(all => all.filter(o => !o.ran && !o.cancelling).map(o => o.campaign))", left)
+	}
+	cancel("Cancel 2 orders", "c")
 	b.press(t, "#cancel-all", kb.Enter)
 	b.press(t, "#with-scenes", kb.Enter)
-	b.press(t, "#cancel-these", kb.Enter)
-	b.see(t, ".outcome", "1 cancel")
+	cancel("Cancel 1 order", "")
 	b.expect(t, "trouble", "")
 }
