@@ -3,7 +3,7 @@
 // Orders are stored by number. For each block of 256 numbers there is one summary of all that its orders have ever been, and a
 // list reads only the blocks whose summaries may match. It promises never to rule out an order that matches.
 //
-// An index with a key for each order and trait would double what an order writes. A summary is written once for each commit
+// An index with a key for each order and trait would at least double what an order writes. A summary is written once for each commit
 // that adds to it, however many orders that has. See journal/finding-orders.md.
 package skipindex
 
