@@ -102,7 +102,8 @@ func (ln *line) expect() {
 // works, since what it holds may yet arrive.
 func (ln *line) run(ctx context.Context) {
 	n := ln.node
-	conn, err := n.peers.DialStation(ln.station)
+	defer n.peers.Stations.Use(ln.station)()
+	conn, err := n.peers.Stations.Conn(ln.station)
 	if err != nil {
 		n.log.Error("a station cannot be called", "station", ln.station, "error", err)
 		return
@@ -124,7 +125,7 @@ func (ln *line) run(ctx context.Context) {
 		better := ln.awaitBetter(ctx, conn.Detour)
 		detach()
 		attaching.Wait()
-		conn.Close()
+		n.peers.Stations.Switch(ln.station, conn, better)
 		conn = better
 	}
 }

@@ -46,19 +46,18 @@ func (t *timekeeper) askStations(ctx context.Context) {
 	defer tasks.Wait()
 	defer stop()
 	var bells []clock.Bell
+	pool := t.node.peers.Stations
 	for i, station := range t.stations {
-		conn, err := t.node.endpoint.Dial(wire.Identity{Role: wire.Station, Index: station})
-		if err != nil {
-			continue // it has no address, as the leader logs
-		}
 		bell := clock.NewBell()
 		bells = append(bells, bell)
 		tasks.Go(func() {
-			defer conn.Close()
+			defer pool.Use(station)()
 			for {
 				select {
 				case <-bell:
-					t.readStation(ctx, i, wire.NewStationClient(conn))
+					if conn, err := pool.Conn(station); err == nil { // or it has no address, as the leader logs
+						t.readStation(ctx, i, wire.NewStationClient(conn))
+					}
 				case <-ctx.Done():
 					return
 				}

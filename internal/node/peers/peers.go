@@ -37,6 +37,8 @@ type Config struct {
 
 // Peers is one replica's routes to the others.
 type Peers struct {
+	Stations *StationPool
+
 	config      Config
 	self        wire.Identity
 	began       time.Time
@@ -58,6 +60,7 @@ type Peers struct {
 // New connects to nobody until Run.
 func New(config Config) (*Peers, error) {
 	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now(), stopped: make(chan struct{}), elected: make(chan struct{})}
+	p.Stations = &StationPool{dial: p.DialStation, pooled: map[int]*pooled{}}
 	p.followersDetours = rate.NewLimiter(1, 6)
 	p.stationSearches = rate.NewLimiter(30, config.Charter.StationNumbers())
 	p.detector = health.NewDetector(0, len(config.Charter.Nations), health.PartnerBeat)
@@ -88,7 +91,9 @@ func (p *Peers) Run(ctx context.Context) {
 	}
 	p.running.Go(func() {
 		for beat := 1; clock.Pause(ctx, clock.UntilBeat(health.PartnerBeat, 0)); beat++ {
-			p.pingAll(beat%restBeats == 0)
+			if p.pingAll(beat%restBeats == 0); beat%restBeats == 0 {
+				p.Stations.sweep(false)
+			}
 		}
 	})
 	for ok := true; ok; ok = clock.Pause(ctx, clock.UntilBeat(health.TickEvery, 0)) {
@@ -102,6 +107,7 @@ func (p *Peers) Run(ctx context.Context) {
 		p.unwitnessed.Store(p.config.Witnessed != nil && !p.config.Witnessed())
 	}
 	p.running.Wait() // not deferred, or a panic would hang here with mu held
+	p.Stations.sweep(true)
 	close(p.stopped)
 }
 
