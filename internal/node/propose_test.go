@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -32,7 +33,7 @@ func TestNoOrderOutwaitsThePatienceOfAStuckProposer(t *testing.T) {
 		for range 10 * batchesInFlight {
 			desks.Go(func() {
 				began := time.Now()
-				if result := p.start(new(ledger.Command)).await(); !errors.Is(result.Err, ErrUnavailable) || time.Since(began) > submitWithin {
+				if result := p.start(t.Context(), new(ledger.Command)).await(); !errors.Is(result.Err, ErrUnavailable) || time.Since(began) > submitWithin {
 					t.Errorf("got %v after %v", result.Err, time.Since(began))
 				}
 			})
@@ -49,7 +50,7 @@ func TestAProposerThatStopsAnswersEveryone(t *testing.T) {
 		go p.run(ctx)
 		var desks sync.WaitGroup
 		order := func() {
-			if result := p.start(new(ledger.Command)).await(); !errors.Is(result.Err, ErrUnavailable) {
+			if result := p.start(t.Context(), new(ledger.Command)).await(); !errors.Is(result.Err, ErrUnavailable) {
 				t.Errorf("got %v", result.Err)
 			}
 		}
@@ -138,4 +139,23 @@ func TestNo429FollowsAnUnknownOutcome(t *testing.T) {
 	if err := p.do(t.Context(), new(ledger.Command)).Err; !errors.Is(err, ErrUnavailable) {
 		t.Errorf("a command that may have been applied is answered %q", err)
 	}
+}
+
+func TestACommandWhoseCallerHasGoneIsNotProposed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var proposed []string
+		p := newProposer(func(_ context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
+			for _, c := range commands {
+				proposed = append(proposed, c.By)
+			}
+			return make([]ledger.Result, len(commands)), nil
+		})
+		caller, leave := context.WithCancel(t.Context())
+		gone, stays := p.start(caller, &ledger.Command{By: "gone"}), p.start(t.Context(), &ledger.Command{By: "stays"})
+		leave()
+		go p.run(t.Context())
+		if !errors.Is(gone.await().Err, context.Canceled) || stays.await().Err != nil || !slices.Equal(proposed, []string{"stays"}) {
+			t.Errorf("the commands of %q were proposed, and the answers were %v and %v", proposed, gone.result.Err, stays.result.Err)
+		}
+	})
 }

@@ -34,6 +34,7 @@ const (
 // A ration shares out the replica's time among desks' orders.
 type ration struct {
 	searchers turns
+	screeners turns        // for orders that may be turned away before their commit
 	bulk      turns        // for the parts of desks' own batches that are in the log
 	orderNs   atomic.Int64 // what an order has lately cost the ledger
 
@@ -46,7 +47,7 @@ type ration struct {
 }
 
 func newRation() *ration {
-	return &ration{searchers: make(turns, searchersAtOnce), bulk: make(turns, batchesInFlight)}
+	return &ration{screeners: make(turns, 1), searchers: make(turns, searchersAtOnce), bulk: make(turns, batchesInFlight)}
 }
 
 // observe is told how long each batch took to apply. Only one goroutine calls it.

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
+)
+
+func TestAnOrderThatCannotWaitIsTurnedAwayWithNoCommit(t *testing.T) {
+	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
+		n, from := a.nodes[0][0], a.charter.Start.Add(5*time.Hour).Unix()
+		partners := func(id string) *ledger.Request { // seconds that only a loan can bring
+			for block := range a.charter.Dealt(0, 1, from, from+3600) {
+				from = block.End
+				return &ledger.Request{Id: id, DurationS: 1, NotBefore: block.End - 1, NotAfter: block.End, Acknowledge: ledger.Request_IN_TURN}
+			}
+			panic("the partner has no seconds")
+		}
+		saved := partners("saved")
+		if o, err := n.Submit(a.Context(), saved, ""); err != nil || !o.Borrowed {
+			a.Fatalf("with no backlog a loan gives %v, %v", o, err)
+		}
+		var decided []func(bool)
+		for range 100 {
+			decided = append(decided, n.backlog.Add(""))
+		}
+		time.Sleep(10 * time.Second)
+
+		began, single := time.Now(), partners("single")
+		commits := n.replica.Status().Commit
+		_, err := n.Submit(a.Context(), single, "")
+		if !errors.Is(err, ledger.ErrTooManyWaiting) || n.replica.Status().Commit != commits || time.Since(began) > 0 {
+			a.Errorf("an order that needs a loan gets %v, after %d commits and %v", err, n.replica.Status().Commit-commits, time.Since(began))
+		}
+		n.machine.view(func(disk store.Reader) {
+			if o := (ledger.Archive{Reader: disk}).Find(single.Id); o != nil {
+				a.Errorf("it was saved as %v", o)
+			}
+		})
+		if o, err := n.Submit(a.Context(), saved, ""); err != nil || !o.Borrowed {
+			a.Errorf("a repeat of a granted order gets %v, %v", o, err)
+		}
+		if o, err := a.farOrder(n); o.GetStart() == 0 {
+			a.Errorf("an order on the nation's own quota gets %v, %v", o, err)
+		}
+		for _, end := range decided {
+			end(true)
+		}
+		if o, err := n.Submit(a.Context(), single, ""); o.GetStart() == 0 {
+			a.Errorf("once the backlog has gone, the order gets %v, %v", o, err)
+		}
+	})
+}
