@@ -1,8 +1,9 @@
 package replica
 
 // Raft replaces a leader after one to two election timeouts. This file makes that sooner where it can: at once if the leader
-// hangs up, and after two missed heartbeats if those have lately been punctual. It only starts pre-votes, which do nothing
-// while a majority still hears the leader, and delays some for a moment. So no promise rests on it, and Raft's timer remains.
+// hangs up, and after two missed heartbeats if those have lately been punctual. It makes it later where they have been late,
+// since on a starved machine an election only adds to the work. It only starts pre-votes, which do nothing while a majority
+// still hears the leader, and holds back Raft's ticks as a slow clock would. So no promise rests on it.
 
 import (
 	"time"
@@ -14,6 +15,8 @@ import (
 const (
 	// A leader is silent after so many heartbeats, and so many times the most by which one has lately been late.
 	silentBeats, lateTimes = 2.2, 5
+	// It is silent after mostPatientTicks at the latest.
+	mostPatientTicks = 10 * electionTicks
 	// gapDecay, at every tick, halves the longest gap in 5 s.
 	gapDecay = 0.996
 	// rivalTicks is how long a replica that has lost its leader stands before those with a weaker claim.
@@ -22,46 +25,88 @@ const (
 	steadyTicks = 10 * electionTicks
 )
 
-// A leaderWatch is a follower's measure of how punctual its leader is.
+// A leaderWatch is a follower's measure of how punctual its leader is, or a leader's of its quorum.
+// It goes by ticks, so a pause of this process is neither the others' silence nor their lateness.
 type leaderWatch struct {
 	heardAt    time.Time
 	heardTick  int
+	answered   map[int]bool // the followers that a leader has heard since then
 	longestGap time.Duration
 	beganTick  int
 	// unsteady counts the leaders since the last that was steady or hung up, the present one included.
 	unsteady int
 }
 
-// begin knows nothing of a new leader, so a crowded machine can't go from one early election to the next.
-func (w *leaderWatch) begin(tick int, timeout time.Duration) {
-	w.heardAt, w.heardTick, w.beganTick, w.longestGap = time.Now(), tick, tick, max(w.longestGap, timeout)
+// begin keeps the longest gap, since a new leader is likely to be as starved as the last.
+func (w *leaderWatch) begin(tick int) {
+	w.heardAt, w.heardTick, w.beganTick, w.answered = time.Now(), tick, tick, map[int]bool{}
 }
 
-func (w *leaderWatch) hear(tick int, timeout time.Duration) {
+func (w *leaderWatch) hear(tick int, every time.Duration) {
 	now := time.Now()
-	w.heardAt, w.heardTick, w.longestGap = now, tick, max(w.longestGap, min(now.Sub(w.heardAt), 4*timeout))
+	gap := min(now.Sub(w.heardAt), time.Duration(min(tick-w.heardTick+1, mostPatientTicks/2))*every)
+	w.heardAt, w.heardTick, w.longestGap = now, tick, max(w.longestGap, gap)
+	clear(w.answered)
 }
 
-// silent is called at each tick. It goes by ticks, so a pause of this process is not the leader's silence.
-func (w *leaderWatch) silent(tick int, every time.Duration) bool {
+// patience is the longest silence that is not yet suspect.
+func (w *leaderWatch) patience(every time.Duration) time.Duration {
 	beat := heartbeatTicks * every
-	w.longestGap = max(time.Duration(gapDecay*float64(w.longestGap)), beat)
-	return float64(tick-w.heardTick)*float64(every) > silentBeats*float64(beat)+lateTimes*float64(w.longestGap-beat)
+	return min(time.Duration(silentBeats*float64(beat))+lateTimes*max(w.longestGap-beat, 0), mostPatientTicks*every)
+}
+
+// silent is called at each tick.
+func (w *leaderWatch) silent(tick int, every time.Duration) bool {
+	w.longestGap = time.Duration(gapDecay * float64(w.longestGap))
+	return time.Duration(tick-w.heardTick)*every > w.patience(every)
+}
+
+// noteContact is given each message that Raft is. It counts only those that would reset Raft's own timers,
+// since a leader that has stepped down still sends others.
+func (l *loop) noteContact(m *raftpb.Message) {
+	if m.GetTerm() != l.view.GetTerm() {
+		return
+	}
+	switch w := &l.leaderWatch; m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if m.GetFrom() == l.view.Lead {
+			w.hear(l.now, l.tickEvery())
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if l.view.RaftState != raft.StateLeader {
+			return
+		}
+		if w.answered[memberOf(m.GetFrom())] = true; len(w.answered) >= l.config.Members/2 {
+			w.hear(l.now, l.tickEvery())
+		}
+	}
 }
 
 func (l *loop) tickElection() {
 	w := &l.leaderWatch
-	if l.view.RaftState == raft.StateLeader {
-		w.heardTick = l.now
-	}
-	if w.heardTick-w.beganTick >= steadyTicks {
+	steady := w.heardTick-w.beganTick >= steadyTicks // until then it gets Raft's whole timeout, so one early election can't bring the next
+	if steady {
 		w.unsteady = 0
 	}
-	if w.silent(l.now, l.tickEvery()) && l.adaptive && len(l.calls) == 0 && l.follows() && l.slowdown() == 1 {
+	silent := w.silent(l.now, l.tickEvery())
+	if l.adaptive && !silent && w.patience(l.tickEvery()) > l.config.ElectionTimeout && l.view.Lead != raft.None && l.view.LeadTransferee == raft.None {
+		l.holdTimers()
+	} else if l.now%l.slowdown() == 0 {
+		l.node.Tick()
+	}
+	if silent && steady && l.adaptive && len(l.calls) == 0 && l.follows() && l.slowdown() == 1 {
 		l.suspect(memberOf(l.view.Lead))
 	}
 	if l.now == l.campaignAt && l.leaderless() {
 		_ = l.node.Campaign() // never fails
+	}
+}
+
+// holdTimers stands in for Raft's tick. A follower then neither stands nor lets another, and a leader doesn't step down
+// for want of answers, but goes on sending heartbeats. Raft takes a request for those only from one of its own threads.
+func (l *loop) holdTimers() {
+	if l.view.RaftState == raft.StateLeader && l.now%heartbeatTicks == 0 {
+		_ = l.node.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)}) // only proposals can fail
 	}
 }
 

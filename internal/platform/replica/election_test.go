@@ -35,9 +35,10 @@ func TestAPunctualLeaderIsReplacedSoon(t *testing.T) {
 func TestALeaderThatIsOftenLateGetsTheWholeTimeout(t *testing.T) {
 	const timeout, every = 300 * time.Millisecond, 30 * time.Millisecond
 	w := leaderWatch{heardAt: time.Now().Add(-timeout * 2 / 3)}
-	w.hear(0, timeout)
+	heard := electionTicks * 2 / 3
+	w.hear(heard, every)
 	for tick := range electionTicks {
-		if w.silent(tick+1, every) {
+		if w.silent(heard+tick+1, every) {
 			t.Fatalf("it is given up after %d ticks", tick+1)
 		}
 	}

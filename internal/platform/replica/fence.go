@@ -75,9 +75,6 @@ func (l *loop) forgetTallies() {
 
 // receive takes an envelope, whose Raft message, if any, is m.
 func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Message) {
-	if l.view.Lead == raftID(from.member) {
-		l.leaderWatch.hear(l.now, l.config.ElectionTimeout)
-	}
 	if envelope.Session != from.session {
 		from.session = envelope.Session
 		l.forgetTallies()
@@ -103,6 +100,7 @@ func (l *loop) receive(from *peer, envelope *replicapb.Envelope, m *raftpb.Messa
 	case envelope.Echo != l.challenge:
 		l.send(from, parcel{})
 	case l.node != nil && envelope.History == l.history && l.worksWith(from.member) && l.mayHear(m) && l.canTake(m) && !l.passesOver(m):
+		l.noteContact(m)
 		_ = l.node.Step(m) // only proposals can fail
 	}
 }

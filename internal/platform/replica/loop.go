@@ -166,9 +166,6 @@ func (l *loop) tick() {
 	if l.node == nil {
 		return
 	}
-	if l.now%l.slowdown() == 0 {
-		l.node.Tick()
-	}
 	l.tickElection()
 	if l.now%electionTicks == 0 {
 		select {
@@ -231,7 +228,7 @@ func (l *loop) observe() {
 		l.endLeadership()
 		l.doubtProposals()
 		l.offeredTo = raft.None
-		l.leaderWatch.begin(l.now, l.config.ElectionTimeout)
+		l.leaderWatch.begin(l.now)
 		if l.view.Lead != raft.None {
 			l.leaderWatch.unsteady++
 		}

@@ -90,7 +90,7 @@ type Config struct {
 	Machine     Machine
 	Stamper     Stamper // may be nil
 	// ElectionTimeout is the least silence after which a leader is replaced; the most is twice that. By default it is 300 ms,
-	// but a leader whose heartbeats have been punctual is replaced after less than half of that.
+	// but then it follows how punctual the leader's heartbeats have been, from less than half of that to ten times as much.
 	ElectionTimeout time.Duration
 	// KeepLogBytes is how much applied log is kept for replicas that fall behind. Default 128 MiB.
 	KeepLogBytes int64

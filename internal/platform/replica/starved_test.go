@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,4 +35,67 @@ func TestAGroupWhoseNewLeadersAreStarvedSettlesOnOne(t *testing.T) {
 			g.Errorf("it elected %d leaders in a minute", leaders.Load())
 		}
 	})
+}
+
+// The stalls grow as a machine fills, to well beyond Raft's timeout.
+func TestALeaderKeepsItsTermWhileItOrItsFollowersAreStarved(t *testing.T) {
+	for _, members := range []int{3, 5} {
+		for _, starved := range []string{"leader", "followers"} {
+			t.Run(fmt.Sprint(starved, members), func(t *testing.T) {
+				withGroup(t, members, func(g *group) {
+					leader, victims := g.cast()
+					if starved == "leader" {
+						victims = []int{leader}
+					}
+					pass(15 * time.Second)
+					term := g.at(leader).Status().Term
+					for i, stallMs := range []time.Duration{55, 120, 250, 500, 900, 300, 1500, 700, 1500} {
+						var resumes []func()
+						for _, victim := range victims {
+							resumes = append(resumes, g.pause(victim))
+						}
+						pass(stallMs * time.Millisecond)
+						for _, resume := range resumes {
+							resume()
+						}
+						pass(200 * time.Millisecond)
+						if g.add(leader, "orders", 1); g.at(leader).Status().Term != term {
+							g.Fatalf("stall %d, of %d ms, ended the term", i, stallMs)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestALeaderThatWasStarvedIsStillReplaced(t *testing.T) {
+	for name, c := range map[string]struct {
+		calmFor, within time.Duration
+		strike          func(*group, int)
+	}{
+		"killed":            {0, 30 * time.Millisecond, (*group).crash},
+		"silent":            {0, 3100 * time.Millisecond, func(g *group, member int) { g.network.cut(member, g.all()...) }},
+		"silent after calm": {30 * time.Second, 200 * time.Millisecond, func(g *group, member int) { g.network.cut(member, g.all()...) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				leader, others := g.cast()
+				for _, stallMs := range []time.Duration{120, 250, 500, 1500} {
+					resume := g.pause(leader)
+					pass(stallMs * time.Millisecond)
+					resume()
+					pass(200 * time.Millisecond)
+				}
+				pass(c.calmFor)
+				began := time.Now()
+				c.strike(g, leader)
+				for g.at(others[1]).Status().Leader == leader || !g.at(others[1]).Status().Ready {
+					if pass(time.Millisecond); time.Since(began) > c.within {
+						g.Fatalf("there is no new leader after %v", c.within)
+					}
+				}
+			})
+		})
+	}
 }
