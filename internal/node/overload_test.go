@@ -43,7 +43,7 @@ func TestAnOrderThatCannotWaitIsTurnedAwayWithNoCommit(t *testing.T) {
 		if o, err := n.Submit(a.Context(), saved, ""); err != nil || !o.Borrowed {
 			a.Errorf("a repeat of a granted order gets %v, %v", o, err)
 		}
-		if o, err := a.farOrder(n); o.GetStart() == 0 {
+		if o, err := n.Submit(a.Context(), &ledger.Request{Id: "own", Satellite: 1, DurationS: 1, NotBefore: from + 24*3600}, ""); o.GetStart() == 0 {
 			a.Errorf("an order on the nation's own quota gets %v, %v", o, err)
 		}
 		for _, end := range decided {
