@@ -31,7 +31,8 @@ func (c *Charter) Share(satellite, nation int) Budget {
 // Part is what a nation is sure of among some bytes of a contact's uplink, rounded down.
 func (c *Charter) Part(nation int, bytes int64) int64 {
 	d := c.dealt()
-	return bytes * d.uplinkWeights[nation] / d.totalUplinkWeight
+	weight, total := d.uplinkWeights[nation], d.totalUplinkWeight
+	return bytes/total*weight + bytes%total*weight/total // since bytes*weight may overflow
 }
 
 // UplinkBytes is what a contact of some length can carry, for all owners together.

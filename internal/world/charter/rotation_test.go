@@ -193,7 +193,7 @@ func TestTheDealOfPiecesNeverChanges(t *testing.T) {
 			}
 		}
 	}
-	if got, want := fmt.Sprintf("%.8x", digest.Sum(nil)), "1a6f77069287d605"; got != want {
+	if got, want := fmt.Sprintf("%.8x", digest.Sum(nil)), "738bd528030827c6"; got != want {
 		t.Errorf("the digest is %s, not %s: a new deal needs a new word for small_shares", got, want)
 	}
 }
@@ -250,4 +250,16 @@ func BenchmarkAnHourOfTheDeal(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestWithPiecesEveryNationHasMostOfAnEqualPartOfTheUplink(t *testing.T) {
+	seeds.Check(t, func(t *rapid.T) {
+		c := anyShares(t, Pieces)
+		bytes := c.UplinkBytes(600)
+		for nation := range c.Nations {
+			if part, least := c.Part(nation, bytes), bytes*3/4/int64(len(c.Nations)); part < least-1 {
+				t.Fatalf("nation %d has %d bytes, and not %d", nation, part, least)
+			}
+		}
+	})
 }

@@ -51,15 +51,15 @@ func (c *Charter) DefaultToPieces() bool {
 }
 
 // uplinkWeights returns what each nation's part of a contact goes by. A signature or a proof is as long for a small
-// nation as for a large one. So with Pieces, a small share weighs as much as the least share that isn't small.
+// nation as for a large one. So with Pieces, about three quarters are dealt equally.
 func uplinkWeights(way SmallShares, shares []int64, totalShares int64) (weights []int64, total int64) {
-	var least int64
+	var equal int64
 	if way == Pieces {
-		least = min(ceilDiv(totalShares, smallParts[Relay]), maxShare)
+		equal = ceilDiv(3*totalShares, int64(max(len(shares), 1)))
 	}
 	for _, share := range shares {
-		weights = append(weights, max(share, least))
-		total += max(share, least)
+		weights = append(weights, share+equal)
+		total += share + equal
 	}
 	return weights, total
 }
