@@ -218,6 +218,9 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 					})
 				})
 			}
+			if a.Shut != nil {
+				all = slices.DeleteFunc(slices.Clone(all), func(s *ledger.Sighting) bool { return a.Shut[s.Satellite] })
+			}
 			n.sighted += min(len(all), a.Limit)
 			then(0, control.Sighted{ID: a.ID, Sightings: all[:min(len(all), a.Limit)]})
 		case control.Ask:

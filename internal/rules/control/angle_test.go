@@ -7,6 +7,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -62,6 +63,23 @@ func TestASearchForTheBestAngleDividesNoPassThatItHasFoundFull(t *testing.T) {
 	}
 	if hopeless, granted := search(false), search(true); granted > 2*hopeless {
 		t.Errorf("one pass with room makes it %d sightings, where none makes it %d", granted, hopeless)
+	}
+}
+
+// A thousand passes are satellite 0's, which is closed for good. The last one is satellite 1's, if there is one.
+func TestASearchLeavesOutTheImagersThatAreClosedForAllOfItsRange(t *testing.T) {
+	for _, open := range []int{0, 1} {
+		a := newAccordOf(t, 2)
+		r, free := a.place(0, 0), a.Nations[0].Ledger.Free(1, a.Slot.Hour).Time[3]
+		r.Image = &ledger.Image{BestAngle: true}
+		closing := &flight.Close{Kind: msg.Closures_BLACKOUTS, Start: r.NotBefore - 600}
+		a.Do(a.Nations[0].Ledger.Pilot(0), &ledger.Command{Does: &ledger.Command_Close{Close: closing}})
+		closed, last := []*ledger.Sighting{{Start: free.Start, End: free.End}}, []*ledger.Sighting{{Satellite: 1, Start: free.Start, End: free.End}}
+		a.sightings = slices.Concat(slices.Repeat(closed, 1000), last[:open])
+		o := a.order(0, r).Order
+		if want := []msg.Reason{msg.Reason_BLACKOUT, msg.Reason_NO_REASON}[open]; o.Reason != want || o.Missing != nil || a.sighted > 100 {
+			t.Errorf("after %d sightings, the order is %v", a.sighted, o)
+		}
 	}
 }
 

@@ -116,6 +116,7 @@ type (
 		// DividesAll asks for every pass in parts, and not only for the firstParts, if the request is for the best angle.
 		DividesAll bool
 		Full       []*ledger.Sighting // whole passes that it then leaves out
+		Shut       []bool             // by satellite, if set: the imagers that may be left out
 		Sieve      *placement.Sieve   // if set, the sightings that it stops may be left out
 	}
 )

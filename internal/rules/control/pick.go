@@ -120,6 +120,8 @@ func (s *search) consider(p *pass, market *lending.Market, one []*ledger.Sightin
 	}
 	if placed.Short() {
 		s.short++
+	} else if placed.Reason == msg.Reason_BLACKOUT && s.blackedOut == nil && !s.eager {
+		s.blackedOut = sighting
 	}
 	prospect := min(room(placed), s.ideal())
 	switch {

@@ -7,6 +7,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/placement"
+	"accord.example/boreal/internal/world/msg"
 )
 
 const (
@@ -49,6 +50,9 @@ type search struct {
 	dividesAll bool
 	full       []*ledger.Sighting
 	sieve      *placement.Sieve
+	shut       []bool
+	// blackedOut is the first sighting that it found in a blackout. It may give a refusal its reason.
+	blackedOut *ledger.Sighting
 	picks
 }
 
@@ -159,6 +163,9 @@ func (ss *searches) finish(p *pass, s *search) {
 	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {
 		w.sightings = append(w.sightings, s.doubtful...)
 	}
+	if s.best <= hopeless && s.shut != nil {
+		w.sightings = append(w.sightings, s.blackedOut)
+	}
 	if w.turn == 0 {
 		if ss.restUntil = p.now + (p.now - s.began); s.best >= lendable {
 			p.propose(&ledger.Command{Does: &ledger.Command_Resight{Resight: &ledger.Resight{Serial: w.serial, Sightings: w.sightings}}})
@@ -189,7 +196,13 @@ func (s *search) advance(p *pass) bool {
 	if s.coarse() && s.judged < firstParts {
 		end = min(end, firstParts)
 	}
-	s.judge(p, end)
+	metBlackout := s.blackedOut != nil
+	if s.judge(p, end); !metBlackout && s.blackedOut != nil && len(s.found) >= s.limit {
+		if s.shut = p.shutImagers(s); s.shut != nil {
+			s.found, s.limit, s.full, s.sieve = nil, 0, nil, nil
+			s.pickAfresh()
+		}
+	}
 	hasEnough, hasAll := s.best == s.ideal() && len(s.picked) == s.enough, s.judged == len(s.found) && len(s.found) < s.limit
 	switch {
 	case s.best == s.ideal() && s.coarse() && s.judged > firstParts: // a whole pass has room, and the ledger would take its edge
@@ -206,6 +219,25 @@ func (s *search) advance(p *pass) bool {
 		s.lookFurther(p)
 	}
 	return false
+}
+
+// shutImagers marks those that are closed for all of a search's range, whoever answers. It returns nil if there is none.
+func (p *pass) shutImagers(s *search) (shut []bool) {
+	fleet := len(p.Ledger.Charter().Satellites)
+	for satellite := range fleet {
+		if len(p.Ledger.Closed(satellite)) == 0 {
+			continue
+		}
+		p.placings++
+		whole := []*ledger.Sighting{{Satellite: int32(satellite), Start: s.within.Start, End: s.within.End}}
+		if p.Ledger.Place(s.request, whole).Reason == msg.Reason_BLACKOUT && p.Ledger.MissingFor(s.request, whole) == nil {
+			if shut == nil {
+				shut = make([]bool, fleet)
+			}
+			shut[satellite] = true
+		}
+	}
+	return shut
 }
 
 // coarse reports whether the sightings after the firstParts are whole passes.
@@ -242,9 +274,12 @@ func (s *search) lookFurther(p *pass) {
 		s.sieve = p.broker.searches.credits.Sieve(l.Charter(), l.Nation(), r.Budget(), s.found[len(s.found)-1].Start)
 	}
 	s.sight = p.newID()
-	sight := Sight{ID: s.sight, Request: r, Within: s.within, Limit: s.nextLimit(), Horizon: l.Now() + l.Charter().HorizonS, Sieve: s.sieve}
+	sight := Sight{ID: s.sight, Request: r, Within: s.within, Limit: s.nextLimit(), Horizon: l.Now() + l.Charter().HorizonS, Shut: s.shut, Sieve: s.sieve}
 	if s.dividesAll {
 		sight.DividesAll, sight.Full = true, slices.Clip(s.full)
+	}
+	if s.sieve != nil || s.shut != nil || s.dividesAll { // it has had sightings, and few may be left
+		sight.Horizon = 0
 	}
 	p.do(sight)
 }

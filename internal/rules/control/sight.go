@@ -20,8 +20,10 @@ func (s Sight) Find(c *charter.Charter, sky *orbit.Sky) Sighted {
 			search.Full[orbit.Opportunity{Satellite: int(pass.Satellite), Start: pass.Start, End: pass.End}] = true
 		}
 	}
-	if s.Sieve != nil {
-		search.Worth = s.Sieve.Passes
+	if s.Sieve != nil || s.Shut != nil {
+		search.Worth = func(satellite int, t int64) bool {
+			return (satellite >= len(s.Shut) || !s.Shut[satellite]) && (s.Sieve == nil || s.Sieve.Passes(satellite, t))
+		}
 	}
 	all := search.Sightings(s.Within.Start, s.Within.End)
 	if r.Image.GetBestAngle() && s.DividesAll {
@@ -33,7 +35,7 @@ func (s Sight) Find(c *charter.Charter, sky *orbit.Sky) Sighted {
 		sighted.Sightings = append(sighted.Sightings, SightingOf(o))
 	}
 	longEnough := func(one *ledger.Sighting) bool { return one.End-one.Start >= r.DurationS }
-	if s.Horizon != 0 && s.Sieve == nil && s.Full == nil && len(sighted.Sightings) < s.Limit && !slices.ContainsFunc(sighted.Sightings, longEnough) &&
+	if s.Horizon != 0 && len(sighted.Sightings) < s.Limit && !slices.ContainsFunc(sighted.Sightings, longEnough) &&
 		search.Dark(s.Within.Start, s.Within.End, r.DurationS) {
 		sighted.Darkness = &ledger.Darkness{NextLight: search.NextLight(s.Within.End-r.DurationS, s.Horizon, r.DurationS)}
 	}
