@@ -42,7 +42,7 @@ func (n *Node) checkOutFleet(ctx context.Context) {
 	}
 	for len(left) > 0 && n.config.Clock.Now() <= n.charter.Start.Unix() {
 		if n.replica.Status().Ready {
-			left = n.checkOutRound(ctx, left)
+			left = checkOutRound(ctx, n, left)
 		}
 		if len(left) > 0 && !clock.Pause(ctx, 25*time.Millisecond) {
 			return
@@ -52,7 +52,7 @@ func (n *Node) checkOutFleet(ctx context.Context) {
 
 // checkOutRound tries each satellite once, and returns those that failed. It dials one pad at a time, to learn who else is on
 // that pad. That also keeps a large Accord's handshakes from crowding out its heartbeats.
-func (n *Node) checkOutRound(ctx context.Context, left map[int]bool) (failed map[int]bool) {
+func checkOutRound(ctx context.Context, n *Node, left map[int]bool) (failed map[int]bool) {
 	var pads sync.WaitGroup
 	var mu sync.Mutex // guards failed
 	failed, slots := map[int]bool{}, make(chan struct{}, checkOutsAtOnce)
