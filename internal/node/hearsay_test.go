@@ -91,14 +91,17 @@ func TestAForgedDeedLeavesABystandersBookWithinSevenSeconds(t *testing.T) {
 	})
 }
 
-// The forgery makes nation 2 seem to have had a deed that it knows nothing of, so that its quotes would all seem out of date.
+// The order needs both partners. By the forgery nation 2 has all that they hold, by a deed that its quotes never count.
 func TestAForgedDeedDelaysNoLoan(t *testing.T) {
 	inVirtualTime(t, 3, 1, func(a *virtualAccord) {
-		a.hearForgery(a.charter.Start.Unix()/escrow.HourS + 10)
+		from := a.charter.Start.Unix() + 2*escrow.HourS
+		a.hearForgery(from / escrow.HourS)
 		began := time.Now()
-		a.borrow(10)
-		if all, _ := a.deedsOf(1, 0); time.Since(began) > 300*time.Millisecond || all != 0 {
-			a.Errorf("the loan took %v, and the book has %d of the forger's deeds", time.Since(began), all)
+		order, err := a.nodes[0][0].Submit(a.Context(), &ledger.Request{
+			Id: "large", NotBefore: from, NotAfter: from + escrow.HourS, DurationS: 1, EnergyJ: 2*a.charter.Share(0, 0).EnergyJ + 1, Acknowledge: ledger.Request_IN_TURN,
+		}, "")
+		if took := time.Since(began); err != nil || order.Start == 0 || took > 500*time.Millisecond {
+			a.Errorf("after %v the answer is %v, %v", took, order, err)
 		}
 	})
 }

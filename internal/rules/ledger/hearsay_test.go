@@ -173,7 +173,7 @@ func TestAForgersOtherHearsayIsCheckedThoughItsAccompliceConfirmsIt(t *testing.T
 
 // The accomplice passes on what the liar never gave it, by a deed that witnesses do countersign.
 func TestNoQuotaOfANationsOwnRestsOnHearsay(t *testing.T) {
-	for _, how := range []string{"by the log", "by a fetch", "before the forgery", "after a leap of the time"} {
+	for _, how := range []string{"by the log", "with no inspection", "by a fetch", "before the forgery", "after a leap of the time"} {
 		t.Run(how, func(t *testing.T) {
 			r := newRumour(t)
 			lie := r.lie(accomplice, 1000)
@@ -187,7 +187,8 @@ func TestNoQuotaOfANationsOwnRestsOnHearsay(t *testing.T) {
 				r.confirm()
 			}
 			switch how {
-			case "by the log":
+			case "by the log", "with no inspection":
+				r.hearsay = how == "by the log"
 				r.publish(accomplice, onward)
 			case "by a fetch":
 				r.handDeeds(bystander, onward)
