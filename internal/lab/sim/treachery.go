@@ -85,6 +85,8 @@ func (n *nation) pushRival(body []byte) {
 	key, accomplices := n.anyKey(n.ledger.Mandates().Keys(n.index, int(rival.Satellite), rival.Id.Mandate)), accomplice.anyKey(panel.Keys(accomplice.index))
 	plea := n.accord.Sign(key, &msg.Plea{Giver: rival.Id.Giver, Mandate: rival.Id.Mandate, Deeds: [][]byte{msg.Encode(rival)}})
 	if rival.Id.Number%2 == 0 {
+		stray := &msg.Deed{Id: rival.Id, Receiver: rival.Receiver, Satellite: rival.Satellite, Hour: n.hour() + n.charter.HorizonS/escrow.HourS - 1, EnergyJ: 1}
+		n.publishForgery(n.accord.Sign(key, stray)) // where no true deed is likely to show it up
 		n.publishForgery(n.accord.Sign(key, rival))
 	}
 	signatures := map[int][]byte{accomplice.index: panel.Countersign(accomplices, msg.Encode(rival))}
