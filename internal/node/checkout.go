@@ -83,7 +83,7 @@ func checkOutRound(ctx context.Context, n *Node, left map[int]bool) (failed map[
 			slots <- struct{}{}
 			calls.Go(func() {
 				defer func() { <-slots }()
-				if n.checkOut(ctx, func(ctx context.Context, segment *msg.Signed) (*msg.Signed, error) {
+				if checkOut(ctx, n, func(ctx context.Context, segment *msg.Signed) (*msg.Signed, error) {
 					if int(satellite) == dialled {
 						return pad.CheckOut(ctx, segment)
 					}
@@ -100,7 +100,7 @@ func checkOutRound(ctx context.Context, n *Node, left map[int]bool) (failed map[
 }
 
 // checkOut exchanges reports and segments with a satellite until that has heard the nation.
-func (n *Node) checkOut(ctx context.Context, exchange func(context.Context, *msg.Signed) (*msg.Signed, error)) error {
+func checkOut(ctx context.Context, n *Node, exchange func(context.Context, *msg.Signed) (*msg.Signed, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, checkOutTimeout)
 	defer cancel()
 	awaitSafe := n.hold()
