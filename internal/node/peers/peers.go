@@ -97,7 +97,7 @@ func (p *Peers) Run(ctx context.Context) {
 		}
 	})
 	for ok := true; ok; ok = clock.Pause(ctx, clock.UntilBeat(health.TickEvery, 0)) {
-		leads := p.config.Leader() == p.self.Index
+		leads := p.config.Leader == nil || p.config.Leader() == p.self.Index
 		p.mu.Lock()
 		p.detector.Tick(p.now())
 		for _, partner := range p.nations {
