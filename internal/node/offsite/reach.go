@@ -32,7 +32,7 @@ func (c *Copy) CanSpare(ctx context.Context, station int) bool {
 	var confirmed uint64
 	c.View(func(r store.Reader) { confirmed = ledger.Archive{Reader: r}.CopiedThrough() })
 	confirmed = max(confirmed, c.Gate.Safe())
-	if len(keepers.Groups) > 0 && !slices.Equal(keepers.Groups[0], founders.Everyone) {
+	if len(keepers.Groups) > 0 && !slices.Equal(keepers.Groups[0], founders.Keepers()) {
 		clock.Pause(ctx, 2*sendEvery) // for the spares' next piece
 	}
 	level, isUp := map[int32]bool{}, false

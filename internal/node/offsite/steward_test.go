@@ -292,3 +292,27 @@ func TestALifeHasEveryConfirmedOrderAfterAnySwaps(t *testing.T) {
 		})
 	}
 }
+
+// A ledger that has only the charter has no set, and the first nine stations may all be spares with new disks.
+func TestFoundingAgainHearsTheKeepersBeyondTheFirstNine(t *testing.T) {
+	withRigOf(t, 11, func(r *rig) {
+		c, stop := r.start(store.NewMemory())
+		r.save(1)
+		r.choose(8, 9, 10)
+		r.expectKeepers(c, 8, 9, 10)
+		r.mustConfirm(c)
+		stop()
+		r.stopAll(9, 10)
+		for station := range 9 {
+			r.wipe(station)
+		}
+		c, stop = r.start(store.NewMemory())
+		defer stop()
+		if r.pass(time.Minute); c.HeardEnough() {
+			r.Error("it has heard nine empty stations, and goes on as a new nation")
+		}
+		r.restart(9)
+		r.restart(10)
+		r.expectReadBack(2)
+	})
+}

@@ -46,7 +46,7 @@ func Founding(c *charter.Charter, nation int) (numbers []int32) {
 type Quorum struct {
 	Groups [][]int32
 	// Everyone is those that may hold a confirmed change. Whoever has heard them all has no more to learn, though too few
-	// of them have kept their disks. Once a nation has had a set that is every station, since any may have been a keeper.
+	// of them have kept their disks. That is every station, since any may have been a keeper in a set that the reader lacks.
 	Everyone []int32
 }
 
@@ -58,10 +58,11 @@ func (s *Set) Quorum(c *charter.Charter, nation int) (q Quorum) {
 			q.Groups = append(q.Groups, left)
 		}
 	}
+	if founding := Founding(c, nation); q.Groups == nil && founding != nil {
+		q.Groups = [][]int32{founding}
+	}
 	if q.Groups != nil {
 		q.Everyone = Stations(c, nation)
-	} else if q.Everyone = Founding(c, nation); q.Everyone != nil {
-		q.Groups = [][]int32{q.Everyone}
 	}
 	return q
 }
