@@ -6,13 +6,14 @@ import (
 	"io"
 
 	"accord.example/boreal/internal/node/logship"
+	"accord.example/boreal/internal/platform/headroom"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 )
 
 func newShipper(n *Node) *logship.Shipper {
 	return logship.New(logship.Config{
-		Dir: n.config.Dir, Log: n.replica, View: n.machine.view, Logger: n.log,
+		Dir: n.config.Dir, Free: headroom.Of(n.config.Dir), Log: n.replica, View: n.machine.view, Logger: n.log,
 		Keepers: func() []int32 {
 			if n.halted() { // the keepers may have a better ledger than this one
 				return nil

@@ -28,6 +28,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/headroom"
 	"accord.example/boreal/internal/platform/logbook"
 	"accord.example/boreal/internal/platform/socket"
 	"accord.example/boreal/internal/station/logstore"
@@ -97,7 +98,7 @@ func Open(config Config) (*Station, error) {
 		lines: map[int]*line{}, passes: map[slotKey]*pass{}, owners: slices.Clone(config.Charter.Nations),
 	}
 	s.keeper = wire.NewKeeper(endpoint, config.DataDir)
-	s.logStore = logstore.New(filepath.Join(config.DataDir, "copies", fmt.Sprint("log-at-", config.Station))) // stations may share a data folder
+	s.logStore = logstore.New(filepath.Join(config.DataDir, "copies", fmt.Sprint("log-at-", config.Station)), headroom.Of(config.DataDir)) // stations may share a data folder
 	for range config.Charter.Nations {
 		s.limits = append(s.limits, rate.NewLimiter(ownerBytesS, ownerBytesS))
 	}
@@ -141,6 +142,7 @@ func (s *Station) Run(ctx context.Context, listener net.Listener) error {
 	var work sync.WaitGroup
 	work.Go(func() { s.seal(ctx, &work) })
 	work.Go(func() { s.beat(ctx) })
+	work.Go(func() { s.logStore.GiveWay(ctx) })
 	work.Go(func() { <-ctx.Done(); server.Stop() })
 	err := server.Serve(listener)
 	stop()

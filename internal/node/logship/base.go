@@ -5,11 +5,15 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/platform/headroom"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
@@ -45,16 +49,30 @@ func (s *Shipper) baseFrom(ctx context.Context, index uint64) (*openBase, error)
 		serves, err = s.leadsHere(ctx, s.base.At)
 	}
 	if !serves && err == nil {
-		s.base = nil
-		if err = durable.ReplaceWith(path, 0o600, func(w io.Writer) error { return s.Log.Backup(ctx, s.Keys.sealer(w)) }); err == nil {
-			s.base, err = s.readBack(ctx, path)
-		}
+		s.base, err = s.makeBase(ctx, path)
 	}
 	if err != nil {
 		return nil, err
 	}
 	file, err := os.Open(path)
 	return &openBase{Base: s.base, file: file}, err
+}
+
+// makeBase deletes the last base first, so that the replica needs room for only one.
+func (s *Shipper) makeBase(ctx context.Context, path string) (*wire.Base, error) {
+	if time.Since(s.fullAt) < fullFor {
+		return nil, headroom.ErrFull
+	} else if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	err := durable.ReplaceWith(path, 0o600, func(w io.Writer) error { return s.Log.Backup(ctx, s.Keys.sealer(s.Free.Guard(w))) })
+	if errors.Is(err, headroom.ErrFull) {
+		s.fullAt = time.Now()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.readBack(ctx, path)
 }
 
 // doubtBase has the replica's base read back again before its next use.

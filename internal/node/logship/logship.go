@@ -19,6 +19,7 @@ import (
 
 	"accord.example/boreal/internal/compat"
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/headroom"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/wire"
@@ -26,6 +27,9 @@ import (
 
 // sendEvery is how far a keeper may be behind an idle nation. Each piece costs the keeper a flush.
 const sendEvery = time.Second
+
+// fullFor is the rest after a disk has had no room, since a try can cost a whole backup.
+const fullFor = time.Minute
 
 // A Log is the replica's. It is a *replica.Replica, but for tests.
 type Log interface {
@@ -36,8 +40,9 @@ type Log interface {
 
 // Config is what a Shipper needs of its replica.
 type Config struct {
-	Dir string // for the replica's newest base
-	Log Log
+	Dir  string         // for the replica's newest base
+	Free headroom.Gauge // of its disk
+	Log  Log
 	// View lends the ledger's store, if there is one just now.
 	View func(func(store.Reader))
 	// Keepers returns the stations to send to.
@@ -62,6 +67,7 @@ type Shipper struct {
 
 	making chan struct{} // is held to use base, and its file
 	base   *wire.Base    // nil until the file has been read back
+	fullAt time.Time     // when the disk last had no room for one
 }
 
 // New does nothing until Lead is called.

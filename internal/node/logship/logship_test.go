@@ -68,6 +68,7 @@ type link struct {
 	dir       string
 	roundTrip time.Duration
 	bytesS    int
+	disk      sizedDisk
 
 	mu      sync.Mutex
 	store   *logstore.Store
@@ -124,7 +125,7 @@ func (l *link) restart(meanwhile func()) {
 	l.with(func() {
 		l.store.Close()
 		meanwhile()
-		l.store = logstore.New(l.dir)
+		l.store = logstore.New(l.dir, l.disk.free)
 	})
 }
 
@@ -144,7 +145,7 @@ func (l *link) flap(ctx context.Context) {
 
 func newLink(t *testing.T, roundTrip time.Duration, bitsS int) *link {
 	l := &link{dir: t.TempDir(), roundTrip: roundTrip, bytesS: bitsS / 8}
-	l.store = logstore.New(l.dir)
+	l.store = logstore.New(l.dir, l.disk.free)
 	t.Cleanup(func() { l.store.Close() })
 	return l
 }
@@ -154,6 +155,7 @@ type centre struct {
 	*testing.T
 	*Shipper
 	replica *replica.Replica
+	disk    sizedDisk
 	keys    []ed25519.PrivateKey // the newest last
 	resign  func()
 }
@@ -175,7 +177,7 @@ func newCentre(t *testing.T, to *link, keepLogBytes int64) *centre {
 	_, err = c.replica.Lead(running)
 	must(t, err)
 	c.Shipper = New(Config{
-		Dir: dir, Log: c.replica, Logger: quiet, Keepers: func() []int32 { return []int32{7} },
+		Dir: dir, Free: c.disk.free, Log: c.replica, Logger: quiet, Keepers: func() []int32 { return []int32{7} },
 		View: func(read func(store.Reader)) {
 			snapshot := machine.db.NewSnapshot()
 			defer snapshot.Close()

@@ -13,6 +13,7 @@ import (
 
 	"accord.example/boreal/internal/compat"
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/headroom"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -24,10 +25,14 @@ type reading struct {
 	ctx    context.Context
 	keeper wire.LogKeeperClient
 	keys   Keys
+	free   headroom.Gauge // of the disk that all this goes to
 	pace   pace
 }
 
 func (r *reading) call(call func(context.Context) (moved int, _ error)) error {
+	if err := r.free.Admit(0); err != nil {
+		return err
+	}
 	for tries := 1; ; tries++ {
 		err := r.pace.timed(r.ctx, call)
 		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || tries == readTries || !clock.Pause(r.ctx, sendEvery) {

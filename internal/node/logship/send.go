@@ -41,6 +41,9 @@ func (s *Shipper) keepLevel(ctx context.Context, station int32) {
 		if code := status.Code(err); ctx.Err() == nil && code != codes.Unavailable && code != codes.Unimplemented {
 			complaints.Do(func() { s.Logger.Warn("a keeper is not getting the log", "station", station, "error", err) })
 		}
+		if status.Code(err) == codes.ResourceExhausted {
+			clock.Pause(ctx, fullFor)
+		}
 	}
 }
 

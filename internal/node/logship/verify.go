@@ -104,7 +104,7 @@ func (s *Shipper) verifyAt(ctx context.Context, station int32, own summary, mach
 
 	dir := filepath.Join(s.Dir, verificationFolder)
 	defer os.RemoveAll(dir)
-	r := &reading{ctx: ctx, keeper: keeper, keys: s.Keys}
+	r := &reading{ctx: ctx, keeper: keeper, keys: s.Keys, free: s.Free}
 	backup, err := r.openBase(held.Base)
 	if err = errors.Join(err, os.RemoveAll(dir)); err == nil { // a process that was killed leaves it behind
 		err = replica.Restore(dir, backup, func(db *pebble.DB) error {

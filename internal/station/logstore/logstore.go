@@ -2,6 +2,7 @@
 //
 // What Hold has answered for is on the disk. A base is replaced only by one that has been read back from the disk, whole, and
 // no piece is dropped that the base still needs. The store can read none of it, and believes what its nation's replicas say.
+// But answers wait for the nation's copy, which shares the disk. So the store stops short of filling that, and empties itself if the copy needs the room.
 //
 // Its folder holds:
 //
@@ -13,19 +14,24 @@ package logstore
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/durable"
+	"accord.example/boreal/internal/platform/headroom"
 	"accord.example/boreal/internal/platform/spool"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -40,6 +46,7 @@ var ErrReplaced = errors.New("the keeper has no such base")
 // A Store is safe for concurrent use. It touches the disk only once it is used.
 type Store struct {
 	dir        string
+	free       headroom.Gauge
 	spoolBytes int // sets the size of the spool's files, which is how finely the log is dropped
 
 	mu     sync.Mutex
@@ -49,7 +56,24 @@ type Store struct {
 }
 
 // New returns the store in a folder, which need not exist.
-func New(dir string) *Store { return &Store{dir: dir, spoolBytes: 64 << 20} }
+func New(dir string, free headroom.Gauge) *Store {
+	return &Store{dir: dir, free: free, spoolBytes: 64 << 20}
+}
+
+// GiveWay empties the store whenever its disk runs short, until ctx ends. A former keeper is called no more, so Hold can't do that.
+func (s *Store) GiveWay(ctx context.Context) {
+	const lookEvery = 10 * time.Second // in which the copy can grow by 80 MiB at most
+	clock.Every(ctx, lookEvery, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if _, err := os.Stat(s.dir); err != nil || !s.free.Short() {
+			return
+		}
+		err := errors.Join(s.Close(), os.RemoveAll(s.dir))
+		s.pieces, s.last, s.base = nil, nil, nil
+		slog.Warn("the disk is nearly full, so the station has deleted its nation's log and base, and keeps the copy", "error", err)
+	})
+}
 
 func (s *Store) path(format string, args ...any) string {
 	return filepath.Join(s.dir, fmt.Sprintf(format, args...))
@@ -95,7 +119,9 @@ func (s *Store) Hold(replica int, offer *wire.LogOffer) (_ *wire.LogHolding, err
 		return nil, err
 	}
 	if piece := offer.Piece; piece != nil && piece.Follows == s.last.GetId() {
-		if err := s.pieces.Append(msg.Encode(piece)); err != nil {
+		if err := s.free.Admit(uint64(piece.SizeVT())); err != nil {
+			return nil, err
+		} else if err := s.pieces.Append(msg.Encode(piece)); err != nil {
 			return nil, err
 		}
 		s.last = proto.CloneOf(piece)
@@ -131,7 +157,9 @@ func (s *Store) receive(replica int, base *wire.Base, chunk *wire.BaseChunk) (re
 		return 0, err
 	}
 	if len(chunk.GetData()) > 0 && chunk.Offset == received {
-		if _, err := file.Write(chunk.Data); err != nil {
+		if err := s.free.Admit(max(base.Bytes, received) - received); err != nil { // half a base is of no use
+			return 0, errors.Join(err, os.Remove(part))
+		} else if _, err := file.Write(chunk.Data); err != nil {
 			return 0, err
 		}
 		if received += uint64(len(chunk.Data)); received >= base.Bytes {

@@ -18,7 +18,7 @@ var run = &wire.LogRun{Id: 1}
 
 // newRig has pieces of a kilobyte up to index 100, three to a file.
 func newRig(t *testing.T) *rig {
-	r := &rig{T: t, Store: &Store{dir: t.TempDir(), spoolBytes: 16 * 3500}}
+	r := &rig{T: t, Store: &Store{dir: t.TempDir(), free: func() (uint64, error) { return 1 << 40, nil }, spoolBytes: 16 * 3500}}
 	t.Cleanup(func() { r.Close() })
 	for index := range uint64(100) {
 		r.offer(0, &wire.LogOffer{Piece: &wire.LogPiece{Id: index + 1, Follows: index, Run: run, End: &wire.LogMark{Index: index + 1}, Sealed: make([]byte, 1000)}})
@@ -70,7 +70,7 @@ func TestABaseGivesWayOnlyToANewerOneThatIsWhole(t *testing.T) {
 	r.send(0, 60, "second", 0, "sec")
 	r.send(1, 70, "another's", 0, "ano")
 	r.Close()
-	r.Store = &Store{dir: r.dir, spoolBytes: r.spoolBytes}
+	r.Store = &Store{dir: r.dir, free: r.free, spoolBytes: r.spoolBytes}
 	if r.send(0, 60, "second", 0, "sec"); r.held.Received != 3 {
 		t.Errorf("after another replica's turn and a restart, it has %d bytes", r.held.Received)
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"accord.example/boreal/internal/platform/headroom"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -30,6 +31,8 @@ func serve[Answer any](ctx context.Context, s service, do func(replica int) (*An
 	switch answer, err := do(caller.Index); {
 	case errors.Is(err, ErrReplaced):
 		return nil, status.Error(codes.NotFound, err.Error())
+	case errors.Is(err, headroom.ErrFull):
+		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	case err != nil:
 		return nil, status.Error(codes.DataLoss, err.Error())
 	default:
