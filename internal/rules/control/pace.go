@@ -28,7 +28,7 @@ func (p *pace) refund() {
 	if p.heard > 0 {
 		p.heard--
 	} else {
-		p.fullAt -= askEvery * 7 / 8
+		p.fullAt -= askEvery * 3 / 4
 	}
 }
 
