@@ -72,9 +72,6 @@ func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 	}
 	m.now = now
 	for _, d := range demand {
-		if d.Sighted {
-			continue
-		}
 		recent := m.recent[d.Satellite]
 		if len(recent) >= 2*remembered {
 			recent = append(recent[:0], recent[remembered:]...)
