@@ -13,7 +13,7 @@ const surgeOrders, passesAhead = 8, 2
 // stockUp follows the booking of an order that needs a loan. In a surge it guesses at the next of the order's other chances.
 func (p *pass) stockUp(w *waiter, chances []ledger.Demand) {
 	b, left := p.broker, passesAhead
-	if !w.booking.Sighted || w.turn == 0 || w.request.MaxBorrowedS != nil || p.awaitingLoans() < surgeOrders {
+	if !w.booking.Sighted || w.turn == 0 || w.request.MaxBorrowedS != nil || !p.surges() {
 		return
 	}
 	for _, d := range p.behindBookings(chances) {
@@ -27,14 +27,16 @@ func (p *pass) stockUp(w *waiter, chances []ledger.Demand) {
 	}
 }
 
-// awaitingLoans counts the orders for places that are booked, and still lack some quota.
-func (p *pass) awaitingLoans() (orders int) {
+// surges reports whether there is a surge, and tells the pass's market once there is.
+func (p *pass) surges() bool {
+	orders := 0
 	for _, some := range [...][]*waiter{p.broker.line, p.lined} {
-		for _, w := range some {
-			if w.state == booked && !w.ready && w.booking.Sighted {
+		for i := 0; i < len(some) && !p.left.Surge; i++ {
+			if w := some[i]; w.state == booked && !w.ready && w.booking.Sighted {
 				orders++
 			}
+			p.left.Surge = orders >= surgeOrders
 		}
 	}
-	return orders
+	return p.left.Surge
 }

@@ -71,7 +71,7 @@ func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
 // withMargin returns a booking's window, and the seconds around it that more such orders could soon use.
 func (m *Market) withMargin(b Booking) escrow.Run {
 	v := m.supply.view
-	if !m.supply.ahead && aheadS*v.Memory.rate(b.Satellite, v.Ledger.Now()) < busyOrders {
+	if !m.supply.ahead && !(m.Surge && b.Sighted) && aheadS*v.Memory.rate(b.Satellite, v.Ledger.Now()) < busyOrders {
 		return b.Window
 	}
 	return b.Range.Clip(escrow.Run{Start: max(b.Window.Start-marginS, v.Ledger.LaneEnd(b.Satellite)), End: b.Window.End + marginS})
