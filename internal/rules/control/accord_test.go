@@ -12,6 +12,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/rules/lending/lendingtest"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -26,13 +27,14 @@ const (
 type accord struct {
 	shunned map[escrow.Slot]bool // witnesses countersign no deed there
 	*lendingtest.Accord
-	wall       time.Duration
-	agenda     btree.Map[time.Duration, []func()]
-	leaders    []*leader
-	asks       int // that orders waited for
-	deliveries int
-	sighted    int // sightings that searches were given
-	calls      []func(*msg.Answer)
+	wall           time.Duration
+	agenda         btree.Map[time.Duration, []func()]
+	leaders        []*leader
+	asks           int // that orders waited for
+	deliveries     int
+	sighted        int // sightings that searches were given
+	mostClaimsRead int // from the mirror, in one step
+	calls          []func(*msg.Answer)
 
 	sightings []*ledger.Sighting // of any place
 	divided   []*ledger.Sighting // the same, for a search that divides all passes
@@ -202,7 +204,10 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 	propose := func(id control.ID, commands ...*ledger.Command) {
 		n.after(commitTime, func() { n.step(c, control.Committed{ID: id, Results: n.commit(commands...)}) })
 	}
-	for _, action := range c.Step(n.wall, event, control.View{Ledger: n.ledger, Mirror: n.Mirror, Partners: n.Partners, Term: 1 + n.elections}) {
+	mirror := &countedMirror{Mirror: n.Mirror}
+	actions := c.Step(n.wall, event, control.View{Ledger: n.ledger, Mirror: mirror, Partners: n.Partners, Term: 1 + n.elections})
+	n.mostClaimsRead = max(n.mostClaimsRead, mirror.claimsRead)
+	for _, action := range actions {
 		switch a := action.(type) {
 		case control.Wake:
 			n.wake(max(a.At, n.wall+10*time.Microsecond))
@@ -243,6 +248,16 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 			propose(a.ID, command)
 		}
 	}
+}
+
+type countedMirror struct {
+	lending.Mirror
+	claimsRead int
+}
+
+func (m *countedMirror) Claimed(nation, satellite int, hour int64) escrow.Runs {
+	m.claimsRead++
+	return m.Mirror.Claimed(nation, satellite, hour)
 }
 
 func (n *leader) privateKey(ed25519.PublicKey) (ed25519.PrivateKey, error) {

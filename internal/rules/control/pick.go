@@ -73,8 +73,8 @@ func (s *search) seeksOnlyHeld() bool {
 	return s.heldOnly || s.best > lendable || s.best == lendable && len(s.picked) >= s.enough
 }
 
-// judge goes through the sightings up to some number, or until it has enough of the best that there are.
-func (s *search) judge(p *pass, end int) {
+// judge goes through the sightings up to some number, until it has enough of the best that there are, or its pass has made so many reads.
+func (s *search) judge(p *pass, end, mostReads int) {
 	if s.judged >= end {
 		return
 	}
@@ -82,7 +82,7 @@ func (s *search) judge(p *pass, end int) {
 	if !s.eager {
 		market, lenders = p.hoped(s.waiter), p.lenders(s.waiter, expected)
 	}
-	for ; s.judged < end && (s.best < s.ideal() || len(s.picked) < s.enough); s.judged++ {
+	for ; s.judged < end && p.reads() < mostReads && (s.best < s.ideal() || len(s.picked) < s.enough); s.judged++ {
 		one := []*ledger.Sighting{s.found[s.judged]}
 		if s.movesLane() && one[0].Start < s.delayedFrom {
 			s.delayedFrom = min(s.delayedFrom, p.Ledger.DelayedFrom(s.request, one))

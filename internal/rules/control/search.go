@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// firstSightings is about what a few hours have, in the founding fleet.
 	firstSightings = 128
 	searchesAtOnce = 32
+	// An eager search can't pause, so it becomes thorough once it has read this much in one go.
+	eagerReads = 8 * readsAtATick
 	// A search for the best angle gets so many parts of passes, and then the rest whole, so that an order that fits nowhere costs little.
 	// Only those of the whole ones that may have room are then divided too.
 	firstParts = 512
@@ -197,13 +200,13 @@ func (s *search) advance(p *pass) bool {
 		end = min(end, firstParts)
 	}
 	metBlackout := s.blackedOut != nil
-	if s.judge(p, end); !metBlackout && s.blackedOut != nil && len(s.found) >= s.limit {
+	if s.judge(p, end, math.MaxInt); !metBlackout && s.blackedOut != nil && len(s.found) >= s.limit {
 		if s.shut = p.shutImagers(s); s.shut != nil {
 			s.found, s.limit, s.full, s.sieve = nil, 0, nil, nil
 			s.pickAfresh()
 		}
 	}
-	hasEnough, hasAll := s.best == s.ideal() && len(s.picked) == s.enough, s.judged == len(s.found) && len(s.found) < s.limit
+	hasEnough, hasAll := s.best == s.ideal() && len(s.picked) == s.enough, s.hasAll()
 	switch {
 	case s.best == s.ideal() && s.coarse() && s.judged > firstParts: // a whole pass has room, and the ledger would take its edge
 		if hasEnough || hasAll {
@@ -244,28 +247,31 @@ func (p *pass) shutImagers(s *search) (shut []bool) {
 func (s *search) coarse() bool { return s.request.Image.GetBestAngle() && !s.dividesAll }
 
 func (s *search) advanceEagerly(p *pass) bool {
+	most := p.reads() + eagerReads
 	s.pickAfresh()      // other orders have been booked since it last picked
 	if !s.movesLane() { // it has no use for a loan, if the nation holds any window
 		s.heldOnly = true
-		if s.judge(p, len(s.found)); s.best == free || s.best > lendable && len(s.found) < s.limit {
+		if s.judge(p, len(s.found), most); s.best == free || s.best > lendable && s.hasAll() {
 			return true
 		}
 		s.pickAfresh()
 	}
-	switch s.judge(p, len(s.found)); {
-	case s.best == free:
-	case len(s.found) >= s.limit:
+	switch s.judge(p, len(s.found), most); {
+	case s.best == free, s.best >= lendable && s.hasAll():
+		return true
+	case s.judged == len(s.found) && !s.hasAll():
 		s.lookFurther(p)
 		return false
-	case s.best < lendable:
-		if s.eager = false; s.sieve != nil {
-			s.found, s.limit, s.sieve = nil, 0, nil
-		}
-		s.pickAfresh()
-		return false
 	}
-	return true
+	if s.eager = false; s.sieve != nil {
+		s.found, s.limit, s.sieve = nil, 0, nil
+	}
+	s.pickAfresh()
+	return false
 }
+
+// hasAll reports whether it has judged every sighting of its range.
+func (s *search) hasAll() bool { return s.judged == len(s.found) && len(s.found) < s.limit }
 
 // lookFurther has more sightings found. Once it has enough that partners could cover, only the nation's own quota is of interest.
 func (s *search) lookFurther(p *pass) {

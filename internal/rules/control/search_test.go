@@ -138,3 +138,17 @@ func TestABurstForOnePlaceTakesSightingAfterSightingInOneRoundOfLoans(t *testing
 		t.Errorf("%d orders took %d looks at the sky", len(burst), a.sights)
 	}
 }
+
+// Every sighting has free seconds, so no screen rules it out. Only the last is in an hour that has the energy.
+func TestALongSearchLetsCommitsInBetween(t *testing.T) {
+	const sightings = 30_000
+	a := newAccordOf(t, 2)
+	r := a.place(2, 1000)
+	full, last := a.sightings[0], a.sightings[1]
+	a.useUp(0, full)
+	a.useUp(1, full)
+	a.sightings = append(slices.Repeat([]*ledger.Sighting{full}, sightings), last)
+	if d := a.order(0, r); d.Order.GetStart() < last.Start || a.mostClaimsRead > sightings/4 {
+		t.Errorf("one step read the mirror %d times, and the order is %v", a.mostClaimsRead, d.Order)
+	}
+}
