@@ -14,8 +14,6 @@ import (
 const (
 	aheadEvery  = 100 * time.Millisecond
 	returnEvery = 5 * time.Second
-	// A forecast takes as long as several orders do. So while those wait for the controller, it makes only one in yieldFor.
-	yieldFor = 10 * time.Millisecond
 	// slotsAtOnce bounds the slots whose loans go back in one commit, so that partners' orders don't wait behind a heap of deeds.
 	slotsAtOnce = 8
 	// Every queueEvery, the broker borrows for the next queuedAtOnce of the queued orders.
@@ -28,8 +26,6 @@ const (
 // background is the work that no desk waits for: borrowing for the queue and ahead of need, and giving loans back.
 // A tick does a little of each.
 type background struct {
-	workedAt time.Duration
-
 	queueAt    time.Duration
 	queued     map[uint64]*waiter // by serial: the latest try at borrowing for each
 	nextQueued uint64             // the serial to go on from
@@ -54,15 +50,11 @@ func (g *background) ended(id ID) {
 }
 
 func (g *background) tick(s *step, b *broker) {
-	if s.Ledger.Ready() != nil {
-		return
+	if s.Ledger.Ready() == nil {
+		g.borrowForQueue(s, b)
+		g.lookAhead(s, b)
+		g.returnLoans(s, b)
 	}
-	if g.borrowForQueue(s, b); b.isBehind() && s.now < g.workedAt+yieldFor {
-		return
-	}
-	g.workedAt = s.now
-	g.lookAhead(s, b)
-	g.returnLoans(s, b)
 }
 
 func (g *background) borrowForQueue(s *step, b *broker) {
