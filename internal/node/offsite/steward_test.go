@@ -105,6 +105,24 @@ func TestKeepersThatDieInTurnAreReplacedAndComeBackAndNoAnswerWaits(t *testing.T
 	})
 }
 
+func TestNoAnswerWaitsForAChangeToOtherKeepers(t *testing.T) {
+	withRigOf(t, 6, func(r *rig) {
+		c, stop := r.start(store.NewMemory())
+		defer stop()
+		r.save(1)
+		r.choose(0, 1, 2)
+		r.expectKeepers(c, 0, 1, 2)
+		r.choose(3, 4, 5)
+		for range 300 {
+			if took := r.mustConfirm(c); took > 0 {
+				r.Fatalf("an answer waited %v", took)
+			}
+			r.pass(10 * time.Millisecond)
+		}
+		r.expectKeepers(c, 3, 4, 5)
+	})
+}
+
 func TestSparesConfirmNothingOnceMostKeepersAreLostAtOnce(t *testing.T) {
 	withRigOf(t, 6, func(r *rig) {
 		c, stop := r.start(store.NewMemory())
@@ -170,6 +188,30 @@ func TestALifeReadsTheNewestKeepersWhateverSetItBeginsWith(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheSetOfALifeThatAcceptedALossOutranksTheOneThatItMissed(t *testing.T) {
+	withRigOf(t, 7, func(r *rig) {
+		old := r.moveOn()
+		r.restart(0)
+		c, stop := r.start(r.restoredFrom(old))
+		r.newLifeAtALoss()
+		r.wipe(1)
+		r.wipe(2)
+		c.TakeWord(false)
+		r.mustConfirm(c)
+		r.settle(c)
+		stop()
+		r.stopAll(1, 2)
+		for station := 4; station < 7; station++ {
+			r.restart(station)
+		}
+		c, stop = r.start(r.restored())
+		defer stop()
+		if r.pass(time.Minute); !slices.Equal(c.quorum().Keepers(), []int32{0, 1, 2}) {
+			r.Errorf("the next recovery goes by %v", c.quorum().Groups)
+		}
+	})
 }
 
 func TestOldDisksTakeNoWordOfTheirOwnKeepersOnceThoseAreEmptied(t *testing.T) {

@@ -19,9 +19,9 @@ import (
 // fates says what becomes of each kind of state when a nation loses its disks. A kind is a prefix of the store's
 // keys, by its constant's name without "Prefix" or "Kind", or a field of Totals after a dot.
 var fates = map[string]string{
-	"in the copy, and in settings below": `keeperset.set closures orbit token terms .policy .bootstrap_mark .bootstrap_kept .bootstrap_life`,
+	"in the copy, and in settings below": `closures orbit token terms .policy .bootstrap_mark .bootstrap_kept .bootstrap_life`,
 	"in the copy, or made again from the orders there": `live ended id displaced day straggler enquiry recorder usage timetable vote written
-		campaign.area campaign.campaign campaign.ended campaign.id campaign.last campaign.pending campaign.scene draw Summary
+		keeperset.set campaign.area campaign.campaign campaign.ended campaign.id campaign.last campaign.pending campaign.scene draw Summary
 		.lost_eras .orders .granted .scheduled_to`,
 	"heard again from partners, witnesses or stations": `ruling sequence.ruling sequence.assent fleet.vote nearMiss roster deed hearsay kept heard unseenDeed
 		sequence past late testimony doubted rival newVoice .forgers .records .last_deed .said_deed .all_read_flight .unacknowledged_revocations`,
