@@ -136,4 +136,4 @@ With the desk back, `world-small --nations 8 --satellites 100 --stations 32 --pe
 That nation answered nothing and told its partners nothing meanwhile. The auditor counted 11 violations, and the slowest 1% of all orders waited 18 s. By the binomial distribution, about half of all seeds would do so, at either size.
 
 Commit e8fa6617 had the workload spare each nation's majority, and the drill then held. We took that back, since it mends the test and not the system: the target has a fifth of the stations dark, whichever they are.
-So `world` fails on such seeds until a nation can replace a dead keeper by a spare.
+So `world` failed on such seeds until nations [had keepers with no antenna](choosing-keepers.md#world).
