@@ -27,7 +27,7 @@ it [rides with a tick](bystanders-hear-with-the-tick.md). So the signatures were
 | **A giver stops checking a plea's answers at a quorum** | Built. It checks four countersignatures of six. By the profile that saves 0.12 ms a deed; it was not timed alone. A borrower still checks all that are delivered, which took 0.02 ms a deed |
 
 ## The rules
-1. A deed from its giver's log is hearsay only if the book applies it at once, and its slot has no waiting deed and no deed to the nation. Its form is checked, its mandate must be the live one, and its hour not over.
+1. A deed from its giver's log is hearsay only if the book applies it at once, and its slot has no waiting deed and no deed to the nation. Its mandate must be the live one, and its hour not over.
 2. Before any checked deed is saved, its slot's hearsay is checked, and forgeries are dropped. What rested on them waits, and is fetched. So no credit of the nation's rests on hearsay, and no forgery makes it refuse a true deed.
 3. A receiver's word that a deed has arrived now has a digest of the giver's deeds in that slot. Hearsay is checked if no such word confirms it within 5 s, and at once if a word differs. A receiver of wire 13 gives no digest, so its deeds are checked as before, a second later.
 4. A giver whose hearsay proves forged is reported, all its other hearsay is checked, and it is never believed again.
@@ -37,7 +37,7 @@ What earlier ledgers stored was all checked, and has no mark of hearsay, so it n
 
 | a liar tries | and gets |
 |---|---|
-| a deed with no quorum, to an honest nation | Its own quota seems to be that nation's for up to 7 s, once. A borrower that asks in that slot drops the deed at once |
+| a deed with no quorum, to an honest nation | Its own quota seems to be that nation's for up to 7 s, once. A borrower that asks for a loan in that slot drops the deed at once: without that, its order waited over 5 s. One that only surveys may wait those seconds for a final refusal, as it does for any lender that stalls |
 | the same, under the number of a true deed | The receiver's digest differs. The true deed is fetched from the receiver |
 | the same, to an accomplice that confirms it | The two seem to hold other amounts than they do, and the deed is listed. Either could refuse loans anyway. Whoever gets any of that quota checks the slot |
 | a true deed with a false signature | It stays until a nation needs it. That nation's loan then waits for a good copy, which a second ask or a fetch brings. This is the one delay that a liar gains, and it gains it once |

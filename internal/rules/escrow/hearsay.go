@@ -11,11 +11,12 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// OpenHearsay is Open without the arithmetic. It checks a deed's form, and that it has as many signatures as it needs, by keys that are known.
+// OpenHearsay is Open without its costly parts, which are the signatures and the search for padding. It checks that a deed
+// makes sense, and has as many signatures as it needs, by keys that are known.
 func (b *Book) OpenHearsay(signed *msg.Signed) (*Deed, error) {
 	record := new(msg.Deed)
-	if msg.Decode(signed.GetBody(), record) != nil || !msg.Canonical(signed.GetBody(), record) {
-		return nil, fmt.Errorf("%w deed: it can't be read, or is padded", ErrMalformed)
+	if err := msg.Decode(signed.GetBody(), record); err != nil {
+		return nil, fmt.Errorf("%w deed: %w", ErrMalformed, err)
 	}
 	d, err := b.parse(record, signed.BareDeed())
 	switch {

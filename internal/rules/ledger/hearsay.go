@@ -84,8 +84,9 @@ func (h *hearsay) take(l *Ledger, partner int, signed *msg.Signed) bool {
 		return false
 	}
 	l.follow(d)
+	first := !slices.ContainsFunc(l.book.Deeds(d.Satellite, d.Hour), func(d *escrow.Deed) bool { return d.Hearsay })
 	if applied, _ := l.keepDeed(d); len(applied) > 0 {
-		if _, any := l.store.Get(hearsayKey(d.Slot())); !any {
+		if first {
 			l.store.Set(hearsayKey(d.Slot()), binary.BigEndian.AppendUint64(nil, l.totals.Records))
 		}
 		h.review(l, d.Slot(), partner)
@@ -149,7 +150,7 @@ func (h *hearsay) dropForged(l *Ledger, slot escrow.Slot, forged []*escrow.Deed)
 			l.totals.Forgers = append(l.totals.Forgers, int32(giver))
 			h.reviewAll(l)
 			l.outcome.Incidents = append(l.outcome.Incidents, Incident{giver, fmt.Errorf("deed %s: %w", d.ID, msg.ErrForged)})
-			l.note("", "incident", "%s published deed %s with a false signature. Each of its deeds is checked from now on", l.charter.Nations[giver].Name, d.ID)
+			l.note("", "incident", "%s published deed %s with a false signature or with padding. Each of its deeds is checked from now on", l.charter.Nations[giver].Name, d.ID)
 		}
 	}
 }

@@ -157,6 +157,18 @@ func TestAForgerIsFoundOutAndNeverBelievedAgain(t *testing.T) {
 	r.wantGainsJ(honest, 0)
 }
 
+// Its receiver would not take it, so no word confirms it.
+func TestAPaddedDeedIsDroppedLikeAForgery(t *testing.T) {
+	r := newRumour(t)
+	const unknownField = "\xf8\x07\x01"
+	r.publish(liar, r.collude(liar, append(msg.Encode(r.lie(honest, 1000)), unknownField...)))
+	r.must(r.hear(honest, liar, false))
+	r.must(r.hear(bystander, honest, false))
+	r.wantGainsJ(honest, 1000)
+	r.seconds(6)
+	r.wantGainsJ(honest, 0)
+}
+
 func TestAForgersOtherHearsayIsCheckedThoughItsAccompliceConfirmsIt(t *testing.T) {
 	r := newRumour(t)
 	r.publish(liar, r.forged(r.lie(accomplice, 1000)))
