@@ -101,7 +101,7 @@ func TestABurstOfClaimsIsConfirmedWithoutARest(t *testing.T) {
 					t.Fatalf("in round %d replica %d has %d of %d entries confirmed", round, i, confirmed, replica.OwnClaims())
 				}
 			}
-			time.Sleep(time.Second + 30*time.Millisecond) // so that the rounds meet the rests at any point
+			time.Sleep(time.Second + 130*time.Millisecond) // so that the rounds meet the rests at any point
 		}
 	})
 }

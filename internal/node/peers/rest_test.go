@@ -52,7 +52,8 @@ func TestFollowersAtRestCarryTheCallsOfALeaderWhoseLinkFallsSilent(t *testing.T)
 				r.fault(r.Slow(between(0, 1), links.Conditions{RTT: rtt}))
 				time.Sleep(3*time.Second + phase)
 				r.replicas[0][0].muted.Store(r.Proxy(0), true)
-				if spent := r.watch(4 * time.Second); spent[health.Down] > 0 {
+				// On an ordinary link, that is as soon as if they had not rested.
+				if spent := r.watch(4 * time.Second); spent[health.Down] > 0 || rtt == roundTrip && spent[health.Unknown] > 5*rtt {
 					r.Errorf("at a round trip of %v it was %v", rtt, spent)
 				}
 				r.reachesLeader()
