@@ -23,3 +23,14 @@ No witness keeps an earmark any more, and no borrower sends words.
 | `steepestAtALender` (three tests), `TestABurstForOnePlaceTakesSightingAfterSightingInOneRoundOfLoans` | Their orders were routine by accident, and are now pinned or pressing | The same tests. `home_half_test.go` has routine orders |
 | The floor's tests that committed a `Give` with `trial` | Call `Ledger.Survey` | The same tests. That of the cache makes a loan at each step, since a survey no longer fills it |
 | Bug 1124's expected failure, which played seed 7501835 | The seed plays another run, and is pinned in `TestSeedsThatShowedBugs` | A test of the same name in `onboard` shows the bug's second case with no seed. The first case, which no rule can help, has none |
+
+## Wires 11 and 12
+
+They are refused at the handshake, so nothing waits for a partner or a station to upgrade from them.
+
+| test | what became of it | what is as strict |
+|---|---|---|
+| `TestElementsThatComeTooSoonWaitUntilEveryNationHasUpgraded`, `TestTheFleetChangesOnlyOnceEveryNationHasUpgraded`, `TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite`, the first step of the story `a_blackout_and_a_cut` | Deleted with the waits | `wire`'s test of versions refuses all before `OldestWire` |
+| `TestAGrantThatAnEarlierReleaseWouldRefuseWaitsForEveryNation`, `TestALargeShareHasMoreRoomToLendOnceEveryPartnerAllowsForIt` | Lost their cases with an old partner, and have shorter names | The other cases are unchanged |
+| `TestTheReleaseThatADisownedLogNamedIsForgottenInMemoryToo` | The ledger keeps no copy in memory | It checks the disk, as before |
+| `TestAChangeOfTheFleetIsNotRefusedBeforeThePartnersAreHeard` | The vote is taken at once, where it was to be tried again | The same test |

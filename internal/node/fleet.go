@@ -6,7 +6,6 @@ import (
 
 	"accord.example/boreal/internal/rules/fleet"
 	"accord.example/boreal/internal/rules/ledger"
-	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/orbit"
@@ -46,20 +45,4 @@ func (n *Node) VoteOnFleet(ctx context.Context, change *msg.FleetChange, by stri
 	}
 	_, err = n.Do(ctx, &ledger.Command{By: by, Does: &ledger.Command_FleetVote{FleetVote: change}})
 	return err
-}
-
-// flies reports whether a line's station can be told of a contact. One of wire 11 would turn down the
-// whole timetable for a satellite that was added.
-func (ln *line) flies(c *msg.Contact) bool {
-	return int(c.Station) == ln.station && (int(c.Satellite) < ln.node.charter.Founders() || ln.sharedWire() >= fleet.Wire)
-}
-
-// tooOld reports whether the fleet has satellites that a line's station is known not to fly.
-func (ln *line) tooOld() bool {
-	c := ln.node.Rosters().Charter()
-	return len(c.Satellites) > c.Founders() && ln.sharedWire() != 0 && ln.sharedWire() < fleet.Wire
-}
-
-func (ln *line) sharedWire() int {
-	return ln.node.endpoint.WireWith(wire.Identity{Role: wire.Station, Nation: ln.node.Rosters().Charter().Station(ln.station).Nation, Index: ln.station})
 }

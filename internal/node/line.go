@@ -285,7 +285,7 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 				continue
 			}
 			if timetable := flight.Flown(r, n.Nation(), hour); timetable != nil {
-				timetable.Contacts = slices.DeleteFunc(timetable.Contacts, func(c *msg.Contact) bool { return !ln.flies(c) })
+				timetable.Contacts = slices.DeleteFunc(timetable.Contacts, func(c *msg.Contact) bool { return int(c.Station) != ln.station })
 				outgoing = append(outgoing, &wire.ToStation{About: &wire.ToStation_Timetable{Timetable: timetable}})
 				sent[hour] = true
 			}

@@ -180,9 +180,6 @@ func (s *stations) newTick() *ledger.Tick {
 		if state == health.Unknown {
 			tick.Doubted = append(tick.Doubted, int32(station))
 		}
-		if line.tooOld() {
-			tick.OldStations = append(tick.OldStations, int32(station))
-		}
 		if last != 0 {
 			tick.LastStarts = append(tick.LastStarts, make([]int64, station+1-len(tick.LastStarts))...)
 			tick.LastStarts[station] = last

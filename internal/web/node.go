@@ -102,7 +102,7 @@ func explain(err error) *problem {
 		return overloaded.say("%v; send it with another token, or have the retention shortened", err)
 	case is(ledger.ErrConflict, ledger.ErrNotFree, ledger.ErrStalled, ledger.ErrNoRoom, ledger.ErrRevoked, ledger.ErrNoKey, ledger.ErrNotHalted, ledger.ErrCannotSetTime, ledger.ErrPolicyChanged, escrow.ErrTooManyDeeds):
 		return conflict.say("%v", err)
-	case is(node.ErrRosterUnsafe, ledger.ErrNotOurs, ledger.ErrOldPartner, access.ErrWriteRefused, access.ErrWriteReused, campaign.ErrTooMany):
+	case is(node.ErrRosterUnsafe, ledger.ErrNotOurs, access.ErrWriteRefused, access.ErrWriteReused, campaign.ErrTooMany):
 		return conflict.say("%v", err)
 	case is(ledger.ErrHalted):
 		return halted.say("%v", err)

@@ -26,21 +26,12 @@ func sharedVersion(theirs string) int {
 	return min(newest, release.Wire)
 }
 
-// WireWith returns the newest version that this program shared with a peer at their last handshake, or 0.
-func (e *Endpoint) WireWith(peer Identity) int {
-	version, _ := e.versions.shared.Load(peer)
-	newest, _ := version.(int)
-	return newest
-}
-
 // ErrVersion means that a peer's program has no wire version in common with this one.
 var ErrVersion = errors.New("unknown wire version")
 
 // A versionCheck turns away peers of other versions. It also logs that, since
 // callers take any failure to connect for a cut, and try again in silence.
 type versionCheck struct {
-	shared sync.Map // by Identity
-
 	mu     sync.Mutex
 	logged map[Identity]time.Time // guarded by mu
 }
@@ -48,8 +39,7 @@ type versionCheck struct {
 // admit is for a peer that has a certificate.
 func (v *versionCheck) admit(peer Identity, state tls.ConnectionState) error {
 	theirs := strings.Join(state.PeerCertificates[0].Subject.OrganizationalUnit, ",")
-	if version := sharedVersion(theirs); version != 0 {
-		v.shared.Store(peer, version)
+	if sharedVersion(theirs) != 0 {
 		return nil
 	}
 	err := fmt.Errorf("%w: %v speaks %.20q and this program speaks %q; upgrade the older one", ErrVersion, peer, theirs, versions)

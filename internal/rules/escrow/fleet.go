@@ -14,9 +14,6 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// AddedEntryWire is the first wire version that reads a grant's entry for the added satellites.
-const AddedEntryWire = 13
-
 // Follow has a book and its mandates go by a later edition of their charter.
 func (b *Book) Follow(c *charter.Charter) { b.charter, b.mandates.charter = c, c }
 

@@ -21,9 +21,6 @@ import (
 // MaxChangeBytes is room for about 150 new satellites.
 const MaxChangeBytes = 32 << 10
 
-// Wire is the first wire version that knows of changes of the fleet.
-const Wire = 12
-
 // A Fleet is the founding satellites and the changes so far. It never changes.
 type Fleet struct {
 	edition *charter.Charter

@@ -123,7 +123,7 @@ func (l *Ledger) reaches(c Contact) bool {
 // stationKnows reports whether a contact's station has been told of it by its own nation, and needs no replan for it.
 func (l *Ledger) stationKnows(ln *lane, c Contact) bool {
 	last := l.LastStart(c.Station)
-	return (last == 0 || c.Start <= last) && (ln.unseen == nil || ln.sees(c)) && !l.tooOldFor(ln, c) || l.hopes.has(hopeTimetables)
+	return (last == 0 || c.Start <= last) && (ln.unseen == nil || ln.sees(c)) || l.hopes.has(hopeTimetables)
 }
 
 // carries reports whether a nation's stations count for a satellite. A partner that has been revoked there has no reason left to keep its timetable.

@@ -19,7 +19,6 @@ func (l *Ledger) forgetWord(nation int) {
 	l.terms[nation], l.totals.SaidDeed[nation] = DefaultPolicy().terms(), 0
 	l.store.Delete(key(termsPrefix, uint64(nation)))
 	l.store.Delete(wireKey(nation))
-	l.wires[nation] = firstSaidWire
 
 	l.takeRivals(nation)
 	l.forgetFlight(nation)

@@ -25,9 +25,6 @@ func HasRoomForALoan(l *Ledger, r *Request, start int64) bool {
 // PutOrder writes an open order straight to a store.
 func PutOrder(s store.Store, o *Order) { s.Set(key(livePrefix, o.Serial), msg.Encode(o)) }
 
-// PutWire writes straight to a store which wire version a nation has said that it reads.
-var PutWire = saveWire
-
 // StripClosures leaves of each stored list what ledger 42 kept, which includes the version only of the nation's own.
 func StripClosures(s *store.Memory, self int) {
 	for nation, list := range flight.StoredClosures(s.Clone()) {

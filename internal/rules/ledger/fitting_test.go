@@ -45,22 +45,6 @@ func TestNoRefusalIsFinalWhileAnAddedSatellitesContactsAreFitted(t *testing.T) {
 	w.expectOnAdded("after an hour", 1800, msg.Reason_NO_PASS)
 }
 
-func TestNoGrantCountsOnAStationThatIsTooOldForItsSatellite(t *testing.T) {
-	w := justAdded(t)
-	w.fitAdded(1)
-	founders := w.nations[0].Earliest(0)
-	w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, OldStations: []int32{0, 1}}}})
-	missing := w.expectOnAdded("before its upgrade", 2*hourS, msg.Reason_TIMETABLE_PENDING, 0, 1, 2, 3)
-	if !slices.Equal(missing.GetOldStations(), []int32{1}) {
-		t.Errorf("the refusal names stations %v as too old, want the one that has the contact", missing.GetOldStations())
-	}
-	if w.nations[0].Earliest(0) != founders {
-		t.Error("a founding satellite has lost a contact")
-	}
-	w.tick(0)
-	w.expectOnAdded("after it", 2*hourS, msg.Reason_NO_REASON)
-}
-
 // Nation 1 has the pilot's fresh elements, but not yet the replan that brings the next contact forward.
 func TestNoRefusalIsFinalWhileAFreshOrbitsContactsAreReplanned(t *testing.T) {
 	w := acquainted(t)

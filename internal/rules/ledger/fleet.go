@@ -32,14 +32,6 @@ func (l *Ledger) voteOnFleet(change *msg.FleetChange, by string) error {
 	case change.Number != f.Next():
 		return invalid("change", "another change of the fleet has carried since this one was proposed: propose it again")
 	}
-	for nation := range l.charter.Nations {
-		if heard, _ := logOf(nation, msg.Log_AUTHORITY).End(l.store); nation != l.self && heard == 0 {
-			return unheardError(l.charter.Nations[nation].Name)
-		}
-		if nation != l.self && WireOf(l.store, nation) < fleet.Wire {
-			return invalid("change", "%s has not said that it runs a release which can change the fleet: every nation must upgrade first", l.charter.Nations[nation].Name)
-		}
-	}
 	vote := &msg.FleetVote{Change: change, Hour: l.hour()}
 	if err := l.fleetVotes.Take(l.store, f, l.self, vote); err != nil {
 		return invalid("change", "%v", err)
@@ -48,15 +40,6 @@ func (l *Ledger) voteOnFleet(change *msg.FleetChange, by string) error {
 	l.note(by, "vote", "for %s", fleet.Describe(change))
 	return nil
 }
-
-// An unheardError names a nation of whose log nothing has come yet, as just after the founding. It passes, like ErrNotReady.
-type unheardError string
-
-func (nation unheardError) Error() string {
-	return "this nation has yet to hear which release " + string(nation) + " runs"
-}
-
-func (unheardError) Is(target error) bool { return target == ErrNotReady }
 
 // changeFleet takes in the rulings that are next, from any source.
 func (l *Ledger) changeFleet(rulings ...*msg.Assents) error {
@@ -115,11 +98,6 @@ const fittingS = escrow.HourS
 // fitting reports whether a nation may yet fit an added satellite into the hours that it has published.
 func (l *Ledger) fitting(ln *lane, nation int) bool {
 	return l.Now() < ln.FittedBy && !slices.ContainsFunc(ln.contacts, func(c Contact) bool { return l.charter.Stations[c.Station].Nation == nation })
-}
-
-// tooOldFor reports whether a contact's station must be upgraded before it can fly a satellite.
-func (l *Ledger) tooOldFor(ln *lane, c Contact) bool {
-	return slices.Contains(l.totals.OldStations, int32(c.Station)) && ln.satellite >= l.charter.Founders()
 }
 
 // retiredBefore reports whether a satellite retires before a request could end, if that started as soon as a range allows.

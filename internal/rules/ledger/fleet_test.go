@@ -91,19 +91,6 @@ func TestAmongThreeNationsAChangeOfTheFleetWaitsUntilAllAreInTouch(t *testing.T)
 	w.expectFleet(0, "new")
 }
 
-func TestTheFleetChangesOnlyOnceEveryNationHasUpgraded(t *testing.T) {
-	w := newLargerWorld(t, 4)
-	w.meet(0, 1, 2)
-	if err := w.voteOnFleet(0, w.addition("new")); err == nil || !strings.Contains(err.Error(), w.charter.Nations[3].Name) {
-		t.Errorf("got %v, want an error that names the fourth nation", err)
-	}
-	w.meet(0, 3)
-	ledger.SaveWire(w.nations[0].store, 3, changes.Wire-1)
-	if err := w.voteOnFleet(0, w.addition("new")); err == nil || !strings.Contains(err.Error(), "must upgrade first") {
-		t.Errorf("with the fourth nation on an earlier release, it got %v", err)
-	}
-}
-
 func TestTooFewSignaturesChangeNoFleet(t *testing.T) {
 	w := fourUpgraded(t)
 	ruling := &msg.Assents{Place: 1, Ballot: 1, Step: msg.Assents_COMMIT, Subject: changes.Subject(w.addition("new")), Voices: make([][]byte, 4)}
@@ -217,8 +204,8 @@ func TestAnOrderThatWasSightedFromAnUnknownSatelliteIsToBeSentAgain(t *testing.T
 
 func TestAChangeOfTheFleetIsNotRefusedBeforeThePartnersAreHeard(t *testing.T) {
 	w := newLargerWorld(t, 4)
-	if err := w.voteOnFleet(0, w.addition("new")); !errors.Is(err, ledger.ErrNotReady) {
-		t.Errorf("it got %v, want to be told to try again", err)
+	if err := w.voteOnFleet(0, w.addition("new")); err != nil {
+		t.Errorf("it got %v", err)
 	}
 	w.meet(0, 1, 2, 3)
 	w.must(w.voteOnFleet(0, w.addition("new")))

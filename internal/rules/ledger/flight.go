@@ -4,22 +4,13 @@ package ledger
 // batch, the turn of a day, a partner's log that is read anew, and the copy that a new life reads.
 
 import (
-	"errors"
-	"fmt"
 	"slices"
-	"strings"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/world/msg"
 )
-
-// flightWire is the first wire version that reads closures, orbits and replans.
-const flightWire = 12
-
-// ErrOldPartner means that a partner's program may not know a kind of notice, and would stop reading the nation's log at it.
-var ErrOldPartner = errors.New("blackouts, outages and fresh orbits wait until every nation has upgraded")
 
 func (l *Ledger) loadFlight(r store.Reader) {
 	l.closures, l.orbits, l.spoilage = flight.LoadClosures(r, l.charter.StationNumbers()), flight.LoadElements(r), loadSpoilage(r)
@@ -29,35 +20,22 @@ func (l *Ledger) loadFlight(r store.Reader) {
 	for satellite, contacts := range flight.Unseen(r) {
 		l.lanes[satellite].unseen = contacts
 	}
-	l.orbits.Fly(l.charter, l.totals.AllReadFlight)
-}
-
-// noteReaders remembers for good that every nation reads these notices, since a nation never goes back to an earlier release.
-func (l *Ledger) noteReaders() {
-	l.totals.AllReadFlight = l.totals.AllReadFlight || AllRead(l.store, l.charter, flightWire)
+	l.orbits.Fly(l.charter)
 }
 
 func (l *Ledger) mayPublishFlight() error {
-	switch l.noteReaders(); {
+	switch {
 	case l.halted():
 		return l.Ready()
 	case !l.timed:
 		return errUntimed
-	case l.totals.AllReadFlight:
-		return nil
 	}
-	var behind []string
-	for nation, listed := range l.charter.Nations {
-		if WireOf(l.store, nation) < flightWire {
-			behind = append(behind, listed.Name)
-		}
-	}
-	return fmt.Errorf("%w, and this nation has yet to hear that from %s", ErrOldPartner, strings.Join(behind, ", "))
+	return nil
 }
 
 // settleFlight ends a batch. What concerns the whole fleet is done only here, however many notices a partner sends.
 func (l *Ledger) settleFlight() {
-	l.orbits.Fly(l.charter, l.totals.AllReadFlight)
+	l.orbits.Fly(l.charter)
 	if !l.closures.TakeNewOutages() {
 		return
 	}
@@ -80,7 +58,7 @@ func (l *Ledger) republishFlight() {
 	}
 	var orbits []*msg.Orbit
 	for satellite := range l.lanes {
-		if o := l.orbits.Fresh(satellite); o != nil && !o.Own && l.totals.AllReadFlight && l.Pilot(satellite) == l.self {
+		if o := l.orbits.Fresh(satellite); o != nil && !o.Own && l.Pilot(satellite) == l.self {
 			orbits = append(orbits, l.noticeOf(o))
 		}
 	}
@@ -104,7 +82,6 @@ func (l *Ledger) restoreFlight(piece *Records) {
 	if len(piece.Closures)+len(piece.Orbits) == 0 {
 		return
 	}
-	l.totals.AllReadFlight = true
 	for _, list := range slices.Backward(piece.Closures) { // the last of a batch comes first
 		l.restoreClosures(list)
 	}

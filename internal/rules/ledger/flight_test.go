@@ -278,17 +278,6 @@ func TestFalseFlightNoticesChangeNothing(t *testing.T) {
 	}
 }
 
-func TestElementsThatComeTooSoonWaitUntilEveryNationHasUpgraded(t *testing.T) {
-	w := newWorld(t)
-	w.forge(0, msg.Encode(&msg.Notice{About: &msg.Notice_Orbits{Orbits: &msg.Orbits{Orbits: []*msg.Orbit{{Elements: pilot.Pack(w.elements(60))}}}}}))
-	w.must(w.hear(1, 0, false))
-	w.tick(1)
-	w.wantOrbit("with one partner unheard", 1, 0)
-	w.must(w.hear(1, 2, false))
-	w.tick(1)
-	w.wantOrbit("with all heard", 1, 60)
-}
-
 func TestOneTickSpoilsOnlySoManyOrders(t *testing.T) {
 	const orders = 600
 	w := acquainted(t)

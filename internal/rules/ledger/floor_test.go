@@ -15,7 +15,6 @@ import (
 	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
-	"accord.example/boreal/internal/world/release"
 )
 
 // A lenderLedger is one nation's ledger with several satellites of each kind, all of which pass over its station every hour.
@@ -267,7 +266,6 @@ func TestAContactThatIsCalledOffGivesNoRoomTowardsTheFloor(t *testing.T) {
 		t.Fatal(err)
 	}
 	f := &lenderLedger{t: t, store: store.NewMemory(), now: c.Start.Unix(), hour: escrow.Hour(c.Start.Unix()/hourS + 1)}
-	ledger.PutWire(f.store, 1, release.Wire)
 	if f.Ledger, err = ledger.Load(c, 0, f.store); err != nil {
 		t.Fatal(err)
 	}

@@ -72,9 +72,6 @@ func (l *Ledger) missingFor(ln *lane, starts escrow.Run, h hopes) *Missing {
 		}
 		if h.has(hopeTimetables) && !l.stationKnows(ln, c) {
 			m.Timetables = including(m.Timetables, nation)
-			if l.tooOldFor(ln, c) {
-				m.OldStations = including(m.OldStations, c.Station)
-			}
 		}
 	}
 	for nation := range l.charter.Nations {

@@ -12,7 +12,7 @@ import (
 )
 
 // Governance returns the motions as they stand now. The caller must use only the methods that take no store.
-func (l *Ledger) Governance() governance.Council { return l.governance.At(l.Now(), l.rosters, l.wires) }
+func (l *Ledger) Governance() governance.Council { return l.governance.At(l.Now(), l.rosters) }
 
 func (l *Ledger) lapseVotes() {
 	nearMisses, own := l.Governance().LapseVotes(l.store)

@@ -26,7 +26,7 @@ const (
 func (l *Ledger) Orbits() *flight.Orbits { return l.orbits }
 
 // FliesFresh reports whether the Sky has any elements that are not the charter's.
-func (l *Ledger) FliesFresh() bool { return l.totals.AllReadFlight && l.orbits.Any() }
+func (l *Ledger) FliesFresh() bool { return l.orbits.Any() }
 
 // Orbit returns a satellite's elements. Their version is 0 if they are the charter's. The caller may keep them, but not change them.
 func (l *Ledger) Orbit(satellite int) *flight.OrbitInUse {
@@ -45,7 +45,7 @@ func (l *Ledger) checkOrbit(satellite int32, e *msg.Elements) error {
 }
 
 func (l *Ledger) useOrbit(o *flight.OrbitInUse) {
-	l.orbits.Use(l.store, o, l.totals.AllReadFlight)
+	l.orbits.Use(l.store, o)
 	l.doubt(int(o.Satellite))
 }
 

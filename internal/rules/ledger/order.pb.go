@@ -1029,7 +1029,6 @@ type Missing struct {
 	Key           bool                   `protobuf:"varint,341,opt,name=key,proto3" json:"key,omitempty"`                                                  // the leader lacks the key of its mandate
 	Satellites    []int32                `protobuf:"varint,380,rep,packed,name=satellites,proto3" json:"satellites,omitempty"`                             // that have yet to report the nation's new life
 	SlowCommits   bool                   `protobuf:"varint,342,opt,name=slow_commits,json=slowCommits,proto3" json:"slow_commits,omitempty"`               // the log is so slow that the order's last cutoff is too close
-	OldStations   []int32                `protobuf:"varint,1140,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`       // that must be upgraded to fly an added satellite. Their nations are in timetables
 	InSafeMode    []int32                `protobuf:"varint,1360,rep,packed,name=in_safe_mode,json=inSafeMode,proto3" json:"in_safe_mode,omitempty"`        // satellites that await other nations after a restart
 	ClosedAboard  []int32                `protobuf:"varint,1361,rep,packed,name=closed_aboard,json=closedAboard,proto3" json:"closed_aboard,omitempty"`    // satellites that may heed a blackout which is not in their pilot's list
 	Unheard       []int32                `protobuf:"varint,1362,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`                                  // partners whose news is not current, and may lift what bars the order
@@ -1129,13 +1128,6 @@ func (x *Missing) GetSlowCommits() bool {
 		return x.SlowCommits
 	}
 	return false
-}
-
-func (x *Missing) GetOldStations() []int32 {
-	if x != nil {
-		return x.OldStations
-	}
-	return nil
 }
 
 func (x *Missing) GetInSafeMode() []int32 {
@@ -1654,7 +1646,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\x06Passed\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12*\n" +
-	"\x11first_lane_number\x18\x03 \x01(\x04R\x0ffirstLaneNumber\"\xd2\x03\n" +
+	"\x11first_lane_number\x18\x03 \x01(\x04R\x0ffirstLaneNumber\"\xb6\x03\n" +
 	"\aMissing\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x05R\bpartners\x12 \n" +
@@ -1668,8 +1660,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\n" +
 	"satellites\x18\xfc\x02 \x03(\x05R\n" +
 	"satellites\x12\"\n" +
-	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\x12\"\n" +
-	"\fold_stations\x18\xf4\b \x03(\x05R\voldStations\x12!\n" +
+	"\fslow_commits\x18\xd6\x02 \x01(\bR\vslowCommits\x12!\n" +
 	"\fin_safe_mode\x18\xd0\n" +
 	" \x03(\x05R\n" +
 	"inSafeMode\x12$\n" +
@@ -1679,7 +1670,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	" \x03(\x05R\aunheard\x12.\n" +
 	"\n" +
 	"barred_for\x18\xd3\n" +
-	" \x01(\x0e2\x0e.boreal.ReasonR\tbarredForJ\x06\b\xf4\x03\x10\xf5\x03\"<\n" +
+	" \x01(\x0e2\x0e.boreal.ReasonR\tbarredForJ\x06\b\xf4\x03\x10\xf5\x03J\x06\b\xf4\b\x10\xf5\b\"<\n" +
 	"\x06Bounds\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x03R\x06latest\"\xe1\x01\n" +

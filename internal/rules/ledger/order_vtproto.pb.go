@@ -937,14 +937,14 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if len(m.OldStations) > 0 {
+	if len(m.Satellites) > 0 {
 		var pksize8 int
-		for _, num := range m.OldStations {
+		for _, num := range m.Satellites {
 			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize8
 		j7 := i
-		for _, num1 := range m.OldStations {
+		for _, num1 := range m.Satellites {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
@@ -955,29 +955,6 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j7++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
-		i--
-		dAtA[i] = 0x47
-		i--
-		dAtA[i] = 0xa2
-	}
-	if len(m.Satellites) > 0 {
-		var pksize10 int
-		for _, num := range m.Satellites {
-			pksize10 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize10
-		j9 := i
-		for _, num1 := range m.Satellites {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j9++
-			}
-			dAtA[j9] = uint8(num)
-			j9++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
 		dAtA[i] = 0x17
 		i--
@@ -1008,23 +985,23 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa8
 	}
 	if len(m.Witnesses) > 0 {
-		var pksize12 int
+		var pksize10 int
 		for _, num := range m.Witnesses {
-			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize12
-		j11 := i
+		i -= pksize10
+		j9 := i
 		for _, num1 := range m.Witnesses {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j11++
+				j9++
 			}
-			dAtA[j11] = uint8(num)
-			j11++
+			dAtA[j9] = uint8(num)
+			j9++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
 		dAtA[i] = 0x15
 		i--
@@ -1041,13 +1018,34 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 	}
 	if len(m.Timetables) > 0 {
-		var pksize14 int
+		var pksize12 int
 		for _, num := range m.Timetables {
+			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize12
+		j11 := i
+		for _, num1 := range m.Timetables {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j11++
+			}
+			dAtA[j11] = uint8(num)
+			j11++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.Unwitnessed) > 0 {
+		var pksize14 int
+		for _, num := range m.Unwitnessed {
 			pksize14 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize14
 		j13 := i
-		for _, num1 := range m.Timetables {
+		for _, num1 := range m.Unwitnessed {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
@@ -1059,16 +1057,16 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x1a
 	}
-	if len(m.Unwitnessed) > 0 {
+	if len(m.Partners) > 0 {
 		var pksize16 int
-		for _, num := range m.Unwitnessed {
+		for _, num := range m.Partners {
 			pksize16 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize16
 		j15 := i
-		for _, num1 := range m.Unwitnessed {
+		for _, num1 := range m.Partners {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
@@ -1080,16 +1078,16 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x12
 	}
-	if len(m.Partners) > 0 {
+	if len(m.Stations) > 0 {
 		var pksize18 int
-		for _, num := range m.Partners {
+		for _, num := range m.Stations {
 			pksize18 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize18
 		j17 := i
-		for _, num1 := range m.Partners {
+		for _, num1 := range m.Stations {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j17] = uint8(uint64(num)&0x7f | 0x80)
@@ -1100,27 +1098,6 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j17++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize18))
-		i--
-		dAtA[i] = 0x12
-	}
-	if len(m.Stations) > 0 {
-		var pksize20 int
-		for _, num := range m.Stations {
-			pksize20 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize20
-		j19 := i
-		for _, num1 := range m.Stations {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j19] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j19++
-			}
-			dAtA[j19] = uint8(num)
-			j19++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize20))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1815,13 +1792,6 @@ func (m *Missing) SizeVT() (n int) {
 	if len(m.Satellites) > 0 {
 		l = 0
 		for _, e := range m.Satellites {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.OldStations) > 0 {
-		l = 0
-		for _, e := range m.OldStations {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -4587,82 +4557,6 @@ func (m *Missing) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Satellites", wireType)
-			}
-		case 1140:
-			if wireType == 0 {
-				var v int32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= int32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.OldStations = append(m.OldStations, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.OldStations) == 0 {
-					m.OldStations = make([]int32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= int32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.OldStations = append(m.OldStations, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldStations", wireType)
 			}
 		case 1360:
 			if wireType == 0 {

@@ -14,9 +14,6 @@ import (
 	"accord.example/boreal/internal/world/release"
 )
 
-// firstSaidWire is the version of a nation that has said none. Programs before it are refused at the handshake.
-const firstSaidWire = 11
-
 // ErrUnknownNotice means that a partner's log can't be followed any further by this program.
 var ErrUnknownNotice = errors.New("its log has a kind of notice that this program does not know, and is paused there: upgrade this nation")
 
@@ -32,23 +29,12 @@ func CheckKnown(chunk *msg.Chunk) error {
 
 func wireKey(nation int) []byte { return key(upgradePrefix, uint64(nation)) }
 
-// WireOf returns the newest wire version that a nation has said it reads.
+// WireOf returns the newest wire version that a nation has said it reads, and at least the oldest that passes the handshake.
 func WireOf(r store.Reader, nation int) uint32 {
 	value, _ := r.Get(wireKey(nation))
 	said, _ := binary.Uvarint(value)
-	return max(uint32(said), firstSaidWire)
+	return max(uint32(said), release.OldestWire)
 }
-
-func loadWires(r store.Reader, nations, self int) (wires []uint32) {
-	for nation := range nations {
-		wires = append(wires, WireOf(r, nation))
-	}
-	wires[self] = release.Wire
-	return wires
-}
-
-// Reads is WireOf, for a caller that has no store.
-func (l *Ledger) Reads(nation int) uint32 { return l.wires[nation] }
 
 // AllRead reports whether every nation has said that it reads the records of a wire version.
 func AllRead(r store.Reader, c *charter.Charter, wire uint32) bool {
@@ -64,10 +50,8 @@ func saveWire(s store.Store, nation int, wire uint32) {
 	s.Set(wireKey(nation), binary.AppendUvarint(nil, uint64(wire)))
 }
 
-// sayWire publishes the wire version that the nation reads, unless that goes without saying.
+// sayWire publishes the wire version that the nation reads.
 func sayWire(s store.Store, self int) {
-	if release.Wire > firstSaidWire {
-		saveWire(s, self, release.Wire)
-		logOf(self, msg.Log_AUTHORITY).Append(s, msg.Encode(&msg.Notice{About: &msg.Notice_Wire{Wire: release.Wire}}))
-	}
+	saveWire(s, self, release.Wire)
+	logOf(self, msg.Log_AUTHORITY).Append(s, msg.Encode(&msg.Notice{About: &msg.Notice_Wire{Wire: release.Wire}}))
 }

@@ -18,7 +18,7 @@ func (l *Ledger) OwnReplans() uint64 { return l.totals.OwnReplans }
 
 // ReplansFrom is the earliest start of a contact that may still be moved, or 0 if the nation can publish no replan now.
 func (l *Ledger) ReplansFrom() int64 {
-	if l.halted() || !l.totals.AllReadFlight {
+	if l.halted() {
 		return 0
 	}
 	return l.near()
@@ -26,7 +26,7 @@ func (l *Ledger) ReplansFrom() int64 {
 
 // Flies reports whether a contact with a satellite is expected to happen: no outage calls it off, and the orbit allows it.
 func (l *Ledger) Flies(satellite int, c Contact) bool {
-	return !l.closures.CallOff(c) && l.lanes[satellite].sees(c) && !l.tooOldFor(&l.lanes[satellite], c)
+	return !l.closures.CallOff(c) && l.lanes[satellite].sees(c)
 }
 
 // replanning reports whether a nation may yet move its contacts with a satellite. One whose contacts stay publishes nothing, so

@@ -29,8 +29,8 @@ const (
 	// deedsRoomBytes is how much memory one giver's deeds may take, for the hours that are not over.
 	deedsRoomBytes = 64 << 20
 	// A giver has both of those once for each roomSatellites that its share of the founding fleet comes to, or part of
-	// that. Programs before roomsByShareWire allow it one.
-	roomSatellites, roomsByShareWire = 128, 13
+	// that.
+	roomSatellites = 128
 	// tokensRoomBytes is for the orders that were refused or cancelled, which no quota bounds.
 	tokensRoomBytes = 4 << 30
 	// keyBytes is what a record costs on top of its contents.
@@ -203,10 +203,7 @@ func (l *Ledger) RoomToHear(nation int, diskBytes int64) error {
 // of the room that others have for its deeds, so that no borrower can make them stop reading its log.
 func (l *Ledger) RoomToGive(receiver int) error {
 	parts := int64(min(max(len(l.charter.Nations)-1, 1), mostParts))
-	rooms := int64(1)
-	if slices.Min(l.wires) >= roomsByShareWire {
-		rooms = roomsByShare(l.charter, l.self)
-	}
+	rooms := roomsByShare(l.charter, l.self)
 	if l.book.Weight(l.self, receiver) >= rooms*deedsRoomBytes*3/4-l.weight(l.self) {
 		return fmt.Errorf("%s: %w for deeds from this nation, until some of their hours have passed", l.charter.Nations[receiver].Name, ErrNoRoom)
 	}

@@ -7,20 +7,16 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-func TestALargeShareHasMoreRoomToLendOnceEveryPartnerAllowsForIt(t *testing.T) {
+func TestALargeShareHasMoreRoomToLend(t *testing.T) {
 	c, _, err := charter.Reference(charter.Size{Nations: 3, Stations: 3, Satellites: 600, Shares: []int64{3, 1, 1}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, test := range []struct {
-		nation, upgraded int
-		rooms            int64
-	}{{0, 3, 3}, {0, 2, 1}, {1, 3, 1}} {
-		saved := store.NewMemory()
-		for partner := range test.upgraded {
-			saveWire(saved, partner, roomsByShareWire)
-		}
-		l, err := Load(c, test.nation, saved)
+		nation int
+		rooms  int64
+	}{{0, 3}, {1, 1}} {
+		l, err := Load(c, test.nation, store.NewMemory())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -71,9 +71,7 @@ type Totals struct {
 	BootstrapMark             string                 `protobuf:"bytes,75,opt,name=bootstrap_mark,json=bootstrapMark,proto3" json:"bootstrap_mark,omitempty"`     // see Bootstraps
 	BootstrapKept             string                 `protobuf:"bytes,76,opt,name=bootstrap_kept,json=bootstrapKept,proto3" json:"bootstrap_kept,omitempty"`
 	BootstrapLife             uint32                 `protobuf:"varint,1160,opt,name=bootstrap_life,json=bootstrapLife,proto3" json:"bootstrap_life,omitempty"`                                    // as in BootstrapRule, or nextLife
-	AllReadFlight             bool                   `protobuf:"varint,620,opt,name=all_read_flight,json=allReadFlight,proto3" json:"all_read_flight,omitempty"`                                   // every nation has said that it reads closures, orbits and replans
 	OwnReplans                uint64                 `protobuf:"varint,621,opt,name=own_replans,json=ownReplans,proto3" json:"own_replans,omitempty"`                                              // see Ledger.OwnReplans
-	OldStations               []int32                `protobuf:"varint,622,rep,packed,name=old_stations,json=oldStations,proto3" json:"old_stations,omitempty"`                                    // as in the last probe
 	Term                      uint64                 `protobuf:"varint,1520,opt,name=term,proto3" json:"term,omitempty"`                                                                           // the last batch's
 	Forgers                   []int32                `protobuf:"varint,120,rep,packed,name=forgers,proto3" json:"forgers,omitempty"`                                                               // the partners whose hearsay has proved false. None of their deeds is taken unchecked again
 	UnacknowledgedRevocations [][]byte               `protobuf:"bytes,1530,rep,name=unacknowledged_revocations,json=unacknowledgedRevocations,proto3" json:"unacknowledged_revocations,omitempty"` // the ids of those that the revoked partner's own log has yet to show
@@ -419,25 +417,11 @@ func (x *Totals) GetBootstrapLife() uint32 {
 	return 0
 }
 
-func (x *Totals) GetAllReadFlight() bool {
-	if x != nil {
-		return x.AllReadFlight
-	}
-	return false
-}
-
 func (x *Totals) GetOwnReplans() uint64 {
 	if x != nil {
 		return x.OwnReplans
 	}
 	return 0
-}
-
-func (x *Totals) GetOldStations() []int32 {
-	if x != nil {
-		return x.OldStations
-	}
-	return nil
 }
 
 func (x *Totals) GetTerm() uint64 {
@@ -852,7 +836,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xd1\f\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\x94\f\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -906,14 +890,12 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"voiceShown\x12%\n" +
 	"\x0ebootstrap_mark\x18K \x01(\tR\rbootstrapMark\x12%\n" +
 	"\x0ebootstrap_kept\x18L \x01(\tR\rbootstrapKept\x12&\n" +
-	"\x0ebootstrap_life\x18\x88\t \x01(\rR\rbootstrapLife\x12'\n" +
-	"\x0fall_read_flight\x18\xec\x04 \x01(\bR\rallReadFlight\x12 \n" +
+	"\x0ebootstrap_life\x18\x88\t \x01(\rR\rbootstrapLife\x12 \n" +
 	"\vown_replans\x18\xed\x04 \x01(\x04R\n" +
-	"ownReplans\x12\"\n" +
-	"\fold_stations\x18\xee\x04 \x03(\x05R\voldStations\x12\x13\n" +
+	"ownReplans\x12\x13\n" +
 	"\x04term\x18\xf0\v \x01(\x04R\x04term\x12\x18\n" +
 	"\aforgers\x18x \x03(\x05R\aforgers\x12>\n" +
-	"\x1aunacknowledged_revocations\x18\xfa\v \x03(\fR\x19unacknowledgedRevocationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\bq\x10rJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+\"X\n" +
+	"\x1aunacknowledged_revocations\x18\xfa\v \x03(\fR\x19unacknowledgedRevocationsJ\x06\b\xd4\x02\x10\xd5\x02J\x04\bq\x10rJ\x04\b\x1e\x10\x1fJ\x04\b)\x10*J\x04\b*\x10+J\x06\b\xec\x04\x10\xed\x04J\x06\b\xee\x04\x10\xef\x04\"X\n" +
 	"\rBeforeSetting\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x19\n" +
 	"\bboots_to\x18\x02 \x01(\x03R\abootsTo\x12\x1a\n" +

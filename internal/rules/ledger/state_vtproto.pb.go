@@ -140,14 +140,21 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if len(m.OldStations) > 0 {
+	if m.OwnReplans != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnReplans))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.LastStarts) > 0 {
 		var pksize6 int
-		for _, num := range m.OldStations {
+		for _, num := range m.LastStarts {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num1 := range m.OldStations {
+		for _, num1 := range m.LastStarts {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
@@ -159,37 +166,18 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
-		dAtA[i] = 0x26
+		dAtA[i] = 0xd
 		i--
-		dAtA[i] = 0xf2
+		dAtA[i] = 0xaa
 	}
-	if m.OwnReplans != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnReplans))
-		i--
-		dAtA[i] = 0x26
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.AllReadFlight {
-		i--
-		if m.AllReadFlight {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x26
-		i--
-		dAtA[i] = 0xe0
-	}
-	if len(m.LastStarts) > 0 {
+	if len(m.Doubted) > 0 {
 		var pksize8 int
-		for _, num := range m.LastStarts {
+		for _, num := range m.Doubted {
 			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize8
 		j7 := i
-		for _, num1 := range m.LastStarts {
+		for _, num1 := range m.Doubted {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
@@ -200,29 +188,6 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j7++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xaa
-	}
-	if len(m.Doubted) > 0 {
-		var pksize10 int
-		for _, num := range m.Doubted {
-			pksize10 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize10
-		j9 := i
-		for _, num1 := range m.Doubted {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j9++
-			}
-			dAtA[j9] = uint8(num)
-			j9++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
 		dAtA[i] = 0x9
 		i--
@@ -240,23 +205,23 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.Forgers) > 0 {
-		var pksize12 int
+		var pksize10 int
 		for _, num := range m.Forgers {
-			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize12
-		j11 := i
+		i -= pksize10
+		j9 := i
 		for _, num1 := range m.Forgers {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j11++
+				j9++
 			}
-			dAtA[j11] = uint8(num)
-			j11++
+			dAtA[j9] = uint8(num)
+			j9++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
 		dAtA[i] = 0x7
 		i--
@@ -284,22 +249,22 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc0
 	}
 	if len(m.SaidDeed) > 0 {
-		var pksize14 int
+		var pksize12 int
 		for _, num := range m.SaidDeed {
-			pksize14 += protohelpers.SizeOfVarint(uint64(num))
+			pksize12 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize14
-		j13 := i
+		i -= pksize12
+		j11 := i
 		for _, num := range m.SaidDeed {
 			for num >= 1<<7 {
-				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j13++
+				j11++
 			}
-			dAtA[j13] = uint8(num)
-			j13++
+			dAtA[j11] = uint8(num)
+			j11++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -318,22 +283,22 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf0
 	}
 	if len(m.SaysHad) > 0 {
-		var pksize16 int
+		var pksize14 int
 		for _, num := range m.SaysHad {
-			pksize16 += protohelpers.SizeOfVarint(uint64(num))
+			pksize14 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize16
-		j15 := i
+		i -= pksize14
+		j13 := i
 		for _, num := range m.SaysHad {
 			for num >= 1<<7 {
-				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j15++
+				j13++
 			}
-			dAtA[j15] = uint8(num)
-			j15++
+			dAtA[j13] = uint8(num)
+			j13++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -456,22 +421,22 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x90
 	}
 	if len(m.LastDeed) > 0 {
-		var pksize18 int
+		var pksize16 int
 		for _, num := range m.LastDeed {
-			pksize18 += protohelpers.SizeOfVarint(uint64(num))
+			pksize16 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize18
-		j17 := i
+		i -= pksize16
+		j15 := i
 		for _, num := range m.LastDeed {
 			for num >= 1<<7 {
-				dAtA[j17] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j15] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j17++
+				j15++
 			}
-			dAtA[j17] = uint8(num)
-			j17++
+			dAtA[j15] = uint8(num)
+			j15++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize18))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize16))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -512,23 +477,23 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x60
 	}
 	if len(m.Unreachable) > 0 {
-		var pksize20 int
+		var pksize18 int
 		for _, num := range m.Unreachable {
-			pksize20 += protohelpers.SizeOfVarint(uint64(num))
+			pksize18 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize20
-		j19 := i
+		i -= pksize18
+		j17 := i
 		for _, num1 := range m.Unreachable {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j19] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j17] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j19++
+				j17++
 			}
-			dAtA[j19] = uint8(num)
-			j19++
+			dAtA[j17] = uint8(num)
+			j17++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize20))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize18))
 		i--
 		dAtA[i] = 0x5a
 	}
@@ -1089,18 +1054,8 @@ func (m *Totals) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.AllReadFlight {
-		n += 3
-	}
 	if m.OwnReplans != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnReplans))
-	}
-	if len(m.OldStations) > 0 {
-		l = 0
-		for _, e := range m.OldStations {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.BootstrapLife != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BootstrapLife))
@@ -2585,26 +2540,6 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastStarts", wireType)
 			}
-		case 620:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllReadFlight", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllReadFlight = bool(v != 0)
 		case 621:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnReplans", wireType)
@@ -2623,82 +2558,6 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 622:
-			if wireType == 0 {
-				var v int32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= int32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.OldStations = append(m.OldStations, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.OldStations) == 0 {
-					m.OldStations = make([]int32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= int32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.OldStations = append(m.OldStations, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldStations", wireType)
 			}
 		case 1160:
 			if wireType != 0 {

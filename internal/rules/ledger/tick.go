@@ -50,10 +50,6 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
 			l.noteUnreachable(t.Unreachable)
 		}
-		if !slices.Equal(t.OldStations, l.totals.OldStations) {
-			l.totals.OldStations = t.OldStations
-			l.contactsChanged()
-		}
 	}
 	if !slices.Equal(t.LastStarts, l.totals.LastStarts) { // probed or not, since a new leader keeps only those that are fresh
 		l.totals.LastStarts = t.LastStarts
@@ -63,7 +59,6 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		l.store.Set(key(sealingPrefix, uint64(s.Start), uint64(s.Satellite), uint64(s.Station)), msg.Encode(s))
 	}
 	l.notePasses(t.Passes)
-	l.noteReaders()
 	if t.MayBeOld && !l.halted() { // it would expire orders that its lost entries had sent up
 		l.outcome.Ticked = true
 		return false

@@ -19,9 +19,8 @@ const (
 	// Wire is the version of all that processes send each other: the services and the signed records.
 	// It rises with any new kind of call or record.
 	Wire = 14
-	// OldestWire is the oldest version that this program works with. Version 10 is left out, because
-	// it skips the records that it doesn't know.
-	OldestWire = 11
+	// OldestWire is the oldest version that this program works with: that of the last release.
+	OldestWire = 13
 
 	// ReplicaDisk is the version of a replica's folder. It differs from OldestReplicaDisk only in that
 	// the log's entries name their rules.

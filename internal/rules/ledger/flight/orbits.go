@@ -7,7 +7,6 @@ package flight
 import (
 	"bytes"
 	"iter"
-	"slices"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger/keyspace"
@@ -39,14 +38,14 @@ func LoadElements(r store.Reader) *Orbits {
 }
 
 // Fly brings the sky up to date. Fresh elements wait until they are allowed, since contacts planned by them would look false to an older partner.
-func (all *Orbits) Fly(c *charter.Charter, allowed bool) {
+func (all *Orbits) Fly(c *charter.Charter) {
 	if len(all.fleet) != len(c.Satellites) || &all.fleet[0] != &c.Satellites[0] {
 		all.fleet, all.sky, all.unflown = c.Satellites, c.NewSky(), nil
 		for satellite := range all.inUse {
 			all.unflown = append(all.unflown, satellite)
 		}
 	}
-	if len(all.unflown) == 0 || !allowed {
+	if len(all.unflown) == 0 {
 		return
 	}
 	fresh := map[int]orbit.Elements{}
@@ -69,12 +68,10 @@ func (all *Orbits) Fresh(satellite int) *OrbitInUse { return all.inUse[satellite
 func (all *Orbits) Version(satellite int) uint64 { return all.inUse[satellite].GetVersion() }
 
 // Use replaces a satellite's elements. The sky has them after the next Fly that is allowed, and allowed is as for that.
-func (all *Orbits) Use(s store.Store, o *OrbitInUse, allowed bool) {
+func (all *Orbits) Use(s store.Store, o *OrbitInUse) {
 	satellite := int(o.Satellite)
 	all.inUse[satellite] = o
-	if allowed || !slices.Contains(all.unflown, satellite) {
-		all.unflown = append(all.unflown, satellite)
-	}
+	all.unflown = append(all.unflown, satellite)
 	s.Set(keyspace.Key(orbitPrefix, uint64(satellite)), msg.Encode(o))
 }
 

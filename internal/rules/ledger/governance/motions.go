@@ -88,12 +88,11 @@ type Council struct {
 	*State
 	now     int64
 	rosters *roster.Set
-	wires   []uint32
 }
 
-// At returns the Council at a mission time. wires has, by nation, the wire version that it has said it reads.
-func (g *State) At(now int64, rosters *roster.Set, wires []uint32) Council {
-	return Council{g, now, rosters, wires}
+// At returns the Council at a mission time.
+func (g *State) At(now int64, rosters *roster.Set) Council {
+	return Council{g, now, rosters}
 }
 
 func (g Council) hour() int64 { return g.now / escrow.HourS }

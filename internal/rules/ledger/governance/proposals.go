@@ -115,11 +115,6 @@ func (g Council) CheckVote(motion *msg.Motion) error {
 	case grant && g.mandates.BringsKeyBack(motion):
 		return input.Invalid("motion", "it would leave a satellite to a replaced key: propose it again here, with the newest key or a new one")
 	}
-	for nation, partner := range g.charter.Nations {
-		if g.mandates.HasAddedEntry(motion) && g.wires[nation] < escrow.AddedEntryWire && !repeats {
-			return input.Invalid("motion", "it keeps a revocation on added satellites, which the release of %s can't read: every nation must upgrade first, unless the grant is to reinstate", partner.Name)
-		}
-	}
 	if !g.mandates.SaysWhatItReplaces(motion) && !repeats {
 		return input.Invalid("motion", "the keys that it replaces are not the present ones, as this nation knows them: propose it again here")
 	}
