@@ -39,6 +39,7 @@ type accord struct {
 	sightings []*ledger.Sighting // of any place
 	divided   []*ledger.Sighting // the same, for a search that divides all passes
 	sights    int                // looks at the sky
+	onSight   func()             // before each of those
 }
 
 type leader struct {
@@ -214,7 +215,9 @@ func (n *leader) step(c *control.Controller, event control.Event) {
 		case control.Propose:
 			propose(a.ID, a.Commands...)
 		case control.Sight:
-			n.sights++
+			if n.sights++; n.onSight != nil {
+				n.onSight()
+			}
 			all := n.sightings
 			if a.DividesAll {
 				all = slices.DeleteFunc(slices.Clone(n.divided), func(part *ledger.Sighting) bool {

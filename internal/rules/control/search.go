@@ -89,7 +89,7 @@ func (ss *searches) sighted(e Sighted) {
 	for _, s := range ss.active {
 		if s.sight == e.ID {
 			s.sight, s.found, s.limit = 0, e.Sightings, s.nextLimit()
-			s.darkness = e.Darkness
+			s.darkness, s.judged = e.Darkness, min(s.judged, len(s.found)) // an orbit may have changed
 		}
 	}
 }

@@ -152,3 +152,14 @@ func TestALongSearchLetsCommitsInBetween(t *testing.T) {
 		t.Errorf("one step read the mirror %d times, and the order is %v", a.mostClaimsRead, d.Order)
 	}
 }
+
+// The order is for the best angle, and so picks 64. New orbits leave it fewer sightings than it has judged already.
+func TestASearchEndsThoughTheSkyChangesUnderIt(t *testing.T) {
+	a := newAccordOf(t, 2)
+	r := a.place(100, 1<<30)
+	r.Image = &ledger.Image{BestAngle: true}
+	a.onSight = func() { a.sightings = a.sightings[:max(len(a.sightings)-30, 1)] }
+	if d := a.order(0, r); d.granted() || a.sights != 2 {
+		t.Errorf("after %d looks at the sky, the order is %v", a.sights, d.Order)
+	}
+}
