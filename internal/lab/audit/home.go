@@ -6,7 +6,7 @@ package audit
 import "accord.example/boreal/internal/world/charter"
 
 // isRoutine holds of an order for a place that is not urgent, has more than 15 minutes to spare, and either is due after
-// more than four hours or can't start for two.
+// more than 12 hours or can't start for two.
 func (q *windowSearch) isRoutine() bool {
 	if q.Target == nil || q.Priority == "urgent" {
 		return false
@@ -16,7 +16,7 @@ func (q *windowSearch) isRoutine() bool {
 	if due == 0 {
 		due = now + q.Charter.HorizonS
 	}
-	return due-max(q.NotBefore, now)-q.DurationS > 15*60 && (due-now > 4*3600 || q.NotBefore-now > 2*3600)
+	return due-max(q.NotBefore, now)-q.DurationS > 15*60 && (due-now > 12*3600 || q.NotBefore-now > 2*3600)
 }
 
 // withoutHomeSeconds strikes from the holders of a range's seconds those that a routine order may not borrow.

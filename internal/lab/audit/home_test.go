@@ -31,16 +31,16 @@ func TestNeedlessAllowsForTheHomeHalfOnlyAgainstRoutineOrders(t *testing.T) {
 		return func(r refusal) { r.byPlace(notBefore, notAfter) }
 	}
 	needing := func(energyJ int64) func(refusal) {
-		return func(r refusal) { r.byPlace(0, 20_000); r.EnergyJ = 2*r.share.EnergyJ + energyJ }
+		return func(r refusal) { r.byPlace(0, 50_000); r.EnergyJ = 2*r.share.EnergyJ + energyJ }
 	}
 	tryClauses(t, []clause{
-		{name: "due in over four hours", from: home, needless: worded(0, now+4*3600), innocent: worded(0, now+4*3600+1)},
+		{name: "due in over 12 hours", from: home, needless: worded(0, now+12*3600), innocent: worded(0, now+12*3600+1)},
 		{name: "not to start yet", from: home, needless: worded(now+2*3600, 9500), innocent: worded(now+2*3600+1, 9500)},
 		{name: "pinned", from: home, needless: worded(8350, 9254), innocent: worded(8350, 9255)},
 		{name: "urgent", from: home,
-			needless: func(r refusal) { r.byPlace(0, 20_000); r.Priority = "urgent" }, innocent: worded(0, 20_000)},
+			needless: func(r refusal) { r.byPlace(0, 50_000); r.Priority = "urgent" }, innocent: worded(0, 50_000)},
 		{name: "for a satellite", from: home,
-			needless: func(r refusal) { r.byPlace(0, 20_000); r.Satellite, r.Target = new(0), nil }, innocent: worded(0, 20_000)},
+			needless: func(r refusal) { r.byPlace(0, 50_000); r.Satellite, r.Target = new(0), nil }, innocent: worded(0, 50_000)},
 		{name: "half of each partner's energy", from: other, needless: needing(0), innocent: needing(1)},
 	})
 }

@@ -19,8 +19,8 @@ func (a *accord) seenIn(sighting escrow.Run, energyJ int64) *ledger.Request {
 func TestOnlyARoutineOrderLeavesALendersHomeSecondsAndItAsksForNone(t *testing.T) {
 	for name, word := range map[string]func(a *accord, r *ledger.Request, home escrow.Run) (routine bool){
 		"due in days": func(*accord, *ledger.Request, escrow.Run) bool { return true },
-		"due in four hours": func(a *accord, r *ledger.Request, _ escrow.Run) bool {
-			r.NotAfter = a.Now + 4*escrow.HourS
+		"due in 12 hours": func(a *accord, r *ledger.Request, _ escrow.Run) bool {
+			r.NotAfter = a.Now + 12*escrow.HourS
 			return false
 		},
 		"planned for that hour": func(a *accord, r *ledger.Request, _ escrow.Run) bool {
@@ -74,13 +74,13 @@ func TestABlanketLeavesEveryLenderItsHomeHalf(t *testing.T) {
 func TestAQueuedRoutineOrderBorrowsAHomeHalfOnceItIsPressing(t *testing.T) {
 	a := newAccordOf(t, 2)
 	r := a.seenIn(sovereign.HomeTime(a.Charter, a.Slot, 0)[1], 0)
-	r.NotAfter, r.Queue = a.Now+5*escrow.HourS, true
+	r.NotAfter, r.Queue = a.Now+13*escrow.HourS, true
 	serial := a.order(0, r).Order.Serial
 	if a.run(10 * time.Second); !a.Nations[0].Ledger.IsQueued(serial) {
 		t.Fatal("it is not queued")
 	}
 	a.Wait(escrow.HourS)
 	if a.run(10 * time.Second); a.Nations[0].Ledger.IsQueued(serial) || len(a.Nations[0].Ledger.Claimed(0, a.Slot.Hour).Time) == 0 {
-		t.Error("it has no window, though it is due in four hours")
+		t.Error("it has no window, though it is due in 12 hours")
 	}
 }

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// An order is pressing if it is due within dueS, and may start within opensS. A shorter opensS leaves partners more after
-	// a blanket with hourly deadlines, but costs a crisis some of its fill; see journal/the-home-half.md.
-	dueS, opensS = 4 * escrow.HourS, 2 * escrow.HourS
+	// An order is pressing if it is due within dueS, and may start within opensS. Shorter times leave partners more after
+	// a blanket, but cost a crisis some of its fill, since too few orders then use the home halves. See journal/the-home-half.md.
+	dueS, opensS = 12 * escrow.HourS, 2 * escrow.HourS
 	// An order is pinned if it has at most pinnedS to spare, since it then has no other window to go to.
 	pinnedS = 900
 	// A stripe is about as long as a sighting, so that a borrower's windows can span several lenders' blocks.
