@@ -98,7 +98,8 @@ func Open(config Config) (*Station, error) {
 		lines: map[int]*line{}, passes: map[slotKey]*pass{}, owners: slices.Clone(config.Charter.Nations),
 	}
 	s.keeper = wire.NewKeeper(endpoint, config.DataDir)
-	s.logStore = logstore.New(filepath.Join(config.DataDir, "copies", fmt.Sprint("log-at-", config.Station)), headroom.Of(config.DataDir)) // stations may share a data folder
+	logDir := filepath.Join(config.DataDir, "copies", fmt.Sprint("log-at-", config.Station)) // stations may share a data folder
+	s.logStore = logstore.New(logDir, headroom.Of(logDir))
 	for range config.Charter.Nations {
 		s.limits = append(s.limits, rate.NewLimiter(ownerBytesS, ownerBytesS))
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -22,10 +24,13 @@ var ErrFull = errors.New("it would leave under 1 GiB of the disk free: give it m
 // A Gauge says how many bytes of a disk are free.
 type Gauge func() (uint64, error)
 
-// Of measures the disk of a folder.
+// Of measures the disk that a folder is on, or would be made on.
 func Of(dir string) Gauge {
 	return func() (uint64, error) {
 		usage, err := vfs.Default.GetDiskUsage(dir)
+		if parent := filepath.Dir(dir); errors.Is(err, fs.ErrNotExist) && parent != dir {
+			return Of(parent)()
+		}
 		return usage.AvailBytes, err
 	}
 }
