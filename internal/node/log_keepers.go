@@ -14,6 +14,7 @@ import (
 func newShipper(n *Node) *logship.Shipper {
 	return logship.New(logship.Config{
 		Dir: n.config.Dir, Free: headroom.Of(n.config.Dir), Log: n.replica, View: n.machine.view, Logger: n.log,
+		Current: func(ctx context.Context) bool { return n.copy.HeardEnough() && n.copy.Reread(ctx) && !n.halted() },
 		Keepers: func() []int32 {
 			if n.halted() { // the keepers may have a better ledger than this one
 				return nil

@@ -45,6 +45,8 @@ type Config struct {
 	Log  Log
 	// View lends the ledger's store, if there is one just now.
 	View func(func(store.Reader))
+	// Current reports whether a quorum of the keepers shows, just now, that the ledger lacks nothing that was confirmed.
+	Current func(context.Context) bool
 	// Keepers returns the stations to send to.
 	Keepers func() []int32
 	Dial    func(station int32) (wire.LogKeeperClient, io.Closer, error)

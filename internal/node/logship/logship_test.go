@@ -178,6 +178,7 @@ func newCentre(t *testing.T, to *link, keepLogBytes int64) *centre {
 	must(t, err)
 	c.Shipper = New(Config{
 		Dir: dir, Free: c.disk.free, Log: c.replica, Logger: quiet, Keepers: func() []int32 { return []int32{7} },
+		Current: func(context.Context) bool { return true },
 		View: func(read func(store.Reader)) {
 			snapshot := machine.db.NewSnapshot()
 			defer snapshot.Close()

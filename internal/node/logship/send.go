@@ -19,7 +19,10 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-var errOvertaken = errors.New("the keeper has taken another piece in this one's place")
+var (
+	errOvertaken = errors.New("the keeper has taken another piece in this one's place")
+	errMayBeOld  = errors.New("the keeper has another log, which may be newer than this ledger")
+)
 
 // A sender keeps one keeper level.
 type sender struct {
@@ -95,6 +98,9 @@ func (s *sender) meet(ctx context.Context) error {
 	follows, err := s.leadsHere(ctx, s.held.Last.GetEnd())
 	if err != nil || follows && s.held.Last.Run != nil {
 		return err
+	}
+	if (s.held.Last != nil || s.held.Base != nil) && !s.Current(ctx) {
+		return errMayBeOld
 	}
 	if s.base, err = s.baseFrom(ctx, 0); err != nil {
 		return err

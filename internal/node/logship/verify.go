@@ -31,6 +31,7 @@ const (
 var (
 	// ErrNoneLevel means that no keeper holds all of the ledger yet.
 	ErrNoneLevel = errors.New("no keeper has a base and all of the log since")
+	errReplaced  = fmt.Errorf("%w: the one that was being read has changed its base", ErrNoneLevel)
 	// ErrDiffers means that what a keeper holds gives another ledger than the replica's.
 	ErrDiffers = errors.New("the ledger that they give is not this replica's")
 )
@@ -117,10 +118,20 @@ func (s *Shipper) verifyAt(ctx context.Context, station int32, own summary, mach
 			return ctx.Err()
 		})
 	}
-	if err != nil {
+	if err != nil && replaced(ctx, keeper, held.Base) { // which drops the log before the new one, and is no damage
+		return Verification{}, errReplaced
+	} else if err != nil {
 		return Verification{}, fmt.Errorf("the base and the log at station %d: %w", station, err)
 	}
 	return Verification{station, held.Base.Bytes, own.at.Index - held.Base.At.Index, own.records}, nil
+}
+
+// replaced reports whether a keeper says that it no longer has a base.
+func replaced(ctx context.Context, keeper wire.LogKeeperClient, base *wire.Base) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*sendEvery)
+	defer cancel()
+	held, err := keeper.Hold(ctx, new(wire.LogOffer))
+	return err == nil && !proto.Equal(held.Base, base)
 }
 
 // replayInto takes the state in db on to an index.

@@ -1,0 +1,55 @@
+package logship
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"accord.example/boreal/internal/platform/bubble"
+)
+
+// The second centre stands for a nation that has lost its disks, and has yet to find that out.
+func TestALedgerThatMayBeOldReplacesNothingAtAKeeper(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newLink(t, 20*time.Millisecond, 100e6)
+		first, second := newCentre(t, l, 0), newCentre(t, l, 0)
+		first.write('b', 10)
+		first.lead()
+		first.expectRebuilt("in the first history")
+		first.resign()
+		before := l.held()
+		var current atomic.Bool
+		second.Current = func(context.Context) bool { return current.Load() }
+		second.lead()
+		if time.Sleep(time.Minute); !proto.Equal(l.held(), before) {
+			t.Errorf("the keeper had %v, and has %v", before, l.held())
+		}
+		current.Store(true)
+		time.Sleep(5 * time.Second)
+		second.expectRebuilt("in the second history")
+	})
+}
+
+func TestAVerificationBeginsAgainIfItsBaseIsReplaced(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newLink(t, 600*time.Millisecond, 100e6)
+		c := newCentre(t, l, 0)
+		c.write('b', 512<<10)
+		c.lead()
+		c.expectRebuilt("at first")
+		c.resign()
+		replaced := make(chan struct{})
+		go func() {
+			defer close(replaced)
+			time.Sleep(5 * time.Second)
+			l.restart(func() { must(t, os.RemoveAll(l.dir)) })
+			c.lead()
+		}()
+		c.expectRebuilt("with the keeper's disk replaced meanwhile")
+		<-replaced
+	})
+}
