@@ -19,6 +19,9 @@ const (
 	mostPatientTicks = 10 * electionTicks
 	// gapDecay, at every tick, halves the longest gap in 5 s.
 	gapDecay = 0.996
+	// A machine that is nearly full stalls seldom, and with no warning. So a gap is also remembered six times as long,
+	// but then buys only warilyTicks of patience.
+	oldGapDecay, warilyTicks = 0.9993, 12
 	// rivalTicks is how long a replica that has lost its leader stands before those with a weaker claim.
 	rivalTicks = 3
 	// A leader is steady once it has been heard for so long.
@@ -32,6 +35,7 @@ type leaderWatch struct {
 	heardTick  int
 	answered   map[int]bool // the followers that a leader has heard since then
 	longestGap time.Duration
+	oldGap     time.Duration
 	beganTick  int
 	// unsteady counts the leaders since the last that was steady or hung up, the present one included.
 	unsteady int
@@ -45,19 +49,22 @@ func (w *leaderWatch) begin(tick int) {
 func (w *leaderWatch) hear(tick int, every time.Duration) {
 	now := time.Now()
 	gap := min(now.Sub(w.heardAt), time.Duration(min(tick-w.heardTick+1, mostPatientTicks/2))*every)
-	w.heardAt, w.heardTick, w.longestGap = now, tick, max(w.longestGap, gap)
+	w.heardAt, w.heardTick, w.longestGap, w.oldGap = now, tick, max(w.longestGap, gap), max(w.oldGap, gap)
 	clear(w.answered)
 }
 
 // patience is the longest silence that is not yet suspect.
 func (w *leaderWatch) patience(every time.Duration) time.Duration {
 	beat := heartbeatTicks * every
-	return min(time.Duration(silentBeats*float64(beat))+lateTimes*max(w.longestGap-beat, 0), mostPatientTicks*every)
+	after := func(gap time.Duration) time.Duration {
+		return time.Duration(silentBeats*float64(beat)) + lateTimes*max(gap-beat, 0)
+	}
+	return max(min(after(w.longestGap), mostPatientTicks*every), min(after(w.oldGap), warilyTicks*every))
 }
 
 // silent is called at each tick.
 func (w *leaderWatch) silent(tick int, every time.Duration) bool {
-	w.longestGap = time.Duration(gapDecay * float64(w.longestGap))
+	w.longestGap, w.oldGap = time.Duration(gapDecay*float64(w.longestGap)), time.Duration(oldGapDecay*float64(w.oldGap))
 	return time.Duration(tick-w.heardTick)*every > w.patience(every)
 }
 

@@ -69,14 +69,30 @@ func TestALeaderKeepsItsTermWhileItOrItsFollowersAreStarved(t *testing.T) {
 	}
 }
 
+func TestALeaderThatStallsNowAndThenKeepsItsTerm(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		leader, _ := g.cast()
+		term := g.at(leader).Status().Term
+		for _, stallMs := range []time.Duration{200, 250, 250, 250} {
+			resume := g.pause(leader)
+			pass(stallMs * time.Millisecond)
+			resume()
+			if pass(20 * time.Second); g.at(leader).Status().Term != term {
+				g.Fatalf("a stall of %d ms ended the term", stallMs)
+			}
+		}
+	})
+}
+
 func TestALeaderThatWasStarvedIsStillReplaced(t *testing.T) {
 	for name, c := range map[string]struct {
 		calmFor, within time.Duration
 		strike          func(*group, int)
 	}{
-		"killed":            {0, 30 * time.Millisecond, (*group).crash},
-		"silent":            {0, 3100 * time.Millisecond, func(g *group, member int) { g.network.cut(member, g.all()...) }},
-		"silent after calm": {30 * time.Second, 200 * time.Millisecond, func(g *group, member int) { g.network.cut(member, g.all()...) }},
+		"killed":               {0, 30 * time.Millisecond, (*group).crash},
+		"silent":               {0, 3100 * time.Millisecond, func(g *group, member int) { g.network.cut(member, g.all()...) }},
+		"silent after a while": {30 * time.Second, 420 * time.Millisecond, func(g *group, member int) { g.network.cut(member, g.all()...) }},
+		"silent after calm":    {3 * time.Minute, 200 * time.Millisecond, func(g *group, member int) { g.network.cut(member, g.all()...) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withGroup(t, 3, func(g *group) {
