@@ -24,6 +24,8 @@ const (
 	// of time. It pays for drafting, which holds the ledger, and for the bytes that can't go as a patch to a station or satellite of wire 13.
 	draftBytesPerSecond, unpatchedBytesPerSecond = 20_000_000, 250_000
 	rushAtOnce                                   = 4 * time.Second
+	// A segment that must leave orders out is found by bisection, which costs so many times as much.
+	bisectionCosts = 8
 	// sweepEvery is half of a notice. That is often enough, because contacts open three notices before their cutoffs.
 	sweepEvery = 500 * time.Millisecond
 	// looksAtOnce is how many satellites with nothing due a step may pass. Each step waits for the ledger, behind a batch of orders.
@@ -172,8 +174,10 @@ func (b *Booker) Step(now time.Duration, event Event, view View) (actions []Acti
 	} else if b.lanes[b.satellite].signed = signed; signed.Segment == nil {
 		b.due = nil
 	} else { // it goes even if the lane has changed again, or a busy lane would never be sent
-		if b.due[0].rush {
+		if rush := b.due[0].rush; rush && b.lanes[b.satellite].draft.Whole {
 			b.spend(now, signed.bytes(), draftBytesPerSecond)
+		} else if rush {
+			b.spend(now, signed.bytes(), draftBytesPerSecond/bisectionCosts)
 		}
 		actions = append(actions, b.book(now))
 	}

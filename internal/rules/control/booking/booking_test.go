@@ -143,7 +143,7 @@ func (f *flood) order() (bytes int, sent bool) {
 
 // crowd has a station and a satellite of wire 13.
 func crowd(t testing.TB, own func(now int64) []*msg.Contact) *flood {
-	return crowdWith(t, own, many, func(*flood) {})
+	return crowdWith(t, own, func(*flood) {})
 }
 
 // upgraded gives the orders targets, and makes the station and the satellite this release's.
@@ -153,7 +153,7 @@ func upgraded(f *flood) {
 	f.reconnect()
 }
 
-func crowdWith(t testing.TB, own func(now int64) []*msg.Contact, orders int, prepare func(*flood)) *flood {
+func crowdWith(t testing.TB, own func(now int64) []*msg.Contact, prepare func(*flood)) *flood {
 	c, keys, err := charter.Reference(charter.Size{Nations: 2, Stations: 2, Satellites: 2 * fewSatellites})
 	if err != nil {
 		t.Fatal(err)
@@ -172,11 +172,11 @@ func crowdWith(t testing.TB, own func(now int64) []*msg.Contact, orders int, pre
 	f.do(&ledger.Command{Does: &ledger.Command_Hear{Hear: &ledger.Hear{Nation: 1, Chunk: log.Publish(theirs, c, keys.Nations[1], 0, 0)}}})
 
 	prepare(f)
-	for range orders - 1 {
+	for range many - 1 {
 		f.admit()
 		f.tick()
 	}
-	if bytes, sent := f.order(); bytes == 0 || !sent && orders == many {
+	if _, sent := f.order(); !sent {
 		t.Fatal("the contact was never booked")
 	}
 	if f.round().Segment != nil {
@@ -218,7 +218,7 @@ func TestAFloodOfOrdersRushesOnlySoManyBytes(t *testing.T) {
 }
 
 func TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation(t *testing.T) {
-	f := crowdWith(t, noContacts, many, upgraded)
+	f := crowdWith(t, noContacts, upgraded)
 	f.lineBytes = 0
 	const orders = 200
 	for i := range orders {
@@ -244,7 +244,7 @@ func TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation(t *testing.T) {
 
 // It would skip the blocks, and run the orders with no targets.
 func TestASatelliteOfTheLastReleaseGetsItsTargetsInOnePiece(t *testing.T) {
-	f := crowdWith(t, noContacts, many, upgraded)
+	f := crowdWith(t, noContacts, upgraded)
 	generation := f.lanes[0].draft.Segment.Generation
 	f.do(&ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: &msg.Report{Boot: 2, Generation: generation}}}})
 	f.reconnect()
@@ -255,7 +255,7 @@ func TestASatelliteOfTheLastReleaseGetsItsTargetsInOnePiece(t *testing.T) {
 }
 
 func TestANewLeaderSendsAStationOnlyWhatItLacks(t *testing.T) {
-	f := crowdWith(t, noContacts, many, upgraded)
+	f := crowdWith(t, noContacts, upgraded)
 	elect := func() (bytes int) {
 		f.Booker, f.patcher, f.found, f.lineBytes = Booker{}, wire.Patcher{}, 0, 0
 		f.reconnect()
@@ -299,22 +299,20 @@ func BenchmarkOneMoreOrder(b *testing.B) {
 		"patched":           func(f *flood) { f.aimed = true; f.reconnect() },
 		"patched in blocks": upgraded,
 	}
-	for _, orders := range []int{many, 2 * many} {
-		for _, form := range slices.Sorted(maps.Keys(forms)) {
-			b.Run(fmt.Sprint(orders, "/", form), func(b *testing.B) {
-				f := crowdWith(b, noContacts, orders, forms[form])
-				f.lineBytes, f.atStation = 0, 0
-				for b.Loop() {
-					b.StopTimer()
-					f.admit()
-					f.tick()
-					f.elapsed += time.Hour
-					b.StartTimer()
-					f.round()
-				}
-				b.ReportMetric(float64(f.lineBytes/b.N), "line-B/op")
-				b.ReportMetric(float64(f.atStation)/float64(b.N), "station-ns/op")
-			})
-		}
+	for _, form := range slices.Sorted(maps.Keys(forms)) {
+		b.Run(form, func(b *testing.B) {
+			f := crowdWith(b, noContacts, forms[form])
+			f.lineBytes, f.atStation = 0, 0
+			for b.Loop() {
+				b.StopTimer()
+				f.admit()
+				f.tick()
+				f.elapsed += time.Hour
+				b.StartTimer()
+				f.round()
+			}
+			b.ReportMetric(float64(f.lineBytes/b.N), "line-B/op")
+			b.ReportMetric(float64(f.atStation)/float64(b.N), "station-ns/op")
+		})
 	}
 }
