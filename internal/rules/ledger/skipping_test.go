@@ -10,7 +10,9 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/ledger/skipindex"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -95,4 +97,52 @@ func BenchmarkFindingOrders(b *testing.B) {
 			b.ReportMetric(float64(read), "orders-read")
 		})
 	}
+}
+
+// BenchmarkGranting applies the flat-out load to a store on disk: orders of a second, most of them on twelve satellites, with ticks between.
+func BenchmarkGranting(b *testing.B) {
+	const satellites, inACommit = 240, 64
+	c, keys, err := charter.Reference(charter.Size{Nations: 1, Stations: 8, Satellites: satellites})
+	w := &world{t: b, charter: c, keys: keys, now: c.Start.Unix()}
+	w.must(err)
+	db, err := pebble.Open(b.TempDir(), &pebble.Options{MemTableSize: 64 << 20})
+	w.must(err)
+	defer db.Close()
+	writes, random := db.NewIndexedBatch(), rand.New(rand.NewPCG(1, 2))
+	for hour := w.now / hourS; hour <= w.now/hourS+ledger.ScheduleHours+2; hour++ {
+		timetable := &msg.Timetable{Hour: hour}
+		for satellite := range int32(satellites) {
+			timetable.Contacts = append(timetable.Contacts, &msg.Contact{Station: satellite % 8, Satellite: satellite, Start: hour*hourS + 600, End: hour*hourS + 1200})
+		}
+		flight.PutTimetable(disk.Batch(writes), 0, timetable)
+	}
+	w.must(writes.Commit(pebble.NoSync))
+	l, granted, written := w.load(0, disk.Reader(db)), 0, 0
+	for commit := 0; b.Loop(); commit++ {
+		var commands []*ledger.Command
+		if commit == 0 { // it finds those hours planned
+			commands = append(commands, &ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: w.now / hourS}}})
+		}
+		for i := range inACommit {
+			r := &ledger.Request{Id: fmt.Sprint(i, "-", commit), Satellite: random.Int32N(12), DurationS: 1}
+			if i%5 == 0 {
+				r.Satellite = random.Int32N(satellites)
+			}
+			commands = append(commands, &ledger.Command{By: "desk", Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}})
+		}
+		if commit%50 == 0 {
+			commands = append(commands, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5}}})
+		}
+		writes := db.NewIndexedBatch()
+		for _, result := range l.Apply(disk.Batch(writes), &ledger.Batch{Now: w.now, Commands: commands}).Results {
+			if result.Order.GetStart() != 0 {
+				granted++
+			}
+		}
+		written += writes.Len()
+		w.must(writes.Commit(pebble.NoSync))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(granted), "ns/grant")
+	b.ReportMetric(float64(written)/float64(granted), "bytes/grant")
+	b.ReportMetric(float64(granted), "grants")
 }

@@ -151,7 +151,6 @@ func TestADeskThatTurnsToAnotherReplicaOrdersNothingTwice(t *testing.T) {
 	// Now the first order is as good as still on its way, since no list shows it.
 	forget()
 	b.eval(t, `(real => window.fetch = async (path, options) => path.includes('box=') && !window.hidden ? Response.json(window.hidden = { items: [] }) : real(path, options))(fetch)`)
-	b.press(t, ".order [aria-label=Close]", kb.Enter)
 	b.press(t, row, kb.Enter)
 	b.see(t, "body:not([data-asked]) .order .facts", "Window")
 	b.expect(t, howMany("orders"), "1")
