@@ -34,4 +34,17 @@ A list still reads every summary, which is a 256th of the records.
 
 ## What it costs
 
-Not measured yet.
+Between 2% and 5% of `Apply`, and 13 bytes an order. The flat-out runs were too noisy to confirm that, and don't rule out a loss of a tenth.
+Each comparison is of one commit, with and without the index.
+
+| | without | with |
+|---|---|---|
+| `bench flat-out boreal-spread --for 10s`, alternately on a machine of 32 cores, grants a second | 27,264; 32,066; 21,055 | 24,739; 23,784; 20,145 |
+| in those runs, how long its cores waited for their host, s | 2.9; 0.3; 18 | 2.9; 35; 39 |
+| `BenchmarkGranting`, alternately on three cores of a busy machine, µs a grant | 22.4; 25.4; 28.9; 27.4; 28.5 | 24.0; 27.4; 27.1; 28.7; 29.9 |
+| the same, bytes written for a grant | 154 | 167 |
+| the index's part of `Apply`, in a profile of that and in one of a replica that took and cancelled 100,000 rows | | 1.8%; 2.2% |
+
+The flat-out run with the index was the slower in all three pairs. Only the first pair had the host equally, and that lost 9%, where two runs without the index on a quiet host differed by 18%. It should be repeated on a quiet host.
+
+Through the API, among 100,000 orders, a list by a label, note, desk or box that none has took 118 to 153 ms, and STAPI's 149. Each now takes 11 or 12, as it does among 100.

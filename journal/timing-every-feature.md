@@ -79,4 +79,27 @@ A desk that sends a plan as single orders, or in small batches, still looks like
 - 1,000 different places at the best angle still outlast one request, so the client must send them again. Nine in ten borrow, so thousands of deeds go to all 21 replicas, which here share the cores.
 - A large campaign plans 300 scenes a second. It rests for as long as it works, and each scene searches past the passes that its neighbours have filled, so a scene costs twice as much as in a small one.
 - A dry run of 1,000 loans holds the ledger for about 0.2 s.
-- Finding by label, note or target is a scan, at about 1 µs an order.
+
+## The desk's later features, at each door
+
+Here there were three nations of one replica, which shared three cores of a busy machine with Chromium and the commands. Small requests are medians of five, and the rest single runs, in ms.
+The console takes at most 20,000 rows, so its sheet had 19,999, on top of the 100,000. A command includes some 30 ms to start.
+
+| with 100; with 100,000 orders | API | command line | console |
+|---|---|---|---|
+| a sheet | | 47; 11,100 to 15,500 | 165; 3,300 |
+| the same with one more row | | 51; **9,300, now 5,600 to 6,100** | 122; 1,100 |
+| an export | 4; 890 to 1,250 | 40; 930 to 1,350 | 78; 1,520 |
+| loading that again | | 44; **12,200, now 6,900 to 7,700** | |
+| a list by a label that none has | 13; 11 | | 193; 162 to 196 |
+| showing what a filter would cancel | 5; 2,500 | 46; 4,900 | 142; 2,000 |
+| cancelling all that | | 50; 9,100 to 11,900 | 47; 2,800 for its own sheet |
+| a change that inherits | 2; 3 | 46; 38 | 236; 95 to 131 |
+| an order that may not borrow | 6; 8 | 51; 43 | |
+| a refusal with its ways out | 2; 5 | 40; 50 | 67; 58 to 137, and 220 to take one |
+
+The worst gap was a file that orders next to nothing, and took two thirds as long as one that orders 100,000. A replica decoded each line three times, each time in the usual form
+was first tried in many others, and the parts were checked in turn. In `BenchmarkRead` a line went from 18 to 5 µs, and a sheet's row from 23 to 13. We did not time the third change by itself.
+
+What is left is spread over JSON at both ends and two reads of the store for each row. Ordering or cancelling 100,000 is bound by the ledger and its copy.
+Lists that follow each other at once take 10 ms each, whatever they find. We did not look into that.
