@@ -56,3 +56,8 @@ with no answer in 10 s. In that run the drill itself was 1.6 s late, and the Acc
 
 **The target is still missed.** Most slow attempts are orders that wait for the leader, and get 503 after 5 s. The controller looks at each waiting order again every 200 ms, so we suspect that a long list slows itself.
 The Accord also made over 22,000 deeds in the first two runs, for fewer than 8,000 grants on loans. Borrowing ahead should probably stop while the leader is behind.
+
+## Turning an order away before its commit
+The 429 for a token whose loans lag was decided in `Apply`, so each cost a commit and a placing at every replica. Now the replica that has the request places it under the read lock, one at a time, by the same code. If it is new and would wait, it gets 429 at once.
+In any doubt, and for a batch that is all or nothing, the ledger decides as before. A command whose caller has gone is dropped at the proposer. An order that already waits in the ledger stays, since its request may come again.
+Both are tested in virtual time. **Their gain was not measured,** nor was another desk's p99 at twice the knee.

@@ -13,7 +13,7 @@ A budget of 250 kB a second bounded that, and [turned orders away](bugs/bug-113-
 | **and targets sealed in blocks** | **961** | 5.4 | 0.18 |
 | the same with zstd, and the last segment as its dictionary | 984 | 13.3 | 0.66 |
 
-zstd is the commit "Try zstd for the patches of segments", which the next reverts. It finds no more, and must index the whole base for every patch.
+zstd is 2f9acca5, "Try zstd for the patches of segments", which the next reverts. It finds no more, and must index the whole base for every patch.
 
 **Signed pieces** were not built. They would spare the leader the whole draft, which patches don't. But a station would have to choose among pieces to fill a share, pieces would share deeds, and a satellite would act on part of what its owner meant.
 With patches the station holds the very bytes that it held before, so plans, shares, its disk and its log are as they were.
@@ -28,10 +28,22 @@ With patches the station holds the very bytes that it held before, so plans, sha
 - `spec/bookings.pml` holds in 13,745 states, and fails with each of six planted mistakes. The simulator's seeds from 10,000,000 on use holdings and patches.
 
 ## In a drill
-DRILL
+`random` 9405 to its second 2,400, with one replica a nation and disks in memory. Three alternating runs on half of a quiet machine of 32 cores, with `leaders` on the other half. The host withheld 1 to 21 processor seconds of a run.
+Before is ba8c7b7e. After is that with these changes, and the first form of [the election's](a-starved-leader.md). No promise broke, and no cutoff was missed.
+
+| | before | after |
+|---|---|---|
+| worst p99, ms | 2,239; 3,268; 3,256 | **243; 250; 269** |
+| longest wait, ms | 11,624; 11,872; 11,670 | 1,479; 1,823; 1,506 |
+| bytes with partners' stations, for an order, with heartbeats and reports | 9,591; 9,700; 9,970 | 3,931; 3,906; 3,936 |
+| the same in `leaders` | 1,740; 1,720; 1,718 | 706; 709; 703 |
+| processor ms for an order: replicas | 21.7; 21.5; 19.5 | 21.1; 20.0; 20.4 |
+| and stations | 6.6; 6.3; 5.9 | 6.4; 6.1; 6.2 |
+
+Holdings, the order of the first round and the kept connections were not measured by themselves. No process of wire 13 was run against these: tests stand in for those.
 
 ## What is left
-The leader still drafts and signs the whole segment, once a tick at most, so its processor time did not fall. The budget stays for that, at 80 times the bytes, and once for a segment in place of once for each contact.
+The leader still drafts and signs the whole segment, once a tick at most, so its processor time did not fall. The budget stays for that, at 80 times the bytes, or 10 for a segment that must leave orders out, and once for a segment in place of once for each contact.
 Beyond it, or beyond 250 kB a second to stations and satellites of wire 13, segments take turns, and no 429 holds new orders back meanwhile.
 
 ## Wrong guesses

@@ -1,5 +1,7 @@
 # Bug 113: an order waits to be sent to the only station that can take it up
 
+The 429 below has since gone: see [patching segments](../patching-segments.md).
+
 ## How it showed
 The reviewer of the documents found it, by a lead from [the work that did not land](../work-that-did-not-land.md). A nation books 4,000 orders at a partner's station, and grants one more. That is sent 8 s later.
 If a cut comes first, and no contact of the nation's own comes in time, the order expires. The report is true.
