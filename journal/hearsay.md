@@ -24,7 +24,7 @@ it [rides with a tick](bystanders-hear-with-the-tick.md). So the signatures were
 | Bystanders commit no deed, and keep it in the mirror | Not built. It saves at most the last two rows above, or three times that with three replicas. But each replica would then follow and check every authority log's heads, which only the leader does now, and a head costs more to check than a deed to apply. Lists, holdings and quotes would need a second book |
 | One countersignature for a whole plea, over a tree of its deeds | Not built. That run had 4.4 deeds to an ask, so a plea has about as many. It would save at most three quarters of the second row, 0.9 ms. Each deed would carry 64 to 96 more bytes to its satellite, where small nations lack room already, and satellites of wire 13 could not read it |
 | Check one signature of the five, by lot | Not built. A liar gets past four bystanders in five |
-| **A giver stops checking a plea's answers at a quorum** | Built. It checks four countersignatures of six. By the profile that saves 0.12 ms a deed; it was not timed alone. A borrower still checks all that are delivered, which took 0.02 ms a deed |
+| **A giver stops checking a plea's answers at a quorum** | Built. It checks four countersignatures of six. That saves 0.15 ms a deed. A borrower still checks all that are delivered, which took 0.02 ms a deed |
 
 ## The rules
 1. A deed from its giver's log is hearsay only if the book applies it at once, and its slot has no waiting deed and no deed to the nation. Its mandate must be the live one, and its hour not over.
@@ -66,6 +66,20 @@ These count the nations that check a deed, apart from its giver. They are from `
 
 What still grows is the nations that receive in a busy slot. The first version checked any chunk's deeds that shared a slot, and with them the whole slot; the leader now tries them on a copy of it.
 In `crisis` the asks (2,497), deeds and waits were the same as without hearsay, since a deed enters the book at the same moment. Commits for a deed are as before: a bystander spends none.
+
+On real processes, the profile's drill was played once before and once after, on 11 cores of a busy machine. Both kept every promise.
+
+| 16 nations, 1,768 orders | before | after |
+|---|---|---|
+| deeds; asks | 1,326; 258 | 1,323; 265 |
+| all nations check deeds, s | 8.8 | 0.4 |
+| they sort and apply them, s | 1.0 | 2.3 |
+| givers check their witnesses' answers, s | 0.7 | 0.5 |
+| replicas' processor time for an order, ms | 74.1 | 70.8 |
+| p99 on a nation's own quota; on borrowed, ms | 46; 140 | 19; 135 |
+
+Most of an order's cost there is the nations' idling, and single runs differ by more than those last two rows do. On three overloaded cores the checking fell from 5.6 s to 0.6 s, so the 5 s hold under such a load.
+Applying hearsay costs more than applying a checked deed did, and every replica does it. A search for padding and a read of the store were taken out of it afterwards, and that was not measured.
 
 ## What is left
 - A deed and its arrival can each cost every nation a check of a log's head.

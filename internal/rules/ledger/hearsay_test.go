@@ -123,6 +123,17 @@ func TestADeedThatItsReceiverConfirmsIsNeverCheckedByABystander(t *testing.T) {
 	}
 }
 
+func TestADeedToAPartnerOfWire13IsCheckedAndKept(t *testing.T) {
+	r := newRumour(t)
+	r.publish(liar, r.collude(liar, msg.Encode(r.lie(honest, 1000))))
+	arrival := &msg.Arrival{Giver: liar, Hour: r.slot.Hour, Deed: 1} // with no lineage
+	r.tell(honest, &msg.Notice{About: &msg.Notice_Heard{Heard: &msg.Heard{Arrivals: []*msg.Arrival{arrival}}}})
+	if checked := r.seconds(1); checked != 1 || r.hasHearsay() || r.incidents != nil {
+		t.Errorf("it has checked %d slots, has hearsay: %t, and blames %v", checked, r.hasHearsay(), r.incidents)
+	}
+	r.wantGainsJ(honest, 1000)
+}
+
 // Apply would have to check the slot itself, if the leader took a deed for hearsay that the book then refused.
 func TestSeveralDeedsOfOneSlotInAChunkAreHearsayOnlyIfAllFit(t *testing.T) {
 	for _, fits := range []bool{true, false} {
