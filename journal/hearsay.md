@@ -78,10 +78,21 @@ On real processes, the profile's drill was played once before and once after, on
 | replicas' processor time for an order, ms | 74.1 | 70.8 |
 | p99 on a nation's own quota; on borrowed, ms | 46; 140 | 19; 135 |
 
-Most of an order's cost there is the nations' idling, and single runs differ by more than those last two rows do. On three overloaded cores the checking fell from 5.6 s to 0.6 s, so the 5 s hold under such a load.
+Most of an order's cost there is the nations' idling, and single runs differ by more than those last two rows do. On three overloaded cores the checking fell from 5.6 s for 832 deeds to 0.6 s for 1,100, so the 5 s hold under such a load.
 Applying hearsay costs more than applying a checked deed did, and every replica does it. A search for padding and a read of the store were taken out of it afterwards, and that was not measured.
+
+The first 3,000 s of `crisis`, with three replicas on the same cores, gain nothing: checking fell from 3.1 s to 1.9 s, and sorting and applying rose by as much. Every promise held.
+
+| | before | after, while the host stalled for 9 s | after, again |
+|---|---|---|---|
+| asks | 656 | 623 | 653 |
+| the median loan that an order awaited, ms | 142 | 166 | 139 |
+| worst p99, ms | 137 | 159 | 137 |
+| replicas' processor time for an order, ms | 7.3 | 7.7 | 7.1 |
+
+None of this was timed on a quiet machine.
 
 ## What is left
 - A deed and its arrival can each cost every nation a check of a log's head.
 - A deed that comes before its grounds is checked, with its slot. That is common in a backlog, whose logs are read side by side.
-- In a crisis among seven nations most are receivers in the busy slots, so little is saved there.
+- In a crisis among seven nations most are receivers in the busy slots, so nothing is saved there.
