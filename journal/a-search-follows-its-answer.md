@@ -53,6 +53,10 @@ All together, against the same tree without them:
 
 In `tiny-shares` the sky went from 47 s to 18, and judging from 29 s to 5. [Bug 1030](bugs/bug-1030-a-burst-for-the-best-angle-waits.md) has the best angle.
 
+**No quiet machine has played this yet.** On 11 cores of the busy host, `tiny-shares` 1 was played twice on real processes. While the host was at its busiest it **collapsed**: 3,111 of its orders were waiting at 45 s, and the drill was cut off before its audit.
+We have no profile of that run. Later, to 32 s, at most 10 orders were seen waiting, and the worst p99 was 454 ms. So the cliff on scarce cores is still there.
+We did not measure the most places a second on ten cores.
+
 ## What lost
 | try | result |
 |---|---|
@@ -65,4 +69,6 @@ In `tiny-shares` the sky went from 47 s to 18, and judging from 29 s to 5. [Bug 
 - **A burst that meets a cut** waits about 600 ms, until the silent lender is down. That set the p99 of seeds 2 and 24.
 - **20 ms on quota held is out of reach** while a `now` order waits behind an earlier window's loan in its lane. In these bursts 2 to 6% do, even with computing free.
 - A grant that needs no leader can close the lane on a place's booking, which then borrows again. That was about 4% of the waits over 150 ms.
+- **Not traced:** one order of seed 9614 surveyed two lenders every 280 ms for 10 s, and was then refused. Their quotes seem to have stayed provisional. It came in the last second of the orders.
+- With the home half, seed 11 fills 96% overall and 88% hot, and seed 9615 fills 95.5%. Seed 11 filled 101 and 98 before it. The changes here that came after it raised those to 97 and 92.
 - Forecasts are now the controller's largest cost.
