@@ -315,6 +315,10 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1200](bug-1200-a-new-life-decides-again.md) | A new life decided a second time an order that was waiting on its old disks |
 | [1230](bug-1230-a-reading-of-the-copy.md#bug-1230) | Disks from the middle of a halt showed a revoked secret the nation's orders |
 | [1231](bug-1230-a-reading-of-the-copy.md#bug-1231) | A reading of the copy never ended beside a busy leader, so no new life began |
+| [1330](bug-1330-keepers-and-their-log.md#bug-1330) | A ledger with only the charter took nine empty stations for all there are |
+| [1331](bug-1330-keepers-and-their-log.md#bug-1331) | The log and its base filled a keeper's disk, and stopped the orders |
+| [1332](bug-1330-keepers-and-their-log.md#bug-1332) | An empty or old ledger replaced its keepers' base before it halted |
+| [1333](bug-1330-keepers-and-their-log.md#bug-1333) | A verification reported damage if its base was replaced meanwhile |
 
 ## Not a bug
 
