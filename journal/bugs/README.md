@@ -319,6 +319,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1331](bug-1330-keepers-and-their-log.md#bug-1331) | The log and its base filled a keeper's disk, and stopped the orders |
 | [1332](bug-1330-keepers-and-their-log.md#bug-1332) | An empty or old ledger replaced its keepers' base before it halted |
 | [1333](bug-1330-keepers-and-their-log.md#bug-1333) | A verification reported damage if its base was replaced meanwhile |
+| [1334](bug-1330-keepers-and-their-log.md#bug-1334) | A verification took a former life's log for a ledger that differs |
 
 ## Not a bug
 

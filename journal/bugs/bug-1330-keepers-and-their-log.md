@@ -1,4 +1,4 @@
-# Bugs 1330 to 1333: the set of keepers, and the log that they hold
+# Bugs 1330 to 1334: the set of keepers, and the log that they hold
 
 **Found by** a model that [tested](../breaking-the-keepers.md) the keepers' changes, which it had not written. It made the fixes. None of these was in a release.
 
@@ -56,3 +56,13 @@ An empty or old ledger replaced its keepers' base and log with its own, just bef
 **Fix.** After a failure it asks the keeper whether it still has that base. If not, it begins again, or after 30 s says that no keeper is level, which is worth a retry.
 
 **Test.** `TestAVerificationBeginsAgainIfItsBaseIsReplaced`.
+
+## Bug 1334
+
+Just after a new life, `boreal keepers verify` said that a keeper's log gives another ledger, which reads as a fault of the rules or of a disk.
+
+**Cause.** The keeper still had the former life's log, which used the same indexes. The verification compared records, and not first the digests that name a history.
+
+**Fix.** A keeper of another history is not level, so the verification tries again. "Another ledger" now means that the same log gave other records.
+
+**Test.** `TestAKeeperOfAnotherHistoryIsNotLevelAndNoSignOfDamage`. `bench/bugs/lib/swaps_fuzz.py` found it, with seed 3.

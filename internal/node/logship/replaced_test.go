@@ -2,6 +2,7 @@ package logship
 
 import (
 	"context"
+	"errors"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -51,5 +52,21 @@ func TestAVerificationBeginsAgainIfItsBaseIsReplaced(t *testing.T) {
 		}()
 		c.expectRebuilt("with the keeper's disk replaced meanwhile")
 		<-replaced
+	})
+}
+
+// As just after a new life, whose leader has yet to reach the keeper.
+func TestAKeeperOfAnotherHistoryIsNotLevelAndNoSignOfDamage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newLink(t, 20*time.Millisecond, 100e6)
+		first, second := newCentre(t, l, 0), newCentre(t, l, 0)
+		first.lead()
+		first.expectRebuilt("in the first history")
+		first.write('b', 10)
+		first.expectRebuilt("with one more entry")
+		first.resign()
+		if _, err := second.Verify(t.Context(), new(notebook)); !errors.Is(err, ErrNoneLevel) {
+			t.Errorf("got %v", err)
+		}
 	})
 }

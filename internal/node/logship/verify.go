@@ -32,7 +32,9 @@ var (
 	// ErrNoneLevel means that no keeper holds all of the ledger yet.
 	ErrNoneLevel = errors.New("no keeper has a base and all of the log since")
 	errReplaced  = fmt.Errorf("%w: the one that was being read has changed its base", ErrNoneLevel)
-	// ErrDiffers means that what a keeper holds gives another ledger than the replica's.
+	// errOtherHistory is usual after a recovery, until the leader has reached the keeper.
+	errOtherHistory = fmt.Errorf("%w: they are of another history", ErrNoneLevel)
+	// ErrDiffers means that the replica's own log, as a keeper holds it, gives another ledger than the replica's.
 	ErrDiffers = errors.New("the ledger that they give is not this replica's")
 )
 
@@ -111,6 +113,9 @@ func (s *Shipper) verifyAt(ctx context.Context, station int32, own summary, mach
 		err = replica.Restore(dir, backup, func(db *pebble.DB) error {
 			if err := r.replayInto(machine, db, own.at.Index); err != nil {
 				return err
+			}
+			if !bytes.Equal(markOf(disk.Reader(db)).Digest, own.at.Digest) {
+				return errOtherHistory
 			}
 			if rebuilt := summarize(ctx, disk.Reader(db)); ctx.Err() == nil && !bytes.Equal(rebuilt.sum, own.sum) {
 				return fmt.Errorf("%w: it has %d records, and the replica's %d", ErrDiffers, rebuilt.records, own.records)
