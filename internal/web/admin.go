@@ -182,11 +182,20 @@ func viewAct(act *ledger.Act) client.Act {
 	return client.Act{At: moment(act.At), By: act.By, Action: act.Kind, Detail: act.What}
 }
 
-func (s *server) backup(w http.ResponseWriter, r *http.Request) {
+// caughtUpOrSays is catchUp for a request that has no deadline of its own. If it fails, it answers.
+func (s *server) caughtUpOrSays(w http.ResponseWriter, r *http.Request) bool {
 	ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
 	defer cancel()
-	if err := s.catchUp(ctx); err != nil {
+	err := s.catchUp(ctx)
+	if err != nil {
 		writeProblem(w, explain(err))
+	}
+	return err == nil
+}
+
+func (s *server) backup(w http.ResponseWriter, r *http.Request) {
+	ctx := r.Context()
+	if !s.caughtUpOrSays(w, r) {
 		return
 	}
 	streamAs(w, "application/octet-stream")

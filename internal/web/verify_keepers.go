@@ -17,6 +17,9 @@ func (s *server) mountVerification(r *router) {
 }
 
 func (s *server) verifyKeepers(w http.ResponseWriter, r *http.Request) {
+	if !s.caughtUpOrSays(w, r) {
+		return
+	}
 	began, connection := time.Now(), http.NewResponseController(w)
 	_ = connection.SetWriteDeadline(time.Time{}) // if it is closed, the request's context says so
 	done, err := s.node.VerifyKeepers(r.Context())
