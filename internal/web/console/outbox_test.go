@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -150,9 +151,15 @@ func TestADeskThatTurnsToAnotherReplicaOrdersNothingTwice(t *testing.T) {
 
 	// Now the first order is as good as still on its way, since no list shows it.
 	forget()
-	b.eval(t, `(real => window.fetch = async (path, options) => path.includes('box=') && !window.hidden ? Response.json(window.hidden = { items: [] }) : real(path, options))(fetch)`)
-	b.press(t, row, kb.Enter)
-	b.see(t, "body:not([data-asked]) .order .facts", "Window")
-	b.expect(t, howMany("orders"), "1")
+	b.eval(t, `(real => window.fetch = async (path, options) => {
+		if (path.includes('box=')) return Response.json({ items: [] });
+		const answer = await real(path, options);
+		if (path === '/v1/orders') document.body.dataset.sent = JSON.parse(options.body).id;
+		return answer;
+	})(fetch)`)
+	b.see(t, row, "")
+	b.eval(t, fmt.Sprintf("document.querySelector(%q).click()", row))
+	b.see(t, "body[data-sent]:not([data-asked])", "")
+	b.expect(t, "import('./api.js').then(api => api.list('orders')).then(all => all.map(order => order.id))", b.eval(t, "document.body.dataset.sent"))
 	b.expect(t, "trouble", "")
 }

@@ -125,20 +125,23 @@ func TestADoubleClickOrAHeldKeyActsOnce(t *testing.T) {
 	b := signedIn(t)
 	b.eval(t, `(real => window.fetch = async (path, options) => options.method !== 'POST' ? real(path, options)
 		: (writes.push(path), { status: 422, json: async () => ({ detail: 'no' }) }))(fetch, window.writes = [])`)
+	// An order goes out once the nation has said whether it is a repeat. With that answered at once too, all presses have acted by the next task.
+	b.eval(t, `(real => window.fetch = async (path, options) => path.includes('box=') ? { ok: true, json: async () => ({ items: [] }) } : real(path, options))(fetch)`)
+	const written = "new Promise(later => setTimeout(later)).then(() => writes.splice(0))"
 	b.eval(t, "location.hash = 'map?lon=0&lat=80'")
 	for selector, want := range map[string]string{"#opportunities button": "/v1/orders", "#lab-crisis": "/v1/lab/crisis"} {
 		b.see(t, selector, "")
 		for _, detail := range []int{1, 2} {
 			b.eval(t, fmt.Sprintf("document.querySelector(%q).dispatchEvent(new MouseEvent('click', { detail: %d, bubbles: true, cancelable: true }))", selector, detail))
 		}
-		b.expect(t, "writes.splice(0)", want)
+		b.expect(t, written, want)
 
 		b.eval(t, fmt.Sprintf("document.querySelector(%q).focus()", selector))
 		for _, held := range []bool{false, true} {
 			_, err := chromedp.Call(b.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "keyDown", Key: "Enter", Text: "\r", AutoRepeat: &held})
 			check(t, err)
 		}
-		b.expect(t, "writes.splice(0)", want)
+		b.expect(t, written, want)
 	}
 	b.expect(t, "trouble", "")
 }
