@@ -9,6 +9,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [where-the-time-goes-with-the-stream](where-the-time-goes-with-the-stream.md): `crisis` after streamed rounds, from the drill's own report.
 - [the-table-from-one-command](the-table-from-one-command.md): every drill's report gives that table, how it counts a limit, and what measuring costs.
 - [hard-workloads](hard-workloads.md): four kinds of traffic that we handled badly, and why the PostgreSQL peer deadlocked.
+- [the-world-after-the-six-causes](the-world-after-the-six-causes.md): `world` on 19 machines, with its history and its faults, and the next bottleneck.
 
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
@@ -20,6 +21,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [orders-through-a-change-of-key](orders-through-a-change-of-key.md): the new key sends the open orders again, and the old one loads no more.
 - [a-fleet-that-changes](a-fleet-that-changes.md): a ruling appends or retires satellites, and travels with the rosters.
 - [charter-file](charter-file.md): the charter is YAML, and its meaning is signed, not its text.
+- [hearsay](hearsay.md): a bystander takes others' deeds unchecked, and checks a slot when a loan of its own rests on it.
+- [small-nations-proofs](small-nations-proofs.md): three quarters of the uplink are dealt equally.
 
 ## Lending
 - [lending-ahead](lending-ahead.md): ask ahead from a forecast, and let an order wait only when that can help.
@@ -32,6 +35,9 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [Direct delivery](direct-delivery.md): witnesses answer the borrower too, so a loan takes three crossings.
 - [Where a loan's time goes](a-loans-time.md): commits in a row, and plans that made too many asks.
 - [earmarks](earmarks.md): borrowing in one round trip, [since given up](bugs/bug-584-a-grant-on-a-promise.md). The designs before it were [holds on quota](holds-on-quota.md) and [holds on a place](holds.md), with [its review](holds-review.md).
+- [the-lane-follows-demand](the-lane-follows-demand.md): orders with long ranges borrow on a satellite that is in a streak, and a plan no longer swells the forecast.
+- [the-home-half](the-home-half.md): routine orders for places leave half of each share, and the floor is counted in groups.
+- [a-search-follows-its-answer](a-search-follows-its-answer.md): an index of taken seconds, and one booking at a time in a burst.
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.
@@ -50,6 +56,10 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [holes-in-a-store](holes-in-a-store.md): a store can open with writes missing, so each batch is tallied.
 - [room-on-disk](room-on-disk.md): Pebble reserves no room, and a partner can fill only its own.
 - [a-month-of-history](a-month-of-history.md): lists over a month needed indexes by day, and a checkpoint is shown to be a snapshot.
+- [the-ledger-in-parts](the-ledger-in-parts.md): five parts have packages of their own, and what stayed behind.
+- [choosing-keepers](choosing-keepers.md): a nation waits for a few stations, and spares stand in for them.
+- [keepers-hold-the-log](keepers-hold-the-log.md): the committed log and its bases go to the keepers, and every drill rebuilds a ledger from them.
+- [a-starved-leader](a-starved-leader.md): a follower's patience follows its leader's lateness.
 
 ## Partners' logs
 - [one-failure-detector](one-failure-detector.md): up, unknown or down; routes through a sibling or a third nation; and silence on thin links.
@@ -83,6 +93,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [time-from-stations](time-from-stations.md): stations' uptimes tell a freeze from a leap, and give the time at a cold start.
 - [no-launch](no-launch.md): every start of a satellite has safe mode, and a trial's nations end it before the clock runs.
 - [replaced-tests-endings](replaced-tests-endings.md): the tests that changed with endings, uptimes and the end of launches.
+- [patching-segments](patching-segments.md): a station is sent only what it lacks.
 
 ## The API and its clients
 - [streams-that-prove-their-end](streams-that-prove-their-end.md): a backup, export or list is judged by its own bytes, since a proxy can hide a break.
@@ -98,6 +109,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [a-backlog-waits-in-the-client](a-backlog-waits-in-the-client.md): calls beyond a window wait their turn, and open no connections.
 - [a-console-that-polls](a-console-that-polls.md): the console polls, so that its cost doesn't grow with the load.
 - [the-console-in-an-outage](the-console-in-an-outage.md): the frame needs only the status, and sets and campaigns go through the outbox.
+- [finding-orders](finding-orders.md): an index lets a filtered list skip blocks of orders.
+- [what-a-desk-met](what-a-desk-met.md): replacements that inherit, sheets that are sent again, and caps on borrowing.
 
 ## Speed and size
 - [Remembering good signatures](remembering-signatures.md): a third of the simulator's time, by checking each once.
@@ -111,6 +124,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [large-accord](large-accord.md): what 32 nations and 5,000 satellites showed.
 - [scale](scale.md): the figures of those runs, how costs grew, and 100 nations on paper.
 - [the-large-tail](the-large-tail.md): among 32 nations, slow orders wait for lenders and behind deeds, so loans are fewer and larger.
+- [being-there](being-there.md): what an idle replica costs, and which heartbeats rest.
+- [loading-lanes-at-once](loading-lanes-at-once.md): a quicker start for a large ledger.
 
 ## Trying it out, and judging it
 - [a-whole-accord-on-one-machine](a-whole-accord-on-one-machine.md): 321 processes, none left behind, on a clock that stops with them.
@@ -130,6 +145,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [breaking-the-new-protocols](breaking-the-new-protocols.md): operators' mistakes and double faults on real processes, what they broke and what held.
 - [earmarks-review](earmarks-review.md): a reading of earmarks and direct delivery for overlaps, and the rollback that it found.
 - [breaking-earmarks](breaking-earmarks.md): faults inside loans, and beside the last release, on real processes.
+- [breaking-the-keepers](breaking-the-keepers.md): aimed tests of keepers, their log and patched segments.
 
 ## The desk and the worldwide Accord
 

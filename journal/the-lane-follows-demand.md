@@ -34,7 +34,7 @@ It must also decide early. A hungry nation's lane moves an hour in about 70 miss
 | **streak** | 99.7, 99.6, 96.5 | 100.2, 100.4, 96.1 | 0.06% | 1,785 |
 | both | 100.4, 100.7, 97.9 | 100.2, 100.4, 96.1 | 7.0% | 2,670 |
 
-Credit can't see a crisis that has only long orders, and any routine order that falls into a plan's upload sets it off. We kept the streak. The commit "Try two signs of real demand for orders with long ranges" has both.
+Credit can't see a crisis that has only long orders, and any routine order that falls into a plan's upload sets it off. We kept the streak. Commit fefd7ad1 has both.
 
 We had expected to need credit for demand that is spread out. We didn't: *spread 100* fills 99.5% with neither, and *spread 50* 98.6%, since a lane that moves slowly strands little. The streak takes the latter to 99.3%, for twice the asks.
 
