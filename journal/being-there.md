@@ -2,7 +2,7 @@
 
 ## The problem
 An idle replica of 36 nations took 0.2 to 0.5 cores and up to 1,278 files, and 36 nations were not ready after 150 s on 32 cores.
-The targets are 0.05 cores, 300 files, and a start of `world` on one machine. **All three are missed or unproven.**
+The targets are 0.05 cores, 300 files, and a start of `world` on one machine. **All three are missed.**
 
 Unless it says otherwise, a figure is from a few cores of a machine that was busy with other work, where one write cost from 150 to 400 µs as that changed.
 So trust the counts of writes and files more than the cores. `bench/idle/run` gives both.
@@ -58,7 +58,17 @@ With the first two, and followers' detours paced, 16 nations on 11 cores were re
 `world` also had 180,000 check-outs of satellites, each with a handshake, and 8 ms in all. Satellites of one process now share a connection, which leaves some 32,000 handshakes, by calculation.
 The rest of a start is flat. Scaled up from 1,200 satellites it is some 3,000 processor seconds: indexing and checking timetables, the check-outs, reading the charter in 900 processes, and planning.
 
-**Nothing here has been measured with 36 nations,** and no start has been measured with the last changes.
+## With 36 nations
+One run of each, at `06b8eec2`, with equal shares, on a machine of 32 cores that ran nothing else. It waited 472 and 1,160 processor seconds for its host, which is about a sixth of its time.
+Neither was ready in the time allowed, so the cores and files are those of the next 8 s, **and not of an idle Accord.**
+
+| stations; satellites | ready | terms | a replica's cores: median, most | its files | cores: replicas, relays, stations |
+|---|---|---|---|---|---|
+| 72; 300 | 70 of 108 replicas after 70 s | 42 | 0.13, 0.34 | 538, 718 | 19.8, 4.3, 1.3 |
+| 500; 5,000 | **not after 215 s** | 183 | 0.13, 0.29 | 692, 1,514 | 14.8, 4.1, 3.0 |
+
+The smaller was about to end its start. The larger had used 5,900 processor seconds, and was starved: its stations wrote 16 times a second, where 72 are due, and leaders went on changing.
+Its replicas also wrote less than the smaller one's for the same time, so much of that went to something other than heartbeats. We have no profile of it. Take one first, with `BOREAL_CPU_PROFILES`.
 
 ## What stands in the way
 **The stations' heartbeats** are now two thirds of what crosses borders, since every leader beats with every station twice a second. At about 0.2 ms from end to end, that is 14 cores for `world`, and over 0.1 at each leader.
