@@ -189,11 +189,12 @@ func TestBothOrdersUnderOneSerialAreFoundWhenTheLastStationReturns(t *testing.T)
 		})
 		conn.Close()
 	}
-	old, err := tr.accord.Snapshot(tr.ctx(), launch.AllReplicas(0))
-	tr.must(err)
+	// The replica's disk is saved last, or those two stations could have a timetable that it lacks.
+	restarts := []func(){tr.kill(launch.Station(0))}
 	oldStation, err := tr.accord.Snapshot(tr.ctx(), launch.Station(1))
 	tr.must(err)
-	restarts := []func(){tr.kill(launch.Station(0))}
+	old, err := tr.accord.Snapshot(tr.ctx(), launch.AllReplicas(0))
+	tr.must(err)
 	hour := tr.hour(30) // the clock's hour may turn meanwhile
 	first := tr.granted(0, during("first", hour, tr.shareJ()))
 	tr.awaitCopy(0)
