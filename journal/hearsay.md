@@ -92,6 +92,24 @@ The first 3,000 s of `crisis`, with three replicas on the same cores, gain nothi
 
 None of this was timed on a quiet machine.
 
+## A quote that hid the floor
+`TestAForgedDeedDelaysNoLoan` took 280, 440 or 520 ms, against a limit of 500. Hearsay was not to blame: the forgery was gone before the first answer came. **The cause was a general one of second asks.**
+
+A lender's quote left out its floor only if the floor had just barred a loan, or in a survey. After a loan that was made, it named all that was free, and so replaced a true quote with one that was too large.
+Here the lender said 63,000 J, lent 21,000, and said 63,000 again. The borrower asked for that, and a loan that the floor bars brings nothing. Each such ask cost a round trip of 80 ms, and the next small loan hid the floor again.
+Whether the borrower planned with the false quote depended on which of two answers of the same instant it read first.
+
+The quote that follows an order's loan of energy or storage now leaves out the budget that the floor keeps. That costs the lender one more count of its floor for such a loan, which was not timed.
+
+| runs that took | 280 ms | 440 ms | 520 ms |
+|---|---|---|---|
+| before | 21 | 14 | 10 |
+| after | 210 | 0 | 0 |
+
+It matters only where a floor binds, as in this fleet of two satellites. `bench/lending` prints the same asks, deeds and waits as before for `smoke:1`, `crisis:1`, `random:3` and `random:7`.
+The other way was to lend as much as the floor allows. That was not built, since it would move quota for orders that are then refused.
+The quote after a loan still doesn't say which *seconds* the floor keeps, and the quote after a guess, or after a loan of seconds alone, still ignores the floor. Those can cost a second ask in the same way.
+
 ## What is left
 - A deed and its arrival can each cost every nation a check of a log's head.
 - A deed that comes before its grounds is checked, with its slot. That is common in a backlog, whose logs are read side by side.

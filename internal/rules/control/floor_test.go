@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // drain has a lender give nation 0 its energy of an hour on every satellite but the first.
@@ -51,6 +53,23 @@ func TestLendersNearTheirFloorsCoverAnOrderTogether(t *testing.T) {
 	r := a.Request(5, 2*spareJ)
 	if !a.settle(r)[r] {
 		t.Error("each of three lenders could spare half of it, and it was refused")
+	}
+}
+
+func TestTheQuoteThatFollowsALoanIsWhatTheFloorStillAllows(t *testing.T) {
+	a, spareJ := nearTheirFloors(t, 2)
+	borrow := func(energyJ int64) (left *msg.Spare) {
+		ask := &msg.Ask{Early: true, Wants: []*msg.Want{{Hour: a.Slot.Hour, EnergyJ: energyJ}}}
+		a.leaders[0].ask(control.Ask{Lender: 1, Ask: ask}, func(answer *msg.Answer) { left = answer.Spare[0] })
+		a.run(2 * roundTrip)
+		return left
+	}
+	first := borrow(spareJ / 2)
+	if first.GetLastDeed() == 0 || first.EnergyJ == 0 {
+		t.Fatalf("after a loan of half of what can be spared, the quote is %v", first)
+	}
+	if second := borrow(first.EnergyJ); second.GetLastDeed() <= first.LastDeed || second.EnergyJ != 0 {
+		t.Errorf("asked for the %d J that it had quoted, the lender went from deed %d to %d, and has %d J left", first.EnergyJ, first.LastDeed, second.GetLastDeed(), second.GetEnergyJ())
 	}
 }
 
