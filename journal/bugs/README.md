@@ -320,6 +320,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1332](bug-1330-keepers-and-their-log.md#bug-1332) | An empty or old ledger replaced its keepers' base before it halted |
 | [1333](bug-1330-keepers-and-their-log.md#bug-1333) | A verification reported damage if its base was replaced meanwhile |
 | [1334](bug-1330-keepers-and-their-log.md#bug-1334) | A verification took a former life's log for a ledger that differs |
+| [1355](bug-1355-hearsay-of-forgotten-hours.md#bug-1355) | A forger that was found out as an hour turned could leave replicas with different stores |
+| [1356](bug-1355-hearsay-of-forgotten-hours.md#bug-1356) | A forgery hid a true deed whose receiver was heard after the hour was forgotten |
 
 ## Not a bug
 

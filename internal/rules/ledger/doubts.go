@@ -64,11 +64,16 @@ func (h *hearsay) reviewAll(l *Ledger) {
 }
 
 // settle checks the doubted hearsay of hours that the book is about to forget. There is none unless the nation has been down.
+// A forger that is found out puts more of it in doubt. None may be left, since a replica that restarts would not have those doubts.
 func (h *hearsay) settle(l *Ledger, beforeHour int64) {
-	for _, doubted := range slices.SortedFunc(maps.Keys(h.doubts), Lack.Compare) {
-		if doubted.Hour < beforeHour {
-			h.check(l, doubted.Slot, nil)
+	for again := true; again; {
+		forgers := len(l.totals.Forgers)
+		for _, doubted := range slices.SortedFunc(maps.Keys(h.doubts), Lack.Compare) {
+			if doubted.Hour < beforeHour {
+				h.check(l, doubted.Slot, nil)
+			}
 		}
+		again = len(l.totals.Forgers) > forgers
 	}
 }
 
