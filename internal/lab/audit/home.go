@@ -3,7 +3,12 @@ package audit
 // A routine order may borrow nothing of a partner's home half, so for such an order that counts as claimed. The home half
 // is half of the budget that the partner is dealt in each hour, and those of its blocks that start in every other stripe of 150 s.
 
-import "accord.example/boreal/internal/world/charter"
+import (
+	"cmp"
+	"math"
+
+	"accord.example/boreal/internal/world/charter"
+)
 
 // isRoutine holds of an order for a place that is not urgent, has more than 15 minutes to spare, and either is due after
 // more than 12 hours or can't start for two.
@@ -11,11 +16,8 @@ func (q *windowSearch) isRoutine() bool {
 	if q.Target == nil || q.Priority == "urgent" {
 		return false
 	}
-	now := q.Run.Mission(q.from)
-	due := q.NotAfter
-	if due == 0 {
-		due = now + q.Charter.HorizonS
-	}
+	now := q.Run.Mission(q.sent) // an order only gets more pressing, and no ledger saw it sooner
+	due := min(cmp.Or(q.NotAfter, math.MaxInt64), now+q.Charter.HorizonS)
 	return due-max(q.NotBefore, now)-q.DurationS > 15*60 && (due-now > 12*3600 || q.NotBefore-now > 2*3600)
 }
 

@@ -25,8 +25,8 @@ func (r refusal) byPlace(notBefore, notAfter int64) {
 }
 
 func TestNeedlessAllowsForTheHomeHalfOnlyAgainstRoutineOrders(t *testing.T) {
-	// The order is judged as of t=1140. From t=8400 satellite 0 has a home stripe, and from t=8250 one that is not.
-	const home, other, now = 8400, 8250, 1140
+	// The order is sent at t=1200. From t=8400 satellite 0 has a home stripe, and from t=8250 one that is not.
+	const home, other, now = 8400, 8250, 1200
 	worded := func(notBefore, notAfter int64) func(refusal) {
 		return func(r refusal) { r.byPlace(notBefore, notAfter) }
 	}
@@ -36,7 +36,7 @@ func TestNeedlessAllowsForTheHomeHalfOnlyAgainstRoutineOrders(t *testing.T) {
 	tryClauses(t, []clause{
 		{name: "due in over 12 hours", from: home, needless: worded(0, now+12*3600), innocent: worded(0, now+12*3600+1)},
 		{name: "not to start yet", from: home, needless: worded(now+2*3600, 9500), innocent: worded(now+2*3600+1, 9500)},
-		{name: "pinned", from: home, needless: worded(8350, 9254), innocent: worded(8350, 9255)},
+		{name: "pinned", from: home, needless: worded(8410, 9314), innocent: worded(8410, 9315)},
 		{name: "urgent", from: home,
 			needless: func(r refusal) { r.byPlace(0, 50_000); r.Priority = "urgent" }, innocent: worded(0, 50_000)},
 		{name: "for a satellite", from: home,
