@@ -1,14 +1,37 @@
-# Bugs 1240 and 1241: two seeds of 20,000
+# Bugs 1240 and 1241: two seeds of 20,000 (open)
 
-The rules of `e99a9b08` were played on 18,000 ordinary seeds from 60000000 on, and 2,000 treacherous ones from 1000060000400 on. Two failed. Both are pinned as expected failures. Neither has been traced, and no fix was tried.
-
-| bug | seed | what broke | lead |
-|---|---|---|---|
-| 1240 | 60007056 | `runs_once`: order 22 of nation 2 ran late on satellite 0 | [Bug 1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) has the same symptom, about as often. This satellite's clock was set back twice, by 80 s and then by 103 s, and the order ran during the second |
-| 1241 | 60007665 | `enough_happened`: of one grant with no fault in its way, none ran | The Accord has shares of 1, 1 and 100, two satellites and an uplink of 600 bit/s. Several orders reached a satellite after their windows. Either a grant counted on a contact that could not carry it, or the check overlooks a fault |
-
+The rules of `e99a9b08` were played on 18,000 ordinary seeds from 60000000 on, and 2,000 treacherous ones from 1000060000400 on. Two failed. No fix was tried.
 These seeds mix in the desk's features, so ledger 44 can't play them. Whether it has either fault is not known.
 
-Since earmarks were deleted, leaders send no words, so seed 60007056 plays another run and passes. **That is no fix.** Replay it at 5fe0ea4c. The known issue is listed with 1124.
+Since earmarks were deleted and searches look at the sky less often, both seeds play other runs, and pass. **That is no fix.** Both still fail at `5fe0ea4c`:
 
-Likewise seed 60007665, since searches for places look at the sky less often. **That is no fix either.** Replay it at 5fe0ea4c too.
+```sh
+git worktree add ../before 5fe0ea4c && cd ../before
+go run ./cmd/boreal simulate --story --seed 60007056   # 1240
+go run ./cmd/boreal simulate --story --seed 60007665   # 1241
+```
+
+## Bug 1240: an order ran late
+
+`runs_once` broke: order 22 of nation 2 ran 126 s late on satellite 0, and so did another beside it.
+
+The story says that the satellite's clock was wrong twice, by -80 s and by -103 s. The first of those was a freeze. At t=5021 the clock showed 4918 and the uptime 4941, so the owner's ceiling stood at 4948, within the leeway of the start at 4895.
+The owner had no contact between the freeze and the run. So this is the first case of [bug 1124](bug-1124-an-old-freeze-hides-a-slow-clock.md), for which no rule is known.
+
+**Expected to fail.** `TestASatelliteThatWasFrozenSinceItsLastContactRunsNothingLateWhenItsClockIsSetBack`.
+
+## Bug 1241: the only undisturbed grant did not run
+
+`enough_happened` broke. The grant is order 41 of nation 0, which has one share in 102 of an uplink of 600 bit/s.
+
+| t | what happened |
+|---|---|
+| 3172 | Nation 0 is cut off, and its partners carry a grant of mandate 2 for it |
+| 4429 | It grants the order for t=6206, under mandate 1. Its last contact before that begins at 4982 |
+| 4940 | A partner takes the grant up to the satellite |
+| 4979 | The nation hears of that grant and of mandate 3's, after the contact's cutoff |
+| 4994 | Its booked segment has the order, but under mandate 1, so nothing is loaded |
+| 5004, 5015 | Its two replies, of 475 and 442 bytes, are partial. Each has a certificate, and neither has the order |
+
+The first guess was that the grant had counted on a contact that could not carry it. It fitted until the rulings came. That is the open part of [bug 515](bug-515-a-proof-outgrows-its-contact.md), and the limit on a change of key in `docs/limits.md`.
+The auditor's `deliverable` allows for neither, and was not widened. Why no third reply followed, in a contact that lasted until 5378, was not traced. No test has this case.

@@ -29,3 +29,21 @@ func TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack(t *test
 		t.Errorf("it started %d s late", frozenS)
 	}
 }
+
+// As above, but no contact comes between the freeze and the order.
+func TestASatelliteThatWasFrozenSinceItsLastContactRunsNothingLateWhenItsClockIsSetBack(t *testing.T) {
+	if knownbug.Open(t, 1240, `it started 120 s late`) {
+		return
+	}
+	const boot, frozenS = 1, 120
+	g := newGround(t)
+	c, _ := g.boot(t, boot, g.start, nil)
+	command := g.command(1)
+	command.Start += 600
+	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: 1, Boot: boot, Written: g.start, ReportedBy: g.start}))
+	c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Boot: boot, Written: g.start, ReportedBy: g.start, Commands: []*msg.Command{command}}))
+	c.Advance(Moment{Now: g.start + 10 + frozenS, SetS: frozenS})
+	if started(c.Advance(Moment{Now: command.Start})) {
+		t.Errorf("it started %d s late", frozenS)
+	}
+}
