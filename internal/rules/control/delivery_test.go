@@ -154,7 +154,7 @@ func TestAStalledDeedStopsOnlyItsOwnSlotsLoans(t *testing.T) {
 	a.run(3 * time.Second)
 	for block, within := range []time.Duration{control.StalledAfter + time.Second, oneTrip} {
 		d := a.order(0, a.fromLender(10+10*block))
-		if !d.Order.Retryable() || !slices.Equal(d.Order.Missing.Unwitnessed, []int32{1}) || d.waited > within {
+		if !d.Order.Retryable() || d.Order.Reason != msg.Reason_WITNESSES_UNREACHABLE || !slices.Equal(d.Order.Missing.Unwitnessed, []int32{1}) || d.waited > within {
 			t.Errorf("after %v, order %d is %v", d.waited, block, d.Order)
 		}
 		a.leaders[1].restart() // only the lender's ledger then knows of the stall

@@ -11,13 +11,20 @@ import (
 
 // The batch wants more than all nations have, so its orders take the nation's own quota, then loans, and then are refused.
 func TestABatchForOnePlaceFillsEverySightingWithFewSearches(t *testing.T) {
-	for _, image := range []*ledger.Image{nil, {BestAngle: true}} {
-		const sightings, inEach = 24, 9 // of 12, since a routine order leaves the lender its home half
+	best := &ledger.Image{BestAngle: true}
+	for _, c := range []struct {
+		image                   *ledger.Image
+		pressing                bool
+		sightings, fits, inEach int // a routine order leaves the lender its home half
+	}{{nil, true, 8, 10, 10}, {best, true, 8, 10, 10}, {nil, false, 24, 12, 9}, {best, false, 24, 12, 9}} {
 		a := newAccordOf(t, 2)
 		var batch []*ledger.Request
 		for range 400 {
-			r := a.place(sightings, a.Charter.Satellites[0].Budget.EnergyJ/12)
-			r.Image, r.DurationS, batch = image, 2, append(batch, r)
+			r := a.place(c.sightings, a.Charter.Satellites[0].Budget.EnergyJ/int64(c.fits))
+			if c.pressing {
+				r.NotBefore, r.NotAfter = 0, a.Now+12*3600
+			}
+			r.Image, r.DurationS, batch = c.image, 2, append(batch, r)
 		}
 		for i, s := range a.sightings { // one satellite in each hour, so that no floor binds
 			s.Start += int64(i-i/3) * 3600
@@ -26,12 +33,12 @@ func TestABatchForOnePlaceFillsEverySightingWithFewSearches(t *testing.T) {
 		desks := a.send(0, true, batch...)
 		a.await(desks...)
 		for i, d := range desks {
-			if d.granted() != (i < sightings*inEach) {
-				t.Fatalf("with %v, order %d is %v", image, i, d.Order)
+			if d.granted() != (i < c.sightings*c.inEach) {
+				t.Fatalf("with %+v, order %d is %v", c, i, d.Order)
 			}
 		}
 		if a.sights > 10 {
-			t.Errorf("with %v, it took %d looks at the sky", image, a.sights)
+			t.Errorf("with %+v, it took %d looks at the sky", c, a.sights)
 		}
 	}
 }

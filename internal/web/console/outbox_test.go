@@ -136,6 +136,7 @@ func TestADeskThatTurnsToAnotherReplicaOrdersNothingTwice(t *testing.T) {
 		b.eval(t, "sessionStorage.removeItem('sent')")
 		b.do(t, chromedp.Reload())
 		b.see(t, "tr.own", "")
+		b.set(t, "acknowledge", "in_turn") // or the repeat differs from the order, and gets id_reused
 		b.eval(t, "void (window.confirm = question => (document.body.dataset.asked = question, false))")
 	}
 	b.eval(t, "location.hash = 'map?lon=15&lat=82'")
@@ -159,7 +160,7 @@ func TestADeskThatTurnsToAnotherReplicaOrdersNothingTwice(t *testing.T) {
 	})(fetch)`)
 	b.see(t, row, "")
 	b.eval(t, fmt.Sprintf("document.querySelector(%q).click()", row))
-	b.see(t, "body[data-sent]:not([data-asked])", "")
+	b.see(t, "body[data-sent]:not([data-asked]) .order .facts", "Window")
 	b.expect(t, "import('./api.js').then(api => api.list('orders')).then(all => all.map(order => order.id))", b.eval(t, "document.body.dataset.sent"))
 	b.expect(t, "trouble", "")
 }

@@ -217,6 +217,21 @@ func TestAFloodOfOrdersRushesOnlySoManyBytes(t *testing.T) {
 	}
 }
 
+// A patch costs the line little, but drafting the segment holds the ledger.
+func TestAFloodOfOrdersHasOnlySoManyBytesDrafted(t *testing.T) {
+	f := crowdWith(t, noContacts, upgraded)
+	const left = 100 * time.Millisecond // of the budget, since the whole would take hundreds of orders
+	f.rushPaid = f.elapsed + rushAtOnce - left
+	total, largest := 0, 0
+	for range 50 {
+		bytes, _ := f.order()
+		total, largest = total+bytes, max(largest, bytes)
+	}
+	if most := int(left.Seconds()*draftBytesPerSecond) + largest; total > most || total < most/2 {
+		t.Errorf("%d bytes were drafted, and the budget was %d", total, most)
+	}
+}
+
 func TestEveryOrderOfAFloodIsSentAtOnceToItsOnlyStation(t *testing.T) {
 	f := crowdWith(t, noContacts, upgraded)
 	f.lineBytes = 0
