@@ -1,7 +1,10 @@
 # Tests that were replaced
 
+## Since `5fe0ea4c`
+[The authors' lists](replaced-tests-45.md#the-authors-lists-since-5fe0ea4c) are beside [the review](replaced-tests-45.md#since-5fe0ea4c) by a model that wrote none of these. It made six strict again, and checked the five mends below.
+
 ## Since `39a8fefa`
-The authors' lists are [at the end](#with-the-desks-return). A second model, which wrote none of these, [checked each](replaced-tests-45.md), and made five strict again.
+The authors' lists are [at the end](#with-the-desks-return). A second model, which wrote none of these, [checked each](replaced-tests-45.md#from-39a8fefa-to-cdb37b84), and made five strict again.
 
 ## Since `5803657b`
 [Those changes have their own file](replaced-tests-quorum.md), with a second model's verdict on each. Several are weaker.
