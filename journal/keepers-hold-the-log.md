@@ -14,6 +14,9 @@ If keepers hold the log itself, the ledger comes back exactly. This is the first
 
 The leader stores no past digests. To judge a keeper's end it hashes its own Raft log from there, and compares the result with its own state's. That reads at most the 128 MiB that Raft keeps, once for each connection.
 
+The digest was first saved after its entry. But the ledger's checksums cover it, and frozen rules take theirs within the entry. So in the test of the next release, replicas that had more of their log to replay
+were outvoted and gave up their disks. It is now saved first.
+
 ## Who makes a base
 
 The study had every replica take a checkpoint at one entry, so that any leader could go on with another's transfer. Its review found that the replicas' streams differ, and that a splice is unreadable.

@@ -84,15 +84,13 @@ func (a *Applier) Stage() *ledger.Stage { return a.stage }
 // Apply carries out an entry. It takes the ledger that Load or the last Apply returned. The outcome is nil unless
 // that ledger applied the entry's commands. After an error, the writes to s must be dropped.
 func (a *Applier) Apply(s store.Store, l *ledger.Ledger, e Entry) (_ *ledger.Ledger, outcome *ledger.Outcome, err error) {
-	if l, outcome, err = a.act(s, l, e); a.stage.Version >= firstDigested {
+	acts := e.actsAt(a.stage)
+	// The digest comes first, since the ledger's checksums cover it, and frozen rules take theirs before they return.
+	if a.stage.Version >= firstDigested || acts && e.Version >= firstDigested {
 		a.digest = Extend(a.digest, e.data)
 		s.Set(ledger.DigestKey, a.digest)
 	}
-	return l, outcome, err
-}
-
-func (a *Applier) act(s store.Store, l *ledger.Ledger, e Entry) (_ *ledger.Ledger, outcome *ledger.Outcome, err error) {
-	if !e.actsAt(a.stage) {
+	if !acts {
 		return l, nil, nil
 	}
 	switch {
