@@ -29,6 +29,7 @@ The second row is the stated cost of patience: stalls that grow little by little
 In the first row no replica ever showed a partner's link as `none`. In the second they did so only for the nation that had no leader.
 
 The [outside check](../bench/promises/README.md) then played `leaders`, `step-downs` and `chaos-of-three` once, with seed 1355 and both fixes. All its checks held, over 44,020 requests, 14,033 saved orders and 84 faults.
+They held in `flood` too, with 70,084 saved orders and 54,948 answers of 429. That had half the cores that it asks for, and the 429s were not sorted by cause.
 
 ## What held by reading alone
 - **A grant, a proof or a deed of the nation's own** can rest only on a deed to the nation, which has its slot checked first. A backing counts places in a slot only if it has a credit, so dropping a forgery moves none.
@@ -44,5 +45,5 @@ The [outside check](../bench/promises/README.md) then played `leaders`, `step-do
   `bench/lending` could be the cause: it ticks and reads logs only at cuts and when a giver publishes, and fetches no deed. So after the last order nothing ends a provisional quote. That is a guess.
 
 ## Not tried
-A forger on real processes. A flood that brings the early 429s. Partners' `Up` and `Down` as the controller sees them, or links that are slow or thin.
+A forger on real processes. The early 429s by themselves. Partners' `Up` and `Down` as the controller sees them, or links that are slow or thin.
 More than four nations, where the budgets of calls bind. Orders for places, and the home half, on real processes or beside a lender of 39a8fefa.
