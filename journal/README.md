@@ -146,6 +146,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [earmarks-review](earmarks-review.md): a reading of earmarks and direct delivery for overlaps, and the rollback that it found.
 - [breaking-earmarks](breaking-earmarks.md): faults inside loans, and beside the last release, on real processes.
 - [breaking-the-keepers](breaking-the-keepers.md): aimed tests of keepers, their log and patched segments.
+- [breaking-hearsay](breaking-hearsay.md): aimed tests of unchecked deeds, resting feeds and elections.
 
 ## The desk and the worldwide Accord
 
