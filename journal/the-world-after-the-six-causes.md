@@ -84,3 +84,8 @@ So the Accord bears the peak's load, and a dead leader. It doesn't bear a change
 - **No one cost is large any more.** In 34 replicas' profiles: following feeds 13%, system calls 13%, `Apply` 10%, the scheduler 8%, the collector 7%, compaction 7%, lines to stations 5%, signatures 4% and the controller 2%. The floor, which was 24%, is not among them.
 - **Being there.** With no orders, a replica took 0.12 to 0.45 cores on these machines, the leaders most. [Stations' heartbeats](being-there.md) are the likely part.
 - **A rebuild reads at a third of the link,** which suits a check beside live orders, and not a recovery.
+
+## A second question, written before its run
+
+What does the death or return of 100 stations set off, and how much of the tail was only a shortage of cores?
+It needs the full history, which one machine can't hold. We play the same workload on 27 machines, with the later mends, and profile some replicas during just those spells.
