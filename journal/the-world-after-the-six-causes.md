@@ -76,7 +76,7 @@ A limit counts a round trip from the desk, a save (a flush of 0.2 ms and a round
 
 So the Accord bears the peak's load, and a dead leader. It doesn't bear a change to a fifth of its stations. The ten violations that the report shows were all of the largest nation's orders, in the second spell.
 
-## What stands in the way
+## What seemed to stand in the way
 
 - **What a change of stations sets off.** We have not traced it. Every leader has a line to every station, and books segments again at those that come back. Orders that have lost a contact are looked at again.
   The profiles cover whole lives, history and all, so they blur those two minutes. The next run should profile the largest nation just then.
@@ -89,3 +89,65 @@ So the Accord bears the peak's load, and a dead leader. It doesn't bear a change
 
 What does the death or return of 100 stations set off, and how much of the tail was only a shortage of cores?
 It needs the full history, which one machine can't hold. We play the same workload on 27 machines, with the later mends, and profile some replicas during just those spells.
+
+## The second run
+
+The same workload, at commit 944b1113, played **once**, with four replicas a machine. The hosts withheld up to 29% of a machine's time. Both the machines and the code differ from the first run, so we can't say which gained what.
+
+**The drill failed again, by less.** `partners_within_10s` was missed 58 times. The auditor put those down to the host's stalls and gave no verdict, but four of the five returns took 11 to 32 s, so we count it as broken.
+No other promise broke, and 5,901 orders ran. 35 ledgers were rebuilt from their keepers, and the largest nation's again did not finish in five minutes.
+
+| | the first run | the second | target |
+|---|---|---|---|
+| unanswered; missed cutoffs | 0; 0 | 0; 0 | none |
+| on quota held: typical; p99 | 39 ms; 26 s | 17 ms; **2.9 s** | 25 ms at p99 |
+| worst p99 | 26 s | **5.5 s** | 800 ms |
+| the typical loan, over its limit | 2.7 times | 1.5 | |
+| new terms, of which faults explain 3 | 229 | **30** | none |
+| fill: overall, the worst nation's; needless | 84.6, 70.8; 3.7% | **90.8, 74.0; 1.2%** | 97, 95; 0.1% |
+| replicas' processor time for an order; cores in all | 265 ms; 58 | **256 ms; 55** | 40 ms; 32 |
+| partners' orders after 72 hours away; after 6 | 73 s; 29 | **32 s**; 8.4 | 10 |
+
+| ms | orders | limit: p50, p99 | typical | 90% | slowest 1% |
+|---|---|---|---|---|---|
+| calm, with no fault | 13,976 | 5.4, 265 | 18 | 150 | 870 |
+| calm, with faults | 12,361 | 5.4, 750 | 28 | 358 | 796 |
+| the peak: quota held | 26,807 | 5.4, 5.4 | 18 | 144 | 4,027 |
+| the peak: borrowed | 33,277 | 272, 750 | 337 | 823 | 4,610 |
+| the peak: refused | 21,038 | 5.4, 5.4 | 29 | 439 | 5,770 |
+
+| by nation | half of them | 90% | the last |
+|---|---|---|---|
+| its typical wait, s | 0.09 | 0.31 | 0.66 |
+| its slowest 1%, s | 2.4 | 6.9 | 8.4 |
+
+At the peak the median machine computed for 31% of its time, was in the kernel for 23%, on disk for 0.6% and idle for 45%.
+
+| orders due from second | 60 | 90 | 120 to 210 | 240 | 270, 300 | 330 | 360 to 450 | 480 on |
+|---|---|---|---|---|---|---|---|---|
+| the p99 of each 30 s, in s | 0.8 | **5.2** | 0.7 to 1.1 | **1.9** | 1.1 | **9.9** | 0.9 to 2.5 | 0.4 to 0.8 |
+| what happened | | no fault; not traced | the peak begins | stations die | | stations and three nations return | two more return | |
+
+**Why the last were last: they waited for the largest nation.** A third of the slowest 1% waited longest for a lender, most often that one, and its own orders were the slowest of all. It has half of the five million bookings.
+
+These are its three replicas' profiles together, for 25 s each.
+
+| processor seconds | idle | at the peak | stations have died | they have returned |
+|---|---|---|---|---|
+| in all; the leader's | 16; 10 | 73; 44 | 86; 42 | 73; 40 |
+| `Apply` | | 11 | **25** | 11 |
+| of that: sealing; acknowledging; finding each lane's next contact | | | 12.6; 2.7; 2.4 | |
+| of that: taking in satellites' reports | | | | 5.7 |
+| reading records from the store, in `Apply` or ahead of it | | 6.7 | **14** | **16** |
+| the leader's forecasts, under the ledger's lock | | **5.9** | | at most 2.5 |
+| a smaller nation's replica, in cores | 0.21 | 0.53 | 0.73 | 0.68 |
+
+## What stands in the way
+
+1. **Orders queue behind the bulk work that stations set off.** When stations die, ticks seal a great many orders early. When they return, reports come all at once. Each such order is read from the store, which at 2.5 million orders misses the cache,
+   and that is done one after another, in the same log as desks' orders. A tick's work is bounded by a count of orders, and not by time. No thread was full: `Apply` took a third of a core in the first spell. So we have not shown that this is all of the 10 s.
+2. **The timekeeper's lock is a convoy.** In the return, a third of the waiting for locks at that nation was behind `stationClocks`, which each follower's `Safe` call takes, and a sixth behind the lock's other holders. Every station's heartbeat needs it too. Two fifths was behind `Apply`.
+3. **Forecasts** take a quarter of the leader's lock at the peak.
+4. **Being there** is 0.2 cores a replica, or 22 in all, and the peak's work is 0.3 more. Both must fall for one machine to play this.
+5. **Fill.** 4,030 refusals were `timetable_pending`, nearly as many as in the first run, so they are no effect of load. We have not looked at why, nor at the worst nation's 74%.
+6. **The largest nation's rebuild** is too slow for a drill, and so for a recovery.
