@@ -114,3 +114,7 @@ The quote after a loan still doesn't say which *seconds* the floor keeps, and th
 - A deed and its arrival can each cost every nation a check of a log's head.
 - A deed that comes before its grounds is checked, with its slot. That is common in a backlog, whose logs are read side by side.
 - In a crisis among seven nations most are receivers in the busy slots, so nothing is saved there.
+
+## A lead: a long backlog of deeds
+At 944b1113, one run of `bench reunion` had its partners' deeds only after **250 s**, where an earlier release took 105. The leader used 476 processor seconds, and each follower about 165.
+The host was busy, and we have not played the two in turn. So we don't know whether hearsay, the host or another change is the cause.
