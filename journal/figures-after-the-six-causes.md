@@ -100,7 +100,18 @@ So two near keepers cut the usual wait for stations, but not its tail. We did no
 | `boreal-spread` | 34,517, 36,392, 37,592 | **30,012, 24,013, 27,075** |
 | `postgres` | 13,540, 14,065, 14,488 | 14,157, 13,404, 13,878 |
 
-The median fell by 26%, and the ranges are apart, while PostgreSQL's rate stayed the same. We have not found which change costs this.
+The median fell by 26%, and the ranges are apart, while PostgreSQL's rate stayed the same.
+
+A fourth sitting repeated `boreal-spread` with `BOREAL_CPU_PROFILES`. The machine waited 2 processor seconds or less for its host in each run. The seconds are of the largest profile, which has 32 or 33 in all.
+
+| | `5fe0ea4c` | `944b1113` |
+|---|---|---|
+| grants a second, while profiled | 24,625, 34,115, 34,674 | 20,830, 24,826, 24,718 |
+| filling the stations' copy (`offsite.sending.fill`), s | 1.1, 1.1, 1.3 | 3.3, 3.4, 3.2 |
+| of that, `Archive.Piece` | under 0.9 | 2.4, 2.6, 2.5 |
+| looking ahead for loans (`lending.View.rehearse`), s | under 0.9 | 1.4, 1.2, 1.5 |
+
+So those two take more time for fewer grants. They are suspects: we did not take either away to see what it costs.
 
 ## Not measured
 
