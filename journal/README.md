@@ -9,6 +9,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [where-the-time-goes-with-the-stream](where-the-time-goes-with-the-stream.md): `crisis` after streamed rounds, from the drill's own report.
 - [the-table-from-one-command](the-table-from-one-command.md): every drill's report gives that table, how it counts a limit, and what measuring costs.
 - [hard-workloads](hard-workloads.md): four kinds of traffic that we handled badly, and why the PostgreSQL peer deadlocked.
+- [figures-after-the-six-causes](figures-after-the-six-causes.md): each hard workload on a quiet machine, and the rate flat out, which fell.
 - [the-world-after-the-six-causes](the-world-after-the-six-causes.md): `world` on 18 and on 27 machines, with its history and its faults, and the next bottleneck.
 
 ## Quota and deeds
