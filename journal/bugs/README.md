@@ -44,6 +44,8 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) | A satellite that was once frozen runs orders late when its clock is set back by as much |
 | [1240](bug-1240-two-seeds.md) | The same, with no contact since the freeze |
+| [1375](bug-1375-two-more-seeds.md) | An order in a blackout ended `missed` |
+| [1376](bug-1375-two-more-seeds.md) | One simulator seed granted nothing |
 | [1161](bug-1160-what-counts-as-a-loss.md#bug-1161) | Since the second fix of bug 1132, a restore from a folder can apply a write that was never committed, if a life between accepted a loss and lost nothing |
 
 ## Open, with no test

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/seeds"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -58,6 +59,20 @@ func TestSeedsThatShowedBugs(t *testing.T) {
 			play(t, seed, 1)
 		})
 	}
+}
+
+func TestAnOrderInABlackoutEndsWithThatReasonInSeed71002420(t *testing.T) {
+	if knownbug.Open(t, 1375, `lay in a blackout, but did not end with that reason`) {
+		return
+	}
+	play(t, 71002420, 1)
+}
+
+func TestSomeOrderIsGrantedInSeed71008666(t *testing.T) {
+	if knownbug.Open(t, 1376, `enough_happened: nothing was granted`) {
+		return
+	}
+	play(t, 71008666, 1)
 }
 
 // This seed showed bug 1125.
