@@ -1,6 +1,6 @@
 # Bugs 1375 and 1376: two more seeds of 20,000 (open)
 
-The rules of `944b1113` were played on 20,000 ordinary seeds from 71000000 on. Two failed. Neither has been traced, and no fix was tried. Whether earlier commits have either fault is not known.
+The rules of `944b1113` were played on 20,000 ordinary seeds from 71000000 on, and 2,000 treacherous ones from 1000071000000 on. Two of the ordinary ones failed. Neither has been traced, and no fix was tried. Whether earlier commits have either fault is not known.
 If a change makes a seed play another run, replay it at that commit with `boreal simulate --story --seed N`.
 
 ## Bug 1375: an order in a blackout ends `missed`
