@@ -58,8 +58,8 @@ No witness keeps an earmark any more, and no borrower sends words.
 
 | test | what became of it | what is as strict |
 |---|---|---|
-| `spec/earmarks*.pml` and their four tests | Deleted with the protocol | `loans.pml` is the model of today's loans |
-| `ledger/earmarks_test.go`: six tests of keeping, releasing and testifying to earmarks, and of a word's form | Deleted with the code | Nothing: the behaviour is gone, and the changelog has the step. `TestAnOrderOnAnEarmarkNeverRunsOnWhatItsLenderGaveToAnother` shows what holds without it |
+| `spec/earmarks*.pml` and their tests: `TestAnEarmarkKeepsWhatWasGrantedFromEveryoneElse`, `TestEarmarksWhenTheLendersMandateEnds`, `TestEarmarksWhenTheBorrowerHasASuccessor`, `TestEarmarksWaitInNoCircle` | Deleted with the protocol | `loans.pml` is the model of today's loans |
+| `ledger/earmarks_test.go`: `TestAnEarmarkBarsDeedsToOthersUntilItsBorrowerSaysOtherwise`, `TestNoThirdNationCanHoldUpADeed`, `TestAnEarmarkEndsWithTheRecordOfItsHour`, `TestAWordNeedsItsBorrowersKeyAndAGoodForm`, `TestEarmarksOutliveARevocationAndOnlyTheNewKeyReleasesThem`, `TestAReinstatedLenderKeepsOffAnEarmarkedHourUntilItIsReleased`, `TestTheReleaseThatADisownedLogNamedIsForgottenInMemoryToo` | Deleted with the code | Nothing: the behaviour is gone, and the changelog has the step. `TestAnOrderOnAnEarmarkNeverRunsOnWhatItsLenderGaveToAnother` shows what holds without it |
 | `TestANewLeaderKeepsTheEarmarksOfGrantedOrdersAndReleasesTheRest`, `TestAWitnessThatComesBackWithOldEarmarksIsToldAgain` | Deleted with the words | As above |
 | `TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed` | Is `TestAStalledDeedStopsOnlyItsOwnSlotsLoans`. The witnesses refuse the slot, so the stall takes the usual 5 s, and the refusal names the lender as unwitnessed | The same test |
 | `TestNoRefusalIsFinalForSecondsWhoseLoanHasJustStalled` | Stalls its deed in that way too, and still asks 200 ms before the stall | The same test |
