@@ -64,6 +64,7 @@ No witness keeps an earmark any more, and no borrower sends words.
 | `TestAHolderThatIsCutOffStopsOnlyItsOwnSlotsLoansAndIsNamed` | Is `TestAStalledDeedStopsOnlyItsOwnSlotsLoans`. The witnesses refuse the slot, so the stall takes the usual 5 s, and the refusal names the lender as unwitnessed | The same test |
 | `TestNoRefusalIsFinalForSecondsWhoseLoanHasJustStalled` | Stalls its deed in that way too, and still asks 200 ms before the stall | The same test |
 | Checks that no earmark stands, in the simulator, `expectAtRest` and one test of `node` | Dropped | None can be stored |
+| `TestAnOrderThatNeverComesLeavesNoEarmark` | Renamed | `TestAnOrderThatNeverComesLeavesNothingPending` has the same steps |
 | `TestANewLifeStillAwaitsWhatItsFormerOrdersDid`, `TestNoOrderIsGrantedOnQuotaThatACutCanStillKeepAway` | Lost a check of words, and a field that was ignored | The rest is unchanged |
 | `TestNoOrderRunsLateInSeed60007056`, an expected failure | The seed plays another run without words, and passes. It is pinned in `TestSeedsThatShowedBugs` | At first nothing. It has a test again, as above |
 
