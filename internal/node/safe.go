@@ -172,9 +172,7 @@ func (n *Node) askLeader(ctx context.Context, leader int, client wire.SiblingCli
 				stop()
 				return
 			}
-			for station, clockS := range safety.StationClocks {
-				n.time.hearStationClock(int(station), clockS)
-			}
+			n.time.hearStationClocks(safety.StationClocks)
 			end.Hold.Raise(end.Position)
 		})
 	}

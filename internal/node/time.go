@@ -43,9 +43,10 @@ type timekeeper struct {
 
 	stations []int // the nation's own, in the keeper's order. Only followStations uses it
 
+	keepersClocks clockBoard
+
 	mu     sync.Mutex
 	keeper *timekeeping.Keeper
-	clocks map[int32]int64 // by station
 	// told is the keeper's answer at toldAt. That is zeroed whenever it may have heard something.
 	told   timekeeping.Time
 	toldAt timekeeping.Moment
@@ -59,7 +60,7 @@ type ledgerTime struct {
 }
 
 func newTimekeeper(n *Node) *timekeeper {
-	t := &timekeeper{node: n, steady: clock.Steer(n.config.Clock), started: time.Now(), askAll: clock.NewBell(), stations: n.ownStations(), clocks: map[int32]int64{}}
+	t := &timekeeper{node: n, steady: clock.Steer(n.config.Clock), started: time.Now(), askAll: clock.NewBell(), stations: n.ownStations()}
 	t.keeper = timekeeping.New(len(n.charter.Nations[n.Nation()].Replicas), len(n.charter.Nations), len(t.stations))
 	t.resume()
 	return t
@@ -73,6 +74,7 @@ func (t *timekeeper) with(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	})
 }
 
+// locked is with, for a use that can change the keeper's answer only by beginning a hold.
 func (t *timekeeper) locked(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -83,6 +85,7 @@ func (t *timekeeper) locked(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	}
 	held := t.keeper.AwaitsStations(m)
 	if use(t.keeper, m); !held && t.keeper.AwaitsStations(m) {
+		t.toldAt = timekeeping.Moment{}
 		t.askAll.Ring()
 	}
 }
@@ -133,7 +136,7 @@ func (t *timekeeper) awaitHour(ctx context.Context, hour int64, partner int) err
 
 func (t *timekeeper) reading() *wire.Reading {
 	var r timekeeping.Reading
-	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { r = k.Read(m) })
+	t.locked(func(k *timekeeping.Keeper, m timekeeping.Moment) { r = k.Read(m) })
 	return &wire.Reading{ClockMs: r.ClockMs, KeptMs: r.KeptMs, Speed: r.Speed, Era: r.Era, CountedFromMs: r.CountedFromMs, BridgedMs: r.BridgedMs}
 }
 

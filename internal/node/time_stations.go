@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
@@ -107,38 +108,68 @@ func (n *Node) CheckTime(ctx context.Context, sent time.Time) {
 // Stamp returns the clock that goes with each of Raft's messages. So a replica that helps to commit a batch
 // tells of a thaw, if it knows of one, before the batch's orders are answered.
 func (t *timekeeper) Stamp() (clockMs int64) {
-	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) { clockMs = k.Latest(m) })
+	t.locked(func(k *timekeeping.Keeper, m timekeeping.Moment) { clockMs = k.Latest(m) })
 	return clockMs
 }
 
 // HearStamp takes a sibling's Stamp.
 func (t *timekeeper) HearStamp(member int, clockMs int64) {
-	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
-		k.Glimpse(m, timekeeping.Source{Index: member}, clockMs)
-	})
+	t.glimpse(timekeeping.Source{Index: member}, clockMs)
+}
+
+func (t *timekeeper) glimpse(from timekeeping.Source, clockMs int64) {
+	t.locked(func(k *timekeeping.Keeper, m timekeeping.Moment) { k.Glimpse(m, from, clockMs) })
 }
 
 // hearClock takes the clock in a station's heartbeat. Those that were sent during a freeze wait in the network's buffers.
 func (ln *line) hearClock(clockS int64) {
 	if n := ln.node; n.charter.Station(ln.station).Nation == n.Nation() {
-		n.time.hearStationClock(ln.station, clockS)
+		n.time.glimpse(timekeeping.Source{Station: true, Index: ln.station}, clockS*1000)
 	}
 }
 
-// hearStationClock takes the clock of one of the nation's own stations. One comes with each answer to a piece of the copy, and
-// the leader passes them on with its word that a change is safe. So every grant meets the signs of a freeze before it is answered.
+// hearStationClock takes the clock that comes with a keeper's answer to a piece of the copy. The leader passes
+// these on with its word that a change is safe. So every grant meets the signs of a freeze before it is answered.
 func (t *timekeeper) hearStationClock(station int, clockS int64) {
-	t.with(func(k *timekeeping.Keeper, m timekeeping.Moment) {
-		t.clocks[int32(station)] = clockS
-		k.Glimpse(m, timekeeping.Source{Station: true, Index: station}, clockS*1000)
+	t.keepersClocks.post(station, clockS)
+	t.glimpse(timekeeping.Source{Station: true, Index: station}, clockS*1000)
+}
+
+// stationClocks returns the last that was heard of each keeper. The map must not be changed.
+func (t *timekeeper) stationClocks() map[int32]int64 { return t.keepersClocks.read() }
+
+// hearStationClocks takes the leader's stationClocks.
+func (t *timekeeper) hearStationClocks(clocks map[int32]int64) {
+	t.locked(func(k *timekeeping.Keeper, m timekeeping.Moment) {
+		for station, clockS := range clocks {
+			k.Glimpse(m, timekeeping.Source{Station: true, Index: int(station)}, clockS*1000)
+		}
 	})
 }
 
-// stationClocks returns the last that was heard of each.
-func (t *timekeeper) stationClocks() map[int32]int64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return maps.Clone(t.clocks)
+// A clockBoard has some stations' clocks, in seconds. Each changes once in a mission second, and is read
+// for every answer that a follower gives. So a change copies the map, and reading takes no lock.
+type clockBoard struct {
+	posting sync.Mutex
+	clocks  atomic.Pointer[map[int32]int64]
+}
+
+func (b *clockBoard) read() map[int32]int64 {
+	if clocks := b.clocks.Load(); clocks != nil {
+		return *clocks
+	}
+	return nil
+}
+
+func (b *clockBoard) post(station int, clockS int64) {
+	b.posting.Lock()
+	defer b.posting.Unlock()
+	if old := b.read(); old[int32(station)] != clockS {
+		next := make(map[int32]int64, len(old)+1)
+		maps.Copy(next, old)
+		next[int32(station)] = clockS
+		b.clocks.Store(&next)
+	}
 }
 
 var errWindowPassed = fmt.Errorf("%w: it has just found that it was frozen past this order's window; send the order again for its ending", ErrUnavailable)
