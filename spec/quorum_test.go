@@ -66,3 +66,22 @@ func TestChangesOfTheKeepers(t *testing.T) {
 		{defines: "ENTRIES=4 REACH", violates: "found_rank", long: true},
 	})
 }
+
+func TestARecoveryFromTheKeepersLog(t *testing.T) {
+	const lost = "confirmed"
+	checkModel(t, "sites.pml", []check{
+		{defines: "ENTRIES=3"},
+		{defines: "WIPE", long: true},
+		{defines: "SITES=3", long: true},
+		{defines: "CHANGE ENTRIES=4", long: true},
+		{defines: "NO_CLAIM", violates: lost},
+		{defines: "ANY_LEDGER", violates: lost},
+		{defines: "FORCE", violates: lost},
+		{defines: "SITES=3 ENTRIES=4 LONGEST", violates: lost, long: true},
+		{defines: "WIPE EMPTY_COUNTS", violates: lost},
+		{defines: "WIPE BLIND_REFILL", violates: lost},
+		{defines: "WIPE ONE_ROUND", violates: lost},
+		{defines: "CHANGE ENTRIES=5 CHARTERS_SET", violates: lost, byHand: true},
+		{defines: "REACH", violates: "ballot"},
+	})
+}
