@@ -24,7 +24,7 @@ type plainRequest Request
 
 // requestJSON tells an amount that is left out from one that is 0.
 type requestJSON struct {
-	Plain     *plainRequest `json:",inline"`
+	Plain     *plainRequest `json:",embed"`
 	EnergyJ   *int64        `json:"energy_j,omitzero"`
 	StorageMB *int64        `json:"storage_mb,omitzero"`
 }

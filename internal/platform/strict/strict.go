@@ -52,7 +52,7 @@ func readValue(in *jsontext.Decoder, into any) error {
 	isChoice := value.Kind() == reflect.String && value.Type() != reflect.TypeFor[string]()
 	isWhole := value.CanInt() || value.CanUint()
 	if !isTime && !isChoice && !isWhole {
-		return json.SkipFunc // which leaves the value to its type
+		return errors.ErrUnsupported // which leaves the value to its type
 	}
 	text, err := in.ReadValue()
 	switch {
