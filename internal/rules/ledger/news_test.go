@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
@@ -161,4 +162,32 @@ func TestNoRefusalForABlackoutIsFinalJustAfterAShortStop(t *testing.T) {
 		t.Errorf("with no stop, the order is %v", o)
 	}
 	w.expectRetryable(admitAfter("stopped", 2), msg.Reason_BLACKOUT)
+}
+
+// Bug 1375. The pilot's entries keep coming, and nation 2 never reads its log to the end. The pilot has no contact.
+func TestALogThatLagsForEverKeepsNoOrderInItsBlackout(t *testing.T) {
+	for _, contactLeft := range []bool{true, false} {
+		w := acquainted(t)
+		o := w.tryHour(2, 1, false)
+		if w.pass(2); !contactLeft {
+			w.wait(w.start + 55*60)
+		}
+		w.fallBehind(2, 0)
+		w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
+		lagUntil := func(end int64) {
+			for w.now < end {
+				w.forge(0, msg.Encode(&msg.Notice{About: &msg.Notice_Heard{Heard: new(msg.Heard)}}))
+				w.must(w.hear(2, 0, false))
+				w.wait(w.now + 5)
+			}
+		}
+		if contactLeft {
+			lagUntil(w.start + 45*60)
+			w.pass(2)
+		}
+		lagUntil(o.Start)
+		if o = w.archive(2).Order(o.Serial); cmp.Or(o.Reason, o.Spoiled) != msg.Reason_BLACKOUT || o.State.Ended() != contactLeft {
+			t.Errorf("with a contact left %v, the order is %v", contactLeft, o)
+		}
+	}
 }

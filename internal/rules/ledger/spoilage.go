@@ -77,10 +77,12 @@ func (l *Ledger) tendSpoilage() (more bool) {
 
 // spoilSome returns how many of a lane's orders it spoiled.
 func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
-	if slices.ContainsFunc(l.closers(ln.satellite), l.catchingUp) {
-		l.suspectLater(ln, lostAt, l.totals.NoticeS)
-		return 0
-	}
+	// A backlog may go on to lift what would spoil an order. But a log can lag for ever, so the wait ends
+	// before it costs a contact in which to withdraw the order, or the window opens.
+	marginS := 2 * l.totals.NoticeS
+	mayBeLifted := slices.ContainsFunc(l.closers(ln.satellite), l.catchingUp) && !slices.ContainsFunc(ln.contacts, func(c Contact) bool {
+		return l.soonest() <= c.Start && c.Start <= l.soonest()+marginS && !l.closures.CallOff(c)
+	})
 	anyBacklog := slices.ContainsFunc(l.totals.Behind, func(partner int32) bool { return l.catchingUp(int(partner)) })
 	next, calledOff := l.nextChance(ln)
 	_, known, _ := l.blackoutsOf(ln)
@@ -90,14 +92,15 @@ func (l *Ledger) spoilSome(ln *lane, lostAt int64, limit int) int {
 	var reasons []msg.Reason
 	for b := range ln.from(l.Now() + 1) {
 		stranded := b.unconfirmed() && b.Start <= next
+		blackedOut, canWait := len(closed.Within(ln.claim(b.Run))) > 0, b.Start > l.Now()+marginS
 		switch {
 		case b.state.Ended() || b.cancelling:
 			continue
 		case b.End > l.charter.Satellites[ln.satellite].ServesUntil():
 			reasons = append(reasons, msg.Reason_RETIRED)
-		case len(closed.Within(ln.claim(b.Run))) > 0:
+		case blackedOut && !(mayBeLifted && canWait):
 			reasons = append(reasons, msg.Reason_BLACKOUT)
-		case stranded && anyBacklog && min(calledOff, lostAt) < b.Start:
+		case blackedOut, stranded && anyBacklog && canWait && min(calledOff, lostAt) < b.Start:
 			l.suspectLater(ln, lostAt, l.totals.NoticeS)
 			continue
 		case stranded && calledOff < b.Start:
