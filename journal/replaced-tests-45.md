@@ -196,3 +196,10 @@ Both programs were run, and each one's commands against the other's replicas. No
 - A draft with a small share gets a field that earlier releases refuse, even if it says `spread`.
 - High seeds of `random` and of `simulate` draw other runs.
 - A policy of `in_turn` changes what a program gets if it leaves `acknowledge` out.
+
+## Satellites, blackouts and rulings (not yet checked)
+
+| test | why | now |
+|---|---|---|
+| `TestAnOrderInABlackoutEndsWithThatReasonInSeed71002420` | [Bug 1375](bugs/bug-1375-two-more-seeds.md) is fixed | The seed is in `TestSeedsThatShowedBugs`, and `TestALogThatLagsForEverKeepsNoOrderInItsBlackout` needs none |
+| `TestSomeOrderIsGrantedInSeed71008666`, and the simulator's desks | No order of that run could be granted. **The workload changed after a failure:** a run with no grant gets a few small orders in the end | The seed is pinned. The auditor is unchanged, and such a run also fails for any needless refusal |

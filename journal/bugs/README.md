@@ -44,8 +44,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) | A satellite that was once frozen runs orders late when its clock is set back by as much |
 | [1240](bug-1240-two-seeds.md) | The same, with no contact since the freeze |
-| [1375](bug-1375-two-more-seeds.md) | An order in a blackout ended `missed` |
-| [1376](bug-1375-two-more-seeds.md) | One simulator seed granted nothing |
 | [1161](bug-1160-what-counts-as-a-loss.md#bug-1161) | Since the second fix of bug 1132, a restore from a folder can apply a write that was never committed, if a life between accepted a loss and lost nothing |
 
 ## Open, with no test
@@ -324,6 +322,8 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1334](bug-1330-keepers-and-their-log.md#bug-1334) | A verification took a former life's log for a ledger that differs |
 | [1355](bug-1355-hearsay-of-forgotten-hours.md#bug-1355) | A forger that was found out as an hour turned could leave replicas with different stores |
 | [1356](bug-1355-hearsay-of-forgotten-hours.md#bug-1356) | A forgery hid a true deed whose receiver was heard after the hour was forgotten |
+| [1375](bug-1375-two-more-seeds.md) | A log that lagged for ever kept an order in a blackout |
+| [1376](bug-1375-two-more-seeds.md) | One simulator seed had no order that could be granted |
 
 ## Not a bug
 

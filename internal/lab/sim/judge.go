@@ -58,6 +58,9 @@ func (w *world) judge() {
 
 	verdict, err := audit.Audit(w.record)
 	must(err)
+	for _, example := range verdict.Figures.NeedlessExamples { // only insist has orders scored
+		w.fail("enough_happened", "nothing was granted, though %s", example)
+	}
 	for _, finding := range verdict.Findings {
 		for _, example := range finding.Examples {
 			w.fail(finding.Check, "%s", example)

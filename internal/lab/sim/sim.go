@@ -144,6 +144,13 @@ func (w *world) run() (result *Result) {
 	w.planFlights()
 	w.planFleet()
 	w.runUntil(w.closing + settling)
+	w.insist()
+	w.finish()
+	return result
+}
+
+// finish lets a mended Accord come to rest, and judges the run.
+func (w *world) finish() {
 	w.readHoldings()
 	w.compareBooks()
 	for limit := w.now + w.wall(w.charter.HorizonS) + patience; !w.atRest() && w.now < limit; {
@@ -151,7 +158,6 @@ func (w *world) run() (result *Result) {
 	}
 	w.runUntil(w.now + settling)
 	w.judge()
-	return result
 }
 
 func (w *world) after(wait time.Duration, do func()) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/seeds"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -53,26 +52,12 @@ func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) { play(t, 730051
 
 // Every seed that has ever failed is pinned here for good. A change of rules gives it another run, so an open bug needs a test of its own.
 func TestSeedsThatShowedBugs(t *testing.T) {
-	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1124": 7501835, "1240": 60007056, "1241": 60007665} {
+	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1124": 7501835, "1240": 60007056, "1241": 60007665, "1375": 71002420, "1376": 71008666} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			play(t, seed, 1)
 		})
 	}
-}
-
-func TestAnOrderInABlackoutEndsWithThatReasonInSeed71002420(t *testing.T) {
-	if knownbug.Open(t, 1375, `lay in a blackout, but did not end with that reason`) {
-		return
-	}
-	play(t, 71002420, 1)
-}
-
-func TestSomeOrderIsGrantedInSeed71008666(t *testing.T) {
-	if knownbug.Open(t, 1376, `enough_happened: nothing was granted`) {
-		return
-	}
-	play(t, 71008666, 1)
 }
 
 // This seed showed bug 1125.
