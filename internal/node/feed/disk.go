@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"accord.example/boreal/internal/platform/durable"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/mirror"
@@ -52,7 +53,10 @@ func emptyMirror(dir string) error {
 // Pebble would panic over that, or wait for the disk for ever.
 func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, damaged func(error)) (*pebble.DB, error) {
 	labelPath := filepath.Join(dir, labelFile)
-	label := fmt.Sprintf("mirror layout %d of Accord %x\n", mirror.Layout, c.Fingerprint())
+	labelOf := func(layout int) string {
+		return fmt.Sprintf("mirror layout %d of Accord %x\n", layout, c.Fingerprint())
+	}
+	label := labelOf(mirror.Layout)
 	open := func(exists bool) (*pebble.DB, error) {
 		fuse := disk.NewFuse()
 		fuse.OnBlow = damaged
@@ -72,7 +76,10 @@ func openMirror(files vfs.FS, dir string, c *charter.Charter, log *slog.Logger, 
 		})
 	}
 
-	if found, _ := os.ReadFile(labelPath); string(found) == label {
+	found, _ := os.ReadFile(labelPath)
+	// The label changes first, since the former release can't read what this one writes.
+	relabelled := string(found) == labelOf(mirror.FormerLayout) && durable.Replace(labelPath, []byte(label), 0o600) == nil
+	if relabelled || string(found) == label {
 		db, err := open(true)
 		if err == nil {
 			if err = disk.CheckTallies(db); err == nil {

@@ -41,6 +41,25 @@ func (n nation) onSatellite(satellite int32) list {
 	return list{n.key(partSatellite, uint64(satellite)), indexSerials}
 }
 
+// sharedLists bounds the satellites' lists that one chunk adds to. In a large fleet a bundle for each satellite would
+// hold a claim or two. So a long chunk puts its claims in the list of their satellite's number modulo this.
+const sharedLists = 256
+
+// ofSatellite yields a satellite's claims within a range, by rising serial.
+func (n nation) ofSatellite(r store.Reader, satellite int32, within serials) iter.Seq[glance] {
+	var lists []iter.Seq[glance]
+	for _, number := range slices.Compact([]int32{satellite, satellite % sharedLists}) {
+		lists = append(lists, func(yield func(glance) bool) {
+			for g := range n.onSatellite(number).read(r, within) {
+				if g.satellite == int64(satellite) && !yield(g) {
+					return
+				}
+			}
+		})
+	}
+	return store.Merge(lists, false, func(g glance) uint64 { return g.serial })
+}
+
 // A glance is what a list says of a claim.
 type glance struct {
 	serial                                          uint64

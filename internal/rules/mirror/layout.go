@@ -2,18 +2,19 @@ package mirror
 
 import (
 	"encoding/binary"
-	"iter"
 
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
-	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/release"
 )
 
 // Layout is the version of the keys and values below. A mirror with another is
-// thrown away and fetched again.
+// thrown away and fetched again, unless it has FormerLayout.
 const Layout = release.Mirror
+
+// FormerLayout is Layout without deltas or shared lists, so its mirrors are used as they are.
+const FormerLayout = 6
 
 // A nation makes the keys of one nation's claims. Each is 'm', the nation's number, one of the
 // parts below, and the numbers that the part's comment names before its colon.
@@ -23,8 +24,8 @@ const (
 	partClaims     = 'c' // serial: a bundle of claims
 	partDay        = 'd' // day, serial: a bundle of the claims that touch the day
 	partStates     = 'e' // page: the standings of its claims, as last published
-	partHour       = 'h' // hour: the serials of its claims, and how many are open
-	partUse        = 'i' // hour, satellite: a Use, then the claimed runs
+	partHour       = 'h' // hour: the serials of its claims, how many are open, and its deltas and their edits
+	partUse        = 'i' // hour, satellite: a Use, then the claimed runs. Or hour, delta: edits to those
 	partSatellite  = 's' // satellite, serial: a bundle of its claims
 	partUnfinished = 'u' // there while a copy is being made
 	partSummary    = 'z'
@@ -43,17 +44,6 @@ type summary struct {
 // window more than a horizon after its serial. It is kept for as long as its window would have it.
 func (s *summary) keeps(serial uint64, start, horizonS int64) bool {
 	return start/hourS >= s.floorHour && (serial >= s.floorSerial || start-horizonS >= s.floorHour*hourS)
-}
-
-type hour struct {
-	serials serials
-	open    int64           // claims that start in it and have not ended
-	taken   map[int32]taken // by satellite
-}
-
-type taken struct {
-	use  Use
-	runs escrow.Runs
 }
 
 // serials is the range from first up to, but without, end. Serials rise with time, and orders reach
@@ -85,64 +75,6 @@ func (n nation) key(part byte, numbers ...uint64) []byte {
 }
 
 func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
-
-// setHour saves an hour's head, and what is taken of some satellites.
-func (n nation) setHour(s store.Store, number int64, h *hour, satellites []int32) {
-	value := pack(nil, int64(h.serials.first), int64(h.serials.end), h.open)
-	s.Set(n.key(partHour, uint64(number)), value)
-	for _, satellite := range satellites {
-		t := h.taken[satellite]
-		value = pack(value[:0], t.use.Seconds, t.use.EnergyJ, t.use.StorageMB)
-		for _, run := range t.runs {
-			value = pack(value, run.Start-number*hourS, run.Len())
-		}
-		s.Set(n.key(partUse, uint64(number), uint64(satellite)), value)
-	}
-}
-
-func (n nation) hour(r store.Reader, number int64) *hour {
-	h := n.partOfHour(r, number, nil)
-	for key, value := range r.Scan(n.key(partUse, uint64(number)), n.key(partUse, uint64(number+1))) {
-		h.taken[int32(lastNumber(key))] = unpackTaken(value, number)
-	}
-	return h
-}
-
-// partOfHour reads an hour's head, and what is taken of some satellites.
-func (n nation) partOfHour(r store.Reader, number int64, satellites []int32) *hour {
-	h := &hour{taken: map[int32]taken{}}
-	for _, saved := range n.hourHeads(r, number, number+1) {
-		h.serials, h.open = saved.serials, saved.open
-		for _, satellite := range satellites {
-			value, _ := r.Get(n.key(partUse, uint64(number), uint64(satellite)))
-			h.taken[satellite] = unpackTaken(value, number)
-		}
-	}
-	return h
-}
-
-func unpackTaken(value []byte, hour int64) (t taken) {
-	for value = unpack(value, &t.use.Seconds, &t.use.EnergyJ, &t.use.StorageMB); len(value) > 0; {
-		var offsetS, lengthS int64
-		value = unpack(value, &offsetS, &lengthS)
-		t.runs.Add(escrow.Run{Start: hour*hourS + offsetS, End: hour*hourS + offsetS + lengthS})
-	}
-	return t
-}
-
-// hourHeads yields those of the hours [fromHour, toHour) that have claims, with
-// only their serials and open counts.
-func (n nation) hourHeads(r store.Reader, fromHour, toHour int64) iter.Seq2[int64, hour] {
-	return func(yield func(int64, hour) bool) {
-		for key, value := range r.Scan(n.key(partHour, uint64(fromHour)), n.key(partHour, uint64(toHour))) {
-			var first, end, open int64
-			unpack(value, &first, &end, &open)
-			if !yield(int64(lastNumber(key)), hour{serials: serials{uint64(first), uint64(end)}, open: open}) {
-				return
-			}
-		}
-	}
-}
 
 // serials returns a range that includes every claim that touches the hours [fromHour, toHour).
 func (n nation) serials(r store.Reader, fromHour, toHour int64) (all serials) {

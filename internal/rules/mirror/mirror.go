@@ -7,7 +7,7 @@
 // not grow with history, and there is nothing to load at a start.
 //
 // A chunk of a log comes in through Accept. news.go works out what it changes, and
-// bundle.go, states.go and layout.go save that. page.go answers queries, retain.go
+// bundle.go, states.go, hours.go and layout.go save that. page.go answers queries, retain.go
 // forgets old claims, checkpoint.go bridges a gap in a log, and copy.go takes over another replica's mirror.
 //
 // The package has no clock, socket or goroutine. A Mirror is safe for
@@ -49,6 +49,7 @@ type shelf struct {
 	writing  sync.Mutex    // held from reading the saved state until it is replaced
 	pages    pageCache     // guarded by writing
 	laneEnds map[int]int64 // by satellite, or nil. A cache, guarded by writing
+	cold     bool          // a cached hour may have unapplied deltas. Guarded by writing
 
 	mu      sync.Mutex // never held while saving, since orders wait for it
 	summary summary
@@ -102,8 +103,14 @@ func (m *Mirror) Accept(nation int, chunk *msg.Chunk, voice ...ed25519.PublicKey
 	sh.writing.Lock()
 	defer sh.writing.Unlock()
 	e, err = sh.nation.log().Check(m.saved, m.charter, chunk, voice...)
-	if err != nil || !e.Grows() {
+	if err != nil {
 		return e, nil, err
+	}
+	if atEnd := e.Head.WallMs > 0; atEnd {
+		defer sh.warm()
+	}
+	if !e.Grows() {
+		return e, nil, nil
 	}
 	if e.Skips {
 		m.restart(sh, e, voice)
@@ -123,14 +130,17 @@ func (m *Mirror) saveNews(sh *shelf, e *chain.Extension, news *news) {
 		sh.pages.save(s, sh.nation)
 		for _, number := range slices.Sorted(maps.Keys(news.hours)) {
 			change := news.hours[number]
-			satellites := change.satellites()
 			h := m.changeCached(sh, number, change)
 			if h == nil {
 				// Of the rest only what changes is read, or a small chunk could name every hour of a large mirror.
-				h, uncached = sh.nation.partOfHour(m.saved, number, satellites), append(uncached, number)
+				h, uncached = sh.nation.hourFor(m.saved, number, change), append(uncached, number)
 				h.apply(change)
 			}
-			sh.nation.setHour(s, number, h, satellites)
+			if h.overflows(change) {
+				sh.applyDeltas(h)
+			}
+			sh.cold = sh.cold || !h.takesDirectly(change)
+			sh.nation.saveHour(s, number, h, change)
 		}
 		sh.nation.setSummary(s, sh.summary)
 	})
@@ -174,19 +184,6 @@ func (m *Mirror) changeCached(sh *shelf, number int64, change *change) *hour {
 	return h
 }
 
-func (h *hour) apply(change *change) {
-	h.serials, h.open = h.serials.with(change.serials), h.open+change.open
-	for _, e := range change.edits {
-		taken := h.taken[e.satellite]
-		if taken.use = taken.use.plus(e.use); e.use.Seconds > 0 {
-			taken.runs.Add(e.run)
-		} else {
-			taken.runs.Remove(e.run)
-		}
-		h.taken[e.satellite] = taken
-	}
-}
-
 // hour returns an hour's sums, from the cache or else the store. The caller holds sh.mu.
 func (m *Mirror) hour(sh *shelf, number int64) *hour {
 	h := sh.hours[number]
@@ -226,7 +223,7 @@ func (m *Mirror) Used(nation, satellite int, hour int64) Use {
 	sh := m.shelves[nation]
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	return m.peek(sh, hour).taken[int32(satellite)].use.notNegative()
+	return m.peek(sh, hour).on(satellite).use.notNegative()
 }
 
 // Claimed returns which seconds of one hour of one satellite a nation has claimed.
@@ -234,7 +231,7 @@ func (m *Mirror) Claimed(nation, satellite int, hour int64) escrow.Runs {
 	sh := m.shelves[nation]
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	return slices.Clone(m.peek(sh, hour).taken[int32(satellite)].runs)
+	return slices.Clone(m.peek(sh, hour).on(satellite).runs)
 }
 
 // Counts returns how many of a nation's claims the mirror has.

@@ -37,7 +37,8 @@ type news struct {
 type change struct {
 	serials serials
 	open    int64
-	edits   []edit // in the order of the log
+	edits   int64
+	delta   []byte // the edits, in the order of the log
 }
 
 // An edit claims seconds within one hour, or frees them if its use is negative.
@@ -47,10 +48,9 @@ type edit struct {
 	use       Use
 }
 
-func (c *change) satellites() []int32 {
-	satellites := make([]int32, len(c.edits))
-	for i, e := range c.edits {
-		satellites[i] = e.satellite
+func (c *change) satellites(hour int64) (satellites []int32) {
+	for e := range editsIn(c.delta, hour) {
+		satellites = append(satellites, e.satellite)
 	}
 	slices.Sort(satellites)
 	return slices.Compact(satellites)
@@ -183,7 +183,7 @@ func (n *news) add(claim *msg.Claim, was standing, slewS int64) {
 			use.EnergyJ, use.StorageMB = sign*claim.EnergyJ, sign*claim.StorageMb
 		}
 		if sign != 0 {
-			h.edits = append(h.edits, edit{claim.Satellite, escrow.Run{Start: start, End: next}, use})
+			h.edits, h.delta = h.edits+1, pack(h.delta, int64(claim.Satellite), start-number*hourS, use.Seconds, use.EnergyJ, use.StorageMB)
 		}
 		start = next
 	}
@@ -205,14 +205,17 @@ func (n nation) addToLists(s store.Store, claims []glance) {
 	slices.SortFunc(claims, func(a, b glance) int { return cmp.Compare(a.serial, b.serial) })
 	n.all().add(s, claims)
 
-	byDay := map[int64][]glance{}
-	// Each has a satellite above a claim's place, which makes them quick to sort.
+	byDay, lists := map[int64][]glance{}, int64(1<<31)
+	if len(claims) > sharedLists {
+		lists = sharedLists
+	}
+	// Each has a list above a claim's place, which makes them quick to sort.
 	places := make([]uint64, len(claims))
 	for i, g := range claims {
 		for day := g.start / dayS; day*dayS < g.start+g.durationS; day++ {
 			byDay[day] = append(byDay[day], g)
 		}
-		places[i] = uint64(g.satellite)<<32 | uint64(i)
+		places[i] = uint64(g.satellite%lists)<<32 | uint64(i)
 	}
 	for _, day := range slices.Sorted(maps.Keys(byDay)) {
 		n.onDay(day).add(s, byDay[day])

@@ -132,7 +132,7 @@ func (m *Mirror) candidates(of nation, q Query) iter.Seq[glance] {
 
 	switch {
 	case q.Satellite != nil:
-		return of.onSatellite(int32(*q.Satellite)).read(m.saved, within)
+		return of.ofSatellite(m.saved, int32(*q.Satellite), within)
 	case len(days) > 0 && len(days) <= mostDays:
 		var indexes []iter.Seq[glance]
 		for _, day := range days {

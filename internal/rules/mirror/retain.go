@@ -80,7 +80,7 @@ func (m *Mirror) drop(sh *shelf, old []*msg.Claim, floorHour int64, firstKept ui
 	sh.mu.Lock()
 	for _, claim := range old {
 		sh.summary.counts[claim.State]--
-		gone.end, satellites[claim.Satellite] = claim.Order+1, true
+		gone.end, satellites[claim.Satellite], satellites[claim.Satellite%sharedLists] = claim.Order+1, true, true
 	}
 	floor := summary{floorHour: floorHour, floorSerial: max(sh.summary.floorSerial, gone.end)}
 	if floorHour >= sh.summary.floorHour {

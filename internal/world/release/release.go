@@ -31,8 +31,8 @@ const (
 
 	SatelliteDisk = "satellite 9"
 	StationDisk   = "station 4"
-	// Mirror is the layout of a replica's copy of partners' claims. One with another is fetched again.
-	Mirror = 6
+	// Mirror is the layout of a replica's copy of partners' claims. One that can't be read as this is fetched again.
+	Mirror = 7
 	// Charter is the version of the charter, and of its deal. The nations sign it.
 	Charter = 1
 	// LabFolder is the version of the folder that `boreal up` keeps an Accord in.
