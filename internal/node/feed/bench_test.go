@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/encoding"
 
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/platform/store"
@@ -113,6 +115,56 @@ func benchmarkReturn(b *testing.B, size charter.Size, orders int, conditions lin
 	b.ReportMetric((processorTime() - spent).Seconds(), "processor-s")
 	b.ReportMetric(float64(slices.Max(deedWaits).Milliseconds()), "slowest-deed-ms")
 	b.ReportMetric(0, "ns/op")
+}
+
+// bookings appends so many open orders, all over the fleet and the horizon, as desks' batches would.
+func bookings(s store.Store, c *charter.Charter, nation, orders int) {
+	random, entry := rand.New(rand.NewPCG(uint64(nation), 9860)), make([]*msg.Claim, 0, 50)
+	for serial := range uint64(orders) {
+		entry = append(entry, &msg.Claim{
+			Order: serial + 1, Satellite: random.Int32N(int32(len(c.Satellites))), Start: c.Start.Unix() + 60 + random.Int64N(c.HorizonS),
+			DurationS: 2 + random.Int64N(7), EnergyJ: random.Int64N(1600), StorageMb: random.Int64N(800), State: msg.State_HELD,
+		})
+		if len(entry) == cap(entry) || serial+1 == uint64(orders) {
+			claims(nation).AppendClaims(s, entry)
+			entry = entry[:0]
+		}
+	}
+}
+
+// One replica takes in the 2.5 million bookings of the worldwide Accord's largest nation, with no link between them.
+// A log is taken in chunk by chunk, so no return can be quicker than this, or than its packed bytes on the link.
+func BenchmarkLargestBacklog(b *testing.B) {
+	const orders = 2_500_000
+	r := newRig(b, charter.Size{Nations: 7, Replicas: 1, Satellites: 5000}, links.Conditions{})
+	owner := store.NewMemory()
+	bookings(owner, r.charter, 1, orders)
+	var chunks []*msg.Chunk
+	for at, end := uint64(0), uint64(orders/50); at < end; at += uint64(len(chunks[len(chunks)-1].Entries)) {
+		chunks = append(chunks, claims(1).Publish(owner, r.charter, r.keys.Nations[1], at, 1))
+	}
+	for _, name := range []string{packingName, columnsName} {
+		b.Run(name, func(b *testing.B) {
+			p, size, unpacking := encoding.GetCompressor(name).(packing), 0, time.Duration(0)
+			for _, chunk := range chunks {
+				packed, began := p.encode(msg.Encode(chunk)), time.Now()
+				_, err := p.Decompress(bytes.NewReader(packed))
+				check(b, err)
+				size, unpacking = size+len(packed), unpacking+time.Since(began)
+			}
+			b.ReportMetric(float64(size)/orders, "bytes/claim")
+			b.ReportMetric(unpacking.Seconds(), "unpack-s")
+		})
+	}
+	b.Run("mirror", func(b *testing.B) {
+		f, spent := r.open(0, 0), processorTime()
+		defer f.Close()
+		for _, chunk := range chunks {
+			_, err := f.takeClaims(b.Context(), claims(1), chunk)
+			check(b, err)
+		}
+		b.ReportMetric((processorTime() - spent).Seconds(), "processor-s")
+	})
 }
 
 // From a deed's commit to its arrival, with no delay on the link.

@@ -12,7 +12,7 @@
 // Until it has caught up, with the partner or with its siblings, it is not Filled.
 //
 // A chunk's way through the files: serve.go sends it, at the pace of backlog.go and rest.go,
-// unless doubt.go finds that the nation may be an old copy.
+// packed by packing.go and columns.go, unless doubt.go finds that the nation may be an old copy.
 // follow.go reads it from the source that route.go picks, for as long as watchdog.go allows.
 // poll.go asks the relays that wait for their turn, and spares.go keeps connections ready.
 // room.go bounds what it may take, way.go says what goes first after a cut, and track.go

@@ -39,6 +39,7 @@ type rig struct {
 	voicing     func(nation int) *Voicing
 	due         func(nation int) bool // whether its authority may be committed
 	overtake    func(context.Context, *wire.Carried) error
+	awaitSafe   func(context.Context) error // for Config.Hold
 	advertised  func() []byte
 	era         atomic.Uint64
 	carried     func(from *wire.Endpoint, to int) (grpc.ClientConnInterface, *wire.Inflow) // for Config.Leader
@@ -165,8 +166,12 @@ func (r *rig) open(n, i int) *Feed {
 	if r.carried != nil {
 		leader = func(to int) (grpc.ClientConnInterface, *wire.Inflow) { return r.carried(r.endpoint(n, i), to) }
 	}
+	var hold func() func(context.Context) error
+	if r.awaitSafe != nil {
+		hold = func() func(context.Context) error { return r.awaitSafe }
+	}
 	f, err := Open(Config{
-		Voicing: voicing, Overtake: r.overtake, Era: r.era.Load, Leader: leader,
+		Hold: hold, Voicing: voicing, Overtake: r.overtake, Era: r.era.Load, Leader: leader,
 		Charter: r.charter, Endpoint: r.endpoint(n, i), Key: r.keys.Nations[n], Dir: nation.replicas[i].dir, RoomBytes: r.roomBytes,
 		FS: nation.replicas[i].files, Distrust: nation.replicas[i].distrust,
 		View: func(read func(store.Reader)) {

@@ -106,8 +106,10 @@ func (f *Feed) Follow(cursor *wire.Cursor, stream grpc.ServerStreamingServer[msg
 
 func (f *Feed) serve(ctx context.Context, caller wire.Identity, log chain.Log, cursor *wire.Cursor, out *outlet) error {
 	if log.Kind == msg.Log_CLAIMS {
-		// It fails only for a caller that can't unpack, who then gets plain bytes.
-		_ = grpc.SetSendCompressor(ctx, packingName)
+		// Each fails only for a caller that can't unpack it. The last resort is plain bytes.
+		if grpc.SetSendCompressor(ctx, columnsName) != nil {
+			_ = grpc.SetSendCompressor(ctx, packingName)
+		}
 		// Only partners' backlogs are spread out. A sibling that is refilling its mirror can show
 		// no claims until it has them all, so it gets them at full speed.
 		if caller.Nation != f.self.Nation {
@@ -137,6 +139,7 @@ func (f *Feed) serve(ctx context.Context, caller wire.Identity, log chain.Log, c
 // fresh, and then ends the stream.
 func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log, doubts doubts, out *outlet) error {
 	safe, awaitSafe := &f.presses[log.Kind].safe, f.config.Hold()
+	told := uint64(0) // the log may be told up to here, so a backlog waits once, however the log grows meanwhile
 	for {
 		if err := out.awaitTurn(ctx); err != nil {
 			return err
@@ -156,14 +159,17 @@ func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log,
 		if f.config.Voicing.AwaitsSay(reader) || !f.maySend(doubts) {
 			return errMayBeOld
 		}
-		if e.end != safe.Load() {
-			if err := awaitSafe(ctx); err != nil {
-				return status.Error(codes.Unavailable, err.Error())
+		chunk, reaches := e.chunk, e.chunk.After+uint64(len(e.chunk.Entries))
+		if reaches >= told || len(chunk.Entries) == 0 {
+			if e.end != safe.Load() {
+				if err := awaitSafe(ctx); err != nil {
+					return status.Error(codes.Unavailable, err.Error())
+				}
+				safe.Store(e.end)
 			}
-			safe.Store(e.end)
+			told = e.end
 		}
-		chunk := e.chunk
-		if log.Kind == msg.Log_CLAIMS && chunk.After+uint64(len(chunk.Entries)) >= e.end { // a backlog's chunks are the same for all readers
+		if log.Kind == msg.Log_CLAIMS && reaches >= e.end { // a backlog's chunks are the same for all readers
 			chunk = f.confirming(chunk, reader.Nation, out.mayRest && f.mayRest(reader))
 		}
 		if err := out.send(chunk); err != nil {
