@@ -8,7 +8,7 @@ type Image struct {
 	Sensor         Sensor   `json:"sensor,omitempty" enum:"optical,radar" doc:"With a target: the kind of imager. Left out: any"`
 	MinSunDeg      *float64 `json:"min_sun_deg,omitempty" doc:"With a target: the sun's least elevation for an optical image, from 0 to 90. Left out: 10"`
 	MaxOffNadirDeg *float64 `json:"max_off_nadir_deg,omitempty" doc:"With a target: the widest angle from straight down, from 1 to 45. Left out: 45"`
-	Prefer         Prefer   `json:"prefer,omitempty" enum:"earliest,best_angle" doc:"With a target: which window to take. Left out: earliest"`
+	Prefer         Prefer   `json:"prefer,omitempty" enum:"earliest,best_angle,steepest" doc:"With a target: which window to take. Left out: earliest"`
 }
 
 // A Sensor is what an imager takes its pictures with.
@@ -24,7 +24,8 @@ type Prefer string
 
 const (
 	Earliest  Prefer = "earliest"
-	BestAngle Prefer = "best_angle" // the nearest to straight down
+	BestAngle Prefer = "best_angle" // the nearest to straight down, or within 5 degrees of that if it then needs no loan
+	Steepest  Prefer = "steepest"   // the nearest to straight down, even on a loan
 )
 
 // A View is how a satellite and the sun stand over a target.

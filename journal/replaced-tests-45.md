@@ -203,3 +203,7 @@ Both programs were run, and each one's commands against the other's replicas. No
 |---|---|---|
 | `TestAnOrderInABlackoutEndsWithThatReasonInSeed71002420` | [Bug 1375](bugs/bug-1375-two-more-seeds.md) is fixed | The seed is in `TestSeedsThatShowedBugs`, and `TestALogThatLagsForEverKeepsNoOrderInItsBlackout` needs none |
 | `TestSomeOrderIsGrantedInSeed71008666`, and the simulator's desks | No order of that run could be granted. **The workload changed after a failure:** a run with no grant gets a few small orders in the end | The seed is pinned. The auditor is unchanged, and such a run also fails for any needless refusal |
+
+## A nearly best angle (not yet checked)
+
+`bench/bugs/792-a-silent-station-costs-the-best-angle/run` now sends `prefer: steepest`, which is what `best_angle` meant when it was written. Its limits are the same.

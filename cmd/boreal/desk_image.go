@@ -27,9 +27,9 @@ func addImageFlags(cmd *cobra.Command, image *client.Image) {
 	flags.StringVar((*string)(&image.Sensor), "sensor", "", "optical or radar (default either)")
 	flags.Func("min-sun", "the sun's least elevation for an optical image, in `degrees` (default 10)", degrees(&image.MinSunDeg))
 	flags.Func("max-off-nadir", "the widest angle from straight down, in `degrees` (default 45)", degrees(&image.MaxOffNadirDeg))
-	flags.StringVar((*string)(&image.Prefer), "prefer", "", "earliest or best_angle (default earliest)")
+	flags.StringVar((*string)(&image.Prefer), "prefer", "", "earliest, best_angle or steepest (default earliest)")
 	offerWords(cmd, "sensor", "optical", "radar")
-	offerWords(cmd, "prefer", "earliest", "best_angle")
+	offerWords(cmd, "prefer", "earliest", "best_angle", "steepest")
 }
 
 func showDegrees(deg float64) string { return fmt.Sprintf("%.1f°", deg) }

@@ -31,17 +31,22 @@ func checkImage(in client.Image) (*ledger.Image, *problem) {
 	switch {
 	case sensor.Word() != string(in.Sensor):
 		return nil, invalid.about("sensor", "give optical or radar, not %.40q", in.Sensor)
-	case in.Prefer != "" && in.Prefer != client.Earliest && in.Prefer != client.BestAngle:
-		return nil, invalid.about("prefer", "give earliest or best_angle, not %.40q", in.Prefer)
+	case in.Prefer != "" && in.Prefer != client.Earliest && in.Prefer != client.BestAngle && in.Prefer != client.Steepest:
+		return nil, invalid.about("prefer", "give earliest, best_angle or steepest, not %.40q", in.Prefer)
 	}
-	return &ledger.Image{Sensor: int32(sensor), MinSunDeg: in.MinSunDeg, MaxOffNadirDeg: in.MaxOffNadirDeg, BestAngle: in.Prefer == client.BestAngle}, nil
+	steepest := in.Prefer == client.Steepest
+	return &ledger.Image{
+		Sensor: int32(sensor), MinSunDeg: in.MinSunDeg, MaxOffNadirDeg: in.MaxOffNadirDeg, BestAngle: steepest || in.Prefer == client.BestAngle, Steepest: steepest,
+	}, nil
 }
 
 func viewImage(image *ledger.Image) (view client.Image) {
 	if image != nil {
 		view = client.Image{Sensor: client.Sensor(charter.Sensor(image.Sensor).Word()), MinSunDeg: image.MinSunDeg, MaxOffNadirDeg: image.MaxOffNadirDeg}
 	}
-	if image.GetBestAngle() {
+	if image.GetSteepest() {
+		view.Prefer = client.Steepest
+	} else if image.GetBestAngle() {
 		view.Prefer = client.BestAngle
 	}
 	return view
@@ -91,7 +96,7 @@ type ImageQuery struct {
 	Sensor         string  `query:"sensor" enum:"optical,radar" doc:"Left out: any"`
 	MinSunDeg      degrees `query:"min_sun_deg" doc:"The sun's least elevation for an optical image, from 0 to 90. Left out: 10"`
 	MaxOffNadirDeg degrees `query:"max_off_nadir_deg" doc:"The widest angle from straight down, from 1 to 45. Left out: 45"`
-	Prefer         string  `query:"prefer" enum:"earliest,best_angle" doc:"Which are listed first. Left out: earliest"`
+	Prefer         string  `query:"prefer" enum:"earliest,best_angle,steepest" doc:"Which are listed first. Left out: earliest"`
 }
 
 func (q ImageQuery) image() client.Image {

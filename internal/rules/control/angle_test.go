@@ -23,6 +23,32 @@ func steepestAtALender(t *testing.T) (*accord, *ledger.Request) {
 	return a, r
 }
 
+// Satellite 0 is right over the place in nation 1's last seconds of a block. Nation 0's follow at once, or a block later.
+func TestAnOrderForTheBestAngleBorrowsOnlyForAClearlySteeperWindow(t *testing.T) {
+	for name, c := range map[string]struct{ far, steepest, borrows bool }{
+		"its own is nearly as steep": {},
+		"its own slants":             {far: true, borrows: true},
+		"it insists":                 {steepest: true, borrows: true},
+	} {
+		a := newAccordOf(t, 2)
+		r, lent, own := a.Request(2, 0), a.freeTime(1)[3], a.freeTime(0)
+		next := slices.IndexFunc(own, func(run escrow.Run) bool { return run.Start == lent.End })
+		if c.far {
+			next++
+		}
+		below, err := a.Nations[0].Ledger.Orbits().Sky().Position(0, lent.End-1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Target, r.Image = &msg.Point{LonDeg: below.LonDeg, LatDeg: below.LatDeg}, &ledger.Image{BestAngle: true, Steepest: c.steepest}
+		r.NotBefore, r.NotAfter = lent.Start, lent.Start+600 // which is too narrow to be routine
+		a.sightings = []*ledger.Sighting{{Start: lent.End - 2, End: lent.End}, {Start: own[next].Start, End: own[next].Start + 2}}
+		if o := a.order(0, r).Order; o.Start == 0 || o.Borrowed != c.borrows || (a.asks > 0) != c.borrows {
+			t.Errorf("%s: after %d asks, the order is %v", name, a.asks, o)
+		}
+	}
+}
+
 // The steepest parts lie in seconds that nation 1 has granted. The one pass with room comes after those, and is steepest at its end.
 func TestAnOrderForTheBestAngleGetsTheSteepestPartOfAPassBehindManyFullOnes(t *testing.T) {
 	for _, full := range []int{511, 512, 600, 2000} {

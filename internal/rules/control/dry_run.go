@@ -97,6 +97,11 @@ func (v View) Forecast(mostSightings int, floors lending.Floors) ledger.Forecast
 		}
 		for some := range slices.Chunk(chances, atOnce) {
 			if b, lenders, found := p.findAboveFloors(w, some, expected); found {
+				if r.Image.GetBestAngle() && lenders != (lending.Nations{}) {
+					if one, held := p.heldNearlyAsSteep(view, w, b, from(a.Sightings, b)); one != nil {
+						b, lenders = held, lending.Nations{}
+					}
+				}
 				b.Start, b.Reason, untaken = b.Window.Start, msg.Reason_NO_REASON, append(untaken, order{b, lenders})
 				return b.Placement, lenders != lending.Nations{}, nil
 			}
@@ -108,4 +113,11 @@ func (v View) Forecast(mostSightings int, floors lending.Floors) ledger.Forecast
 		}
 		return placed, false, silent.Join(&ledger.Missing{Search: len(a.Sightings) == SightingsToTry(r, mostSightings)})
 	}
+}
+
+// from drops the sightings before the first that holds a booking.
+func from(sightings []*ledger.Sighting, b lending.Booking) []*ledger.Sighting {
+	return sightings[max(0, slices.IndexFunc(sightings, func(s *ledger.Sighting) bool {
+		return int(s.Satellite) == b.Satellite && s.Start <= b.Window.Start && b.Window.End <= s.End
+	})):]
 }

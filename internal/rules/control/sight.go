@@ -6,8 +6,12 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/lending"
 	"accord.example/boreal/internal/world/charter"
+	"accord.example/boreal/internal/world/msg"
 	"accord.example/boreal/internal/world/orbit"
 )
+
+// An order for the best angle slants by up to nearlyDeg more, if it then needs no loan. Near the vertical, that makes a pixel 1% longer.
+const nearlyDeg = 5
 
 // Find searches the sky, in the order that the request prefers: the earliest first, or the steepest.
 // It is work for a driver's other threads, as in workers.go.
@@ -68,7 +72,7 @@ func (w *waiter) ideal() prospect {
 }
 
 // steepen leaves an order that wants the best angle with only the first of its ranked sightings that can still be
-// booked. The rest of the planning then needs to know no angles. If none can, it has them all.
+// booked, or with one nearly as steep that needs no loan. The rest of the planning then needs to know no angles. If none can, it has them all.
 // It reports false if the order should wait, since a steeper sighting needs a lender that will be Up or Down in a moment.
 func (p *pass) steepen(w *waiter) (chosen bool) {
 	r := w.request
@@ -86,18 +90,53 @@ func (p *pass) steepen(w *waiter) (chosen bool) {
 			continue
 		}
 		chances := p.behindBookings(chancesOf(p.Ledger, r, one, p.Ledger.Place(r, one)))
-		if _, ok := p.find(p.left, w, chances, askable); ok {
-			w.sightings, w.untried, w.prospect = one, w.ranked[i:], lendable
-			return true
+		steepest, ok := p.find(p.left, w, chances, askable)
+		soon := false
+		if !ok && inDoubt {
+			steepest, soon = p.find(p.left, w, chances, expected)
 		}
-		if inDoubt {
-			if _, soon := p.find(p.left, w, chances, expected); soon {
-				return false
+		if ok || soon {
+			if held, _ := p.heldNearlyAsSteep(p.Ledger, w, steepest, w.ranked[i:]); held != nil {
+				one, ok = held, true
 			}
+			if ok {
+				w.sightings, w.untried, w.prospect = one, w.ranked[i:], lendable
+			}
+			return ok
 		}
 		w.passedInRanked = w.passedInRanked.Join(p.passedOver(p.quoted, w, one, chances))
 	}
 	return true
+}
+
+// heldNearlyAsSteep returns the first of some ranked sightings that needs no loan and is nearly as steep as a booking,
+// with a booking in it. It returns nil if there is none, or if the order insists on the steepest.
+func (p *pass) heldNearlyAsSteep(l *ledger.Ledger, w *waiter, steepest lending.Booking, ranked []*ledger.Sighting) (one []*ledger.Sighting, held lending.Booking) {
+	r := w.request
+	if r.Image.GetSteepest() {
+		return nil, held
+	}
+	slantDeg := func(satellite int, start int64) float64 {
+		return l.Orbits().Sky().OffNadirDeg(satellite, r.Target.LonDeg, r.Target.LatDeg, start+r.DurationS/2)
+	}
+	mostDeg := min(slantDeg(steepest.Satellite, steepest.Window.Start)+nearlyDeg, r.Aim().MaxOffNadirDeg)
+	for i, sighting := range ranked[:min(len(ranked), pickedSightings)] {
+		satellite := int(sighting.Satellite)
+		if max(slantDeg(satellite, sighting.Start), slantDeg(satellite, sighting.End-r.DurationS)) > mostDeg {
+			break
+		}
+		one = ranked[i : i+1 : i+1]
+		p.placings++
+		placed := l.Place(r, one)
+		if placed.Silent || placed.Reason != msg.Reason_NO_REASON {
+			continue
+		}
+		p.review(satellite)
+		if b, ok := p.find(p.left, w, p.behindBookings(chancesOf(l, r, one, placed)), nobody); ok {
+			return one, b
+		}
+	}
+	return nil, held
 }
 
 // passedOver names those whose silence may be all that keeps an order from one sighting, in which it has some chances.

@@ -424,6 +424,7 @@ type Image struct {
 	MinSunDeg      *float64               `protobuf:"fixed64,2,opt,name=min_sun_deg,json=minSunDeg,proto3,oneof" json:"min_sun_deg,omitempty"`
 	MaxOffNadirDeg *float64               `protobuf:"fixed64,3,opt,name=max_off_nadir_deg,json=maxOffNadirDeg,proto3,oneof" json:"max_off_nadir_deg,omitempty"`
 	BestAngle      bool                   `protobuf:"varint,4,opt,name=best_angle,json=bestAngle,proto3" json:"best_angle,omitempty"` // it prefers that to the earliest window
+	Steepest       bool                   `protobuf:"varint,240,opt,name=steepest,proto3" json:"steepest,omitempty"`                  // with best_angle: it would rather borrow than slant at all
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -482,6 +483,13 @@ func (x *Image) GetMaxOffNadirDeg() float64 {
 func (x *Image) GetBestAngle() bool {
 	if x != nil {
 		return x.BestAngle
+	}
+	return false
+}
+
+func (x *Image) GetSteepest() bool {
+	if x != nil {
+		return x.Steepest
 	}
 	return false
 }
@@ -1578,13 +1586,14 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"UNRECORDED\x10\x00\x12\t\n" +
 	"\x05GIVEN\x10\x01\x12\v\n" +
 	"\aDEFAULT\x10\x02B\x11\n" +
-	"\x0f_max_borrowed_s\"\xb9\x01\n" +
+	"\x0f_max_borrowed_s\"\xd6\x01\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06sensor\x18\x01 \x01(\x05R\x06sensor\x12#\n" +
 	"\vmin_sun_deg\x18\x02 \x01(\x01H\x00R\tminSunDeg\x88\x01\x01\x12.\n" +
 	"\x11max_off_nadir_deg\x18\x03 \x01(\x01H\x01R\x0emaxOffNadirDeg\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"best_angle\x18\x04 \x01(\bR\tbestAngleB\x0e\n" +
+	"best_angle\x18\x04 \x01(\bR\tbestAngle\x12\x1b\n" +
+	"\bsteepest\x18\xf0\x01 \x01(\bR\bsteepestB\x0e\n" +
 	"\f_min_sun_degB\x14\n" +
 	"\x12_max_off_nadir_deg\"\x89\x01\n" +
 	"\x06Submit\x120\n" +

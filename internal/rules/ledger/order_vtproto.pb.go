@@ -278,6 +278,18 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Steepest {
+		i--
+		if m.Steepest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.BestAngle {
 		i--
 		if m.BestAngle {
@@ -1400,6 +1412,9 @@ func (m *Image) SizeVT() (n int) {
 	}
 	if m.BestAngle {
 		n += 2
+	}
+	if m.Steepest {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2543,6 +2558,26 @@ func (m *Image) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.BestAngle = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steepest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Steepest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -125,7 +125,7 @@ func OrderParameters() Document {
 		"sensor":            choice("The kind of imager. Left out: any", "optical", "radar"),
 		"min_sun_deg":       degrees(0, 90, "The sun's least elevation for an optical image. Left out: 10"),
 		"max_off_nadir_deg": degrees(1, 45, "The widest angle from straight down. Left out: 45"),
-		"prefer":            choice("Which window to take. Left out: earliest", "earliest", "best_angle"),
+		"prefer":            choice("Which window to take. Left out: earliest", "earliest", "best_angle", "steepest"),
 		"label":             Document{"type": "string", "description": "By which orders that belong together are found"},
 		"note":              Document{"type": "string", "description": "Free text, which never leaves the nation"},
 	})

@@ -77,7 +77,7 @@ func (s Site) Opportunities(search Search, page client.Page[client.Opportunity])
 		return s.post("create-order", productPath+"/orders", body)
 	}
 	shown := r
-	shown.Prefer = cmp.Or(r.Prefer, client.BestAngle) // for the angle that an opportunity shows
+	shown.Prefer = cmp.Or(r.Prefer, client.Steepest) // for the angle that an opportunity shows
 	var features []Document
 	for _, o := range page.Items {
 		properties := Document{"product_id": Product, "datetime": interval(o.Start, o.End), "satellite": o.Satellite, "availability": o.Availability}

@@ -21,7 +21,7 @@ export function imagingOptions(...more) {
     numberField('Seconds', 'duration_s', { min: 1, max: 3600, value: 4, required: true }),
     numberField('Energy, J', 'energy_j', { min: 0, max: 2e9, placeholder: '200 a second' }),
     numberField('Storage, MB', 'storage_mb', { min: 0, max: 2e9, placeholder: '100 a second' }),
-    field('Prefer', select({ name: 'prefer' }, [['', 'earliest'], ['best_angle', 'best angle']])), borrowingField(), more));
+    field('Prefer', select({ name: 'prefer' }, [['', 'earliest'], ['best_angle', 'best angle'], ['steepest', 'steepest']])), borrowingField(), more));
   const describe = () => {
     const value = name => details.querySelector(`[name=${name}]`).value || details.querySelector(`[name=${name}]`).placeholder;
     show(line, [`${value('duration_s')} s`, value('sensor') || 'any sensor', value('sensor') !== 'radar' && `sun ≥ ${value('min_sun_deg')}°`,
