@@ -11,7 +11,7 @@ import (
 )
 
 // sharedPieces is after how many positions the pieces are remembered, since most keepers want the same ones.
-const sharedPieces = 16
+const sharedPieces = 64
 
 // A pieceCache makes each piece once for all the keepers that are equally far.
 type pieceCache struct {

@@ -39,9 +39,11 @@ var errStartOver = errors.New("the keeper's newest head must be judged again")
 // A sending is one leader's sending to one list of keepers, until any halt.
 type sending struct {
 	*Copy
-	to     *keeperList
-	hold   Hold
-	pieces pieceCache
+	to   *keeperList
+	hold Hold
+	// Those for whom nothing waits have pieces of their own, which end where the log did at the last beat. If each took
+	// the log as far as it found it, no two would be equally far, and each order would be read and sealed for every station.
+	pieces, onTheBeat pieceCache
 }
 
 // Lead sends the copy unless the ledger is halted, and reads back what the ledger may lack, until ctx ends.
@@ -87,7 +89,7 @@ func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 	case <-ctx.Done():
 		return
 	}
-	s := &sending{Copy: c, to: c.keepers(), hold: hold, pieces: pieceCache{copy: c}}
+	s := &sending{Copy: c, to: c.keepers(), hold: hold, pieces: pieceCache{copy: c}, onTheBeat: pieceCache{copy: c}}
 	for _, k := range s.to.all {
 		k.position.Store(0) // it may have lost its disk since this replica last led
 	}
@@ -181,8 +183,11 @@ func (s *sending) fill(to *stream, sent uint64) {
 		if !open {
 			return
 		}
-		awaited := to.awaited()
-		next, more := s.pieces.after(sent, stored, roomBytes, awaited && to.pipelined())
+		awaited, pieces := to.awaited(), &s.pieces
+		if !awaited {
+			pieces, stored = &s.onTheBeat, 0
+		}
+		next, more := pieces.after(sent, stored, roomBytes, awaited && to.pipelined())
 		if s.Halted() || s.Gate.Hold() != s.hold {
 			return
 		}
