@@ -93,12 +93,21 @@ func (t *timekeeper) locked(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 // tell is called for every answer. The keeper goes through all the nation's stations, so it is asked only once in a millisecond.
 func (t *timekeeper) tell() (told timekeeping.Time) {
 	t.locked(func(k *timekeeping.Keeper, m timekeeping.Moment) {
-		if m != t.toldAt {
+		if !sameMillisecond(m, t.toldAt) {
 			t.told, t.toldAt = k.Tell(m), m
 		}
 		told = t.told
 	})
 	return told
+}
+
+// sameMillisecond reports whether two moments differ by no more than clocks that run fast move in a millisecond of uptime.
+func sameMillisecond(m, earlier timekeeping.Moment) bool {
+	ran := func(fromMs, toMs int64) bool { return fromMs <= toMs && float64(toMs-fromMs) <= m.Speed }
+	if ran(earlier.ClockMs, m.ClockMs) && ran(earlier.SteadyMs, m.SteadyMs) {
+		m.ClockMs, m.SteadyMs = earlier.ClockMs, earlier.SteadyMs
+	}
+	return m == earlier
 }
 
 // await returns the time once it is known. A batch without one would be decided by the ledger's last
