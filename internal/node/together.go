@@ -32,7 +32,7 @@ func (n *Node) SubmitTogether(ctx context.Context, requests []*ledger.Request, b
 	if err := n.admission.Do(ctx, by, func(bool) { result = n.admitTogether(ctx, requests, by) }); err != nil {
 		return nil, err
 	}
-	if result, err = n.safeDecision(ctx, watch, hold, result, by, time.Now().Add(submitWithin)); err != nil {
+	if result, err = n.safeDecision(ctx, watch, hold, admitted{Result: result, deadline: time.Now().Add(submitWithin)}, by); err != nil {
 		return nil, err
 	}
 	for _, o := range result.Orders {
