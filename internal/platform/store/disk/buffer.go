@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"iter"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,39 +17,36 @@ import (
 // Flush it before the batch is committed or closed, or else Commit it.
 type Buffer struct {
 	to      batch
-	writes  []write
-	written map[string]int   // index into writes
-	ahead   map[string]found // read ahead, and true until the next Flush
 	lookups *pebble.Iterator // over the batch as it was at the last Flush, or nil
-}
-
-type write struct {
-	key, value string // of one allocation
-	deletes    bool
-}
-
-type found struct {
-	value []byte
-	ok    bool
+	*table                   // nil until it is needed, and after a Flush
 }
 
 // NewBuffer returns an empty buffer in front of b.
-func NewBuffer(b *pebble.Batch) *Buffer {
-	return &Buffer{to: batch{reader{b}, b}, written: map[string]int{}}
+func NewBuffer(b *pebble.Batch) *Buffer { return &Buffer{to: batch{reader{b}, b}} }
+
+func (b *Buffer) entries() *table {
+	if b.table == nil {
+		b.table = tables.Get().(*table)
+	}
+	return b.table
 }
 
 func (b *Buffer) Get(key []byte) ([]byte, bool) {
-	if i, ok := b.written[string(key)]; ok {
-		return []byte(b.writes[i].value), !b.writes[i].deletes
-	}
-	if f, ok := b.ahead[string(key)]; ok {
-		return bytes.Clone(f.value), f.ok
+	if e := b.entries().find(key); e != nil && e.present {
+		return append([]byte{}, b.value(e)...), true
+	} else if e != nil {
+		return nil, false
 	}
 	if b.lookups == nil {
 		b.lookups = newLookups(b.to.from)
 	}
 	f := lookUp(b.lookups, key)
 	return f.value, f.ok
+}
+
+type found struct {
+	value []byte
+	ok    bool
 }
 
 func newLookups(r pebble.Reader) *pebble.Iterator {
@@ -70,7 +66,7 @@ func lookUp(it *pebble.Iterator, key []byte) found {
 }
 
 // ReadAhead looks up keys that will soon be wanted, in order and on several cores.
-// It reads db, so the batch must not have written any of them yet.
+// It reads db, so neither the batch nor the buffer may have written any of them yet.
 func (b *Buffer) ReadAhead(db *pebble.DB, keys [][]byte) {
 	const mostReaders, leastEach = 4, 32
 	if len(keys) < leastEach {
@@ -92,30 +88,14 @@ func (b *Buffer) ReadAhead(db *pebble.DB, keys [][]byte) {
 	}
 	read(0, each)
 	readers.Wait()
-	if len(b.writes) == 0 { // most that is read is then written, along with a record
-		b.writes, b.written = make([]write, 0, 3*len(keys)), make(map[string]int, 3*len(keys))
-	}
-	b.ahead = make(map[string]found, len(keys))
 	for i, key := range keys {
-		b.ahead[string(key)] = results[i]
+		b.entries().put(key, results[i].value, results[i].ok)
 	}
 }
 
-func (b *Buffer) Set(key, value []byte) {
-	both := string(key) + string(value)
-	b.put(write{key: both[:len(key)], value: both[len(key):]})
-}
+func (b *Buffer) Set(key, value []byte) { b.entries().put(key, value, true).written = true }
 
-func (b *Buffer) Delete(key []byte) { b.put(write{key: string(key), deletes: true}) }
-
-func (b *Buffer) put(w write) {
-	if i, ok := b.written[w.key]; ok {
-		b.writes[i] = w
-		return
-	}
-	b.written[w.key] = len(b.writes)
-	b.writes = append(b.writes, w)
-}
+func (b *Buffer) Delete(key []byte) { b.entries().put(key, nil, false).written = true }
 
 func (b *Buffer) DeleteRange(from, to []byte) {
 	b.Flush()
@@ -156,17 +136,16 @@ func (b *Buffer) flushTo(to *pebble.Batch) {
 		must(b.lookups.Close())
 		b.lookups = nil
 	}
-	slices.SortFunc(b.writes, func(v, w write) int { return strings.Compare(v.key, w.key) })
-	for _, w := range b.writes {
-		if w.deletes {
-			must(to.Delete([]byte(w.key), nil))
-			continue
-		}
-		set := to.SetDeferred(len(w.key), len(w.value))
-		copy(set.Key, w.key)
-		copy(set.Value, w.value)
-		must(set.Finish())
+	if b.table == nil {
+		return
 	}
-	b.writes, b.ahead = b.writes[:0], nil
-	clear(b.written)
+	for _, e := range b.drainWritten() {
+		if e.present {
+			must(to.Set(b.key(&e), b.value(&e), nil))
+		} else {
+			must(to.Delete(b.key(&e), nil))
+		}
+	}
+	b.release()
+	b.table = nil
 }

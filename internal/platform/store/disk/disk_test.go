@@ -62,9 +62,12 @@ func agreesWithMemory(t *testing.T, open func(*pebble.Batch) (s store.Store, flu
 						s.Set(append(bytes.Clone(k), 0), nil)
 					}
 				default:
-					s.Set(key, []byte{byte(step)})
+					s.Set(key, bytes.Repeat([]byte{byte(step)}, step%4))
 				}
 				value, ok := s.Get(to)
+				if !ok && value != nil {
+					t.Fatalf("a missing key has the value %#v, which some callers take for a record", value)
+				}
 				if !scans {
 					return []any{value, ok}
 				}
