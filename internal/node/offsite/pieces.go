@@ -16,6 +16,8 @@ const sharedPieces = 64
 // A pieceCache makes each piece once for all the keepers that are equally far.
 type pieceCache struct {
 	copy *Copy
+	// overlaps lets a keeper with a backlog have a piece that begins before its position, which brings it into step with the others.
+	overlaps bool
 
 	mu     sync.Mutex
 	beat   time.Time
@@ -57,6 +59,25 @@ func (p *pieceCache) slot(position, stored uint64) (slot *pieceSlot, end uint64)
 	return slot, p.end
 }
 
+// spanning returns a full piece that begins before a position and ends after it, if one has been made for so much room.
+func (p *pieceCache) spanning(position uint64, roomBytes int) (best madePiece) {
+	p.mu.Lock()
+	recent := p.recent
+	p.mu.Unlock()
+	for _, slot := range recent {
+		if slot.after < position {
+			slot.mu.Lock()
+			for _, made := range slot.made {
+				if made.full && made.roomBytes == roomBytes && made.through > max(position, best.through) {
+					best = made
+				}
+			}
+			slot.mu.Unlock()
+		}
+	}
+	return best
+}
+
 // after returns a piece that begins at a position, and whether the log goes on beyond that. A keeper that is pipelined can be sent
 // the rest at once, so it takes a piece that was made when the log was shorter. That keeps all of them in step.
 func (p *pieceCache) after(position, stored uint64, roomBytes int, pipelined bool) (made madePiece, more bool) {
@@ -69,6 +90,11 @@ func (p *pieceCache) after(position, stored uint64, roomBytes int, pipelined boo
 	for _, made := range slices.Backward(slot.made) {
 		if made.full && made.roomBytes == roomBytes || !made.full && len(made.Sealed) <= roomBytes && (pipelined || made.through >= end) {
 			return made, made.full || made.through < end
+		}
+	}
+	if p.overlaps {
+		if made = p.spanning(position, roomBytes); made.full {
+			return made, true
 		}
 	}
 	p.copy.View(func(r store.Reader) {

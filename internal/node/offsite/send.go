@@ -89,7 +89,7 @@ func (c *Copy) sendAll(ctx context.Context, hold Hold) {
 	case <-ctx.Done():
 		return
 	}
-	s := &sending{Copy: c, to: c.keepers(), hold: hold, pieces: pieceCache{copy: c}, onTheBeat: pieceCache{copy: c}}
+	s := &sending{Copy: c, to: c.keepers(), hold: hold, pieces: pieceCache{copy: c}, onTheBeat: pieceCache{copy: c, overlaps: true}}
 	for _, k := range s.to.all {
 		k.position.Store(0) // it may have lost its disk since this replica last led
 	}
