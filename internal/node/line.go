@@ -40,13 +40,16 @@ type line struct {
 	stations *stations
 	station  int
 	awake    clock.Bell
+	due      clock.Bell // rings for each heartbeat
 	overdue  clock.Bell // rings at each of the detector's ticks while the station is not Up
 	replies  chan *wire.Reply
 	reports  chan arrival
 	room     *semaphore.Weighted // in bytes, for reports
 	replans  uint64              // the ledger's OwnReplans at the last heartbeat
 
-	news stationNews // guarded by the mu of stations
+	// These are guarded by the mu of stations.
+	news  stationNews
+	beats lineBeat
 
 	lineBookings
 }
@@ -64,7 +67,7 @@ type stationNews struct {
 
 func newLine(s *stations, station int) *line {
 	return &line{
-		node: s.node, stations: s, station: station, awake: clock.NewBell(), overdue: clock.NewBell(), lineBookings: newLineBookings(),
+		node: s.node, stations: s, station: station, awake: clock.NewBell(), due: clock.NewBell(), overdue: clock.NewBell(), lineBookings: newLineBookings(),
 		replies: make(chan *wire.Reply, 64), reports: make(chan arrival, 64), room: semaphore.NewWeighted(waitingBytes),
 	}
 }
@@ -81,6 +84,7 @@ func (ln *line) hear(message *wire.FromStation, inflow *wire.Inflow) {
 		ln.news.unheard = min(time.Duration(message.UnheardMs)*time.Millisecond, health.HangUpAfter)
 	}
 	ln.news.at, ln.news.inflow = time.Now(), inflow
+	ln.beats.hear(message)
 	s.detector.Heard(s.now(), ln.station, ln.news.unheard)
 }
 
@@ -196,6 +200,7 @@ func (ln *line) detached() {
 	ln.stations.mu.Lock()
 	defer ln.stations.mu.Unlock()
 	ln.news.inflow = nil // the next bytes may be only a handshake
+	ln.beats.asking, ln.beats.resting = false, false
 }
 
 // release passes timetables, bookings and replies on once they are safe. If the ledger halts first, it ends the stream.
@@ -224,16 +229,6 @@ func (ln *line) release(ctx context.Context, hold offsite.Hold, timetables *mail
 }
 
 func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient, timetables *mailbox[*wire.ToStation], safe <-chan []*wire.ToStation) error {
-	// The lines send their heartbeats in a few groups. Waking for each line alone costs too much
-	// processor time, and sending them all at once holds orders up. They go by the time of day, so that
-	// a station hears all its owners in one waking, as far as their clocks agree.
-	const groups = 5
-	untilBeat := func() time.Duration {
-		phase := time.Duration(ln.station%groups) * health.StationBeat / groups
-		return health.StationBeat - (time.Duration(time.Now().Nanosecond())+phase)%health.StationBeat
-	}
-	heartbeat := time.NewTimer(untilBeat())
-	defer heartbeat.Stop()
 	sent := timetablesSent{}
 	beat := func() []*wire.ToStation {
 		outgoing := ln.beat(sent)
@@ -244,13 +239,13 @@ func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient, time
 	}
 	for outgoing := beat(); ; {
 		for _, message := range outgoing {
+			ln.sending(message)
 			if err := stream.Send(ln.shorten(message)); err != nil {
 				return err
 			}
 		}
 		select {
-		case <-heartbeat.C:
-			heartbeat.Reset(untilBeat())
+		case <-ln.due:
 			outgoing = beat()
 		case outgoing = <-safe:
 		case <-ctx.Done():

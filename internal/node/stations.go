@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"accord.example/boreal/internal/node/peers"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/control/booking"
 	"accord.example/boreal/internal/rules/health"
@@ -94,22 +95,31 @@ func (s *stations) runLines(ctx context.Context) {
 }
 
 // watch ticks the detector, and tells it of reports that are still crossing. A station's link is taken to be as slow as its nation's.
+// It also has the lines send their heartbeats, and partners told which of the nation's own stations are on time.
 func (s *stations) watch() {
-	partners := s.node.peers.Partners()
+	n := s.node
+	partners, words, rest, onTime := n.peers.Partners(), n.peers.StationWords(), health.Rest(n.Speed()), peers.StationSet{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.detector.Tick(s.now())
-	for station, listed := range s.node.Rosters().Charter().Sites() {
+	at := time.Now()
+	now := at.Sub(s.began)
+	s.detector.Tick(now)
+	for station, listed := range n.Rosters().Charter().Sites() {
+		line := s.lines[station]
 		s.detector.Measured(station, partners[listed.Nation].RoundTrip)
-		if news := &s.lines[station].news; news.inflow != nil {
-			if at := news.inflow.HeardAt(news.at); at.After(news.at) {
-				s.detector.Heard(s.now(), station, time.Since(at)+news.unheard)
+		if news := &line.news; news.inflow != nil {
+			if heardAt := news.inflow.HeardAt(news.at); heardAt.After(news.at) {
+				s.detector.Heard(now, station, at.Sub(heardAt)+news.unheard)
 			}
 		}
-		if s.detector.State(s.now(), station) != health.Up {
-			s.lines[station].overdue.Ring()
+		line.watch(at, words[listed.Nation], rest)
+		if s.detector.State(now, station) != health.Up {
+			line.overdue.Ring()
+		} else if listed.Nation == n.Nation() && line.news.inflow != nil && s.detector.OnTime(now, station) {
+			onTime = onTime.With(station)
 		}
 	}
+	n.peers.Vouch(onTime)
 }
 
 // supply drives the booker until ctx ends. Orders get the ledger between its steps.

@@ -28,6 +28,8 @@ type virtualAccord struct {
 	nodes   [][]*Node
 	hosts   map[*Node]*host
 	stops   map[*Node]func()
+	// stationHosts are the stations' sides of the network.
+	stationHosts []*stationHost
 }
 
 // A host is one replica's side of the network, which can silently lose all to and from one address.
@@ -102,7 +104,8 @@ func inVirtualTime(t *testing.T, nations, replicas int, test func(*virtualAccord
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 		for nation := range c.Nations {
-			s, err := station.Open(station.Config{Charter: c, Station: nation, Key: keys.Stations[nation], Clock: still, DataDir: dir, Network: under})
+			a.stationHosts = append(a.stationHosts, &stationHost{Network: under})
+			s, err := station.Open(station.Config{Charter: c, Station: nation, Key: keys.Stations[nation], Clock: still, DataDir: dir, Network: a.stationHosts[nation]})
 			a.must(err)
 			listener, err := s.Listen("")
 			a.must(err)

@@ -40,6 +40,7 @@ type line struct {
 	heardAt    time.Time           // its last whole message
 	away       bool                // it has been silent for so long that its owner counts as absent
 	echoedAt   time.Time           // when its heartbeat was last answered
+	restsUntil time.Time           // no heartbeat is sent or expected before then; see rest.go
 	later      []*wire.FromStation // these go with the next message
 	turnedDown bool                // a message, which may have been too far ahead only by the station's own clock, or for a satellite that it had yet to hear of
 }
@@ -124,7 +125,7 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 		return errReplaced
 	}
 	defer func() { l.turnedDown = l.turnedDown || errors.Is(err, ErrMalformed) }()
-	l.heardAt, l.away = time.Now(), false
+	l.heardAt, l.away, l.restsUntil = time.Now(), false, time.Time{}
 	s.followFleet()
 	now := s.clock.Now()
 	switch about := message.About.(type) {
@@ -135,7 +136,7 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 		s.steer(l.nation, about.Heartbeat)
 		if time.Since(l.echoedAt) > health.StationBeat/2 { // an answer at once shows the owner soonest that it is heard
 			l.echoedAt = time.Now()
-			s.tell(l.nation, s.heartbeat())
+			s.answer(l, message)
 		}
 	case *wire.ToStation_Timetable:
 		if l.nation != s.endpoint.Self().Nation {
@@ -227,10 +228,13 @@ func (s *Station) beat(ctx context.Context) {
 			s.excuse()
 		}
 		for nation, l := range s.lines {
-			silence := time.Since(l.inflow.HeardAt(l.heardAt))
+			if s.rests(l) {
+				continue
+			}
+			silence := l.silence()
 			if l.away = silence > health.DownAfter; silence > health.HangUpAfter {
 				l.hangUp(errSilent)
-			} else if time.Since(l.heardAt) > health.DownAfter { // its heartbeats wait behind a booking, and will be old
+			} else if time.Since(l.owedFrom(l.heardAt)) > health.DownAfter { // its heartbeats wait behind a booking, and will be old
 				s.clock.Dismiss(nation)
 			}
 			if time.Since(l.echoedAt) > health.StationBeat {
@@ -267,6 +271,7 @@ func (s *Station) tell(nation int, message *wire.FromStation) {
 	if l == nil {
 		return
 	}
+	l.wake()
 	for _, message := range append(l.later, message) {
 		select {
 		case l.outbox <- message:

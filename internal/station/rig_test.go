@@ -146,7 +146,9 @@ func (r *rig) checkOut() {
 }
 
 func (r *rig) dial(from wire.Identity, key ed25519.PrivateKey, to wire.Identity) *grpc.ClientConn {
-	conn := must(must(wire.NewEndpoint(r.charter, from, key, "")).Dial(to))
+	endpoint := must(wire.NewEndpoint(r.charter, from, key, ""))
+	endpoint.Use(r.network)
+	conn := must(endpoint.Dial(to))
 	r.t.Cleanup(func() { conn.Close() })
 	return conn
 }

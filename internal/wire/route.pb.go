@@ -85,8 +85,10 @@ type Echo struct {
 	Unasked            bool                   `protobuf:"varint,581,opt,name=unasked,proto3" json:"unasked,omitempty"`                                                // it answers no Ping
 	Unwitnessed        bool                   `protobuf:"varint,582,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                                        // too many of the server's witnesses are down for it to lend
 	CertificatesDigest []byte                 `protobuf:"bytes,130,opt,name=certificates_digest,json=certificatesDigest,proto3" json:"certificates_digest,omitempty"` // a leader's: what Partner.Certificates would now give as its digest
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A leader's, to partners: a bit for each of its nation's stations whose heartbeats it hears on time. Station i has bit i%8 of byte i/8.
+	StationsOnTime []byte `protobuf:"bytes,220,opt,name=stations_on_time,json=stationsOnTime,proto3,oneof" json:"stations_on_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Echo) Reset() {
@@ -171,6 +173,13 @@ func (x *Echo) GetUnwitnessed() bool {
 func (x *Echo) GetCertificatesDigest() []byte {
 	if x != nil {
 		return x.CertificatesDigest
+	}
+	return nil
+}
+
+func (x *Echo) GetStationsOnTime() []byte {
+	if x != nil {
+		return x.StationsOnTime
 	}
 	return nil
 }
@@ -349,7 +358,7 @@ const file_internal_wire_route_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x1e\n" +
 	"\n" +
-	"wants_news\x18\xc4\x04 \x01(\bR\twantsNews\"\xff\x01\n" +
+	"wants_news\x18\xc4\x04 \x01(\bR\twantsNews\"\xc4\x02\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x11R\x06leader\x12)\n" +
@@ -358,7 +367,9 @@ const file_internal_wire_route_proto_rawDesc = "" +
 	"\x04term\x18\xc4\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\aunasked\x18\xc5\x04 \x01(\bR\aunasked\x12!\n" +
 	"\vunwitnessed\x18\xc6\x04 \x01(\bR\vunwitnessed\x120\n" +
-	"\x13certificates_digest\x18\x82\x01 \x01(\fR\x12certificatesDigest\"\x8f\x01\n" +
+	"\x13certificates_digest\x18\x82\x01 \x01(\fR\x12certificatesDigest\x12.\n" +
+	"\x10stations_on_time\x18\xdc\x01 \x01(\fH\x00R\x0estationsOnTime\x88\x01\x01B\x13\n" +
+	"\x11_stations_on_time\"\x8f\x01\n" +
 	"\x06Leader\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12\"\n" +
@@ -414,6 +425,7 @@ func file_internal_wire_route_proto_init() {
 	if File_internal_wire_route_proto != nil {
 		return
 	}
+	file_internal_wire_route_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_wire_route_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_wire_route_proto_msgTypes[3].OneofWrappers = []any{
 		(*Parcel_ToLeader)(nil),

@@ -129,6 +129,15 @@ func (m *Echo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.StationsOnTime != nil {
+		i -= len(m.StationsOnTime)
+		copy(dAtA[i:], m.StationsOnTime)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StationsOnTime)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.CertificatesDigest) > 0 {
 		i -= len(m.CertificatesDigest)
 		copy(dAtA[i:], m.CertificatesDigest)
@@ -367,6 +376,10 @@ func (m *Echo) SizeVT() (n int) {
 	}
 	l = len(m.CertificatesDigest)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StationsOnTime != nil {
+		l = len(m.StationsOnTime)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Term != 0 {
@@ -711,6 +724,40 @@ func (m *Echo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.CertificatesDigest = append(m.CertificatesDigest[:0], dAtA[iNdEx:postIndex]...)
 			if m.CertificatesDigest == nil {
 				m.CertificatesDigest = []byte{}
+			}
+			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StationsOnTime", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StationsOnTime = append(m.StationsOnTime[:0], dAtA[iNdEx:postIndex]...)
+			if m.StationsOnTime == nil {
+				m.StationsOnTime = []byte{}
 			}
 			iNdEx = postIndex
 		case 580:

@@ -627,7 +627,10 @@ type ToStation struct {
 	//	*ToStation_Patch
 	//	*ToStation_Reply
 	//	*ToStation_Heartbeat
-	About         isToStation_About `protobuf_oneof:"about"`
+	About isToStation_About `protobuf_oneof:"about"`
+	// With a heartbeat: the owner would like to send no other for so long, unless anything else is sent either way.
+	RestMs        uint32 `protobuf:"varint,220,opt,name=rest_ms,json=restMs,proto3" json:"rest_ms,omitempty"`
+	RestNumber    uint64 `protobuf:"varint,221,opt,name=rest_number,json=restNumber,proto3" json:"rest_number,omitempty"` // names that wish, and is never 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +713,20 @@ func (x *ToStation) GetHeartbeat() int64 {
 		if x, ok := x.About.(*ToStation_Heartbeat); ok {
 			return x.Heartbeat
 		}
+	}
+	return 0
+}
+
+func (x *ToStation) GetRestMs() uint32 {
+	if x != nil {
+		return x.RestMs
+	}
+	return 0
+}
+
+func (x *ToStation) GetRestNumber() uint64 {
+	if x != nil {
+		return x.RestNumber
 	}
 	return 0
 }
@@ -1031,8 +1048,9 @@ type FromStation struct {
 	// With a heartbeat: which run of the station this is, and how long that has lasted by its monotonic clock.
 	Boot          uint64    `protobuf:"fixed64,6,opt,name=boot,proto3" json:"boot,omitempty"`
 	UptimeMs      int64     `protobuf:"varint,7,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	UnheardMs     int64     `protobuf:"varint,8,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"` // with a heartbeat: how long ago the station last heard the owner on this line
-	Holdings      *Holdings `protobuf:"bytes,141,opt,name=holdings,proto3" json:"holdings,omitempty"`                   // with a line's first message. A station of wire 13 sends none
+	UnheardMs     int64     `protobuf:"varint,8,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`      // with a heartbeat: how long ago the station last heard the owner on this line
+	Holdings      *Holdings `protobuf:"bytes,141,opt,name=holdings,proto3" json:"holdings,omitempty"`                        // with a line's first message. A station of wire 13 sends none
+	RestNumber    uint64    `protobuf:"varint,220,opt,name=rest_number,json=restNumber,proto3" json:"rest_number,omitempty"` // with a heartbeat: that of the rest to which it agrees. A station of wire 13 agrees to none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1177,13 @@ func (x *FromStation) GetHoldings() *Holdings {
 		return x.Holdings
 	}
 	return nil
+}
+
+func (x *FromStation) GetRestNumber() uint64 {
+	if x != nil {
+		return x.RestNumber
+	}
+	return 0
 }
 
 type isFromStation_About interface {
@@ -2363,13 +2388,16 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\vknows_rests\x18\x82\x01 \x01(\bR\n" +
 	"knowsRests\"6\n" +
 	"\x05Taken\x12'\n" +
-	"\x06answer\x18\xb6\x02 \x01(\v2\x0e.boreal.AnswerR\x06answerJ\x04\b\x01\x10\b\"\xf2\x01\n" +
+	"\x06answer\x18\xb6\x02 \x01(\v2\x0e.boreal.AnswerR\x06answerJ\x04\b\x01\x10\b\"\xae\x02\n" +
 	"\tToStation\x121\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x11.boreal.TimetableH\x00R\ttimetable\x120\n" +
 	"\abooking\x18\x02 \x01(\v2\x14.boreal.wire.BookingH\x00R\abooking\x12+\n" +
 	"\x05patch\x18\x8c\x01 \x01(\v2\x12.boreal.wire.PatchH\x00R\x05patch\x12*\n" +
 	"\x05reply\x18\x03 \x01(\v2\x12.boreal.wire.ReplyH\x00R\x05reply\x12\x1e\n" +
-	"\theartbeat\x18\x04 \x01(\x03H\x00R\theartbeatB\a\n" +
+	"\theartbeat\x18\x04 \x01(\x03H\x00R\theartbeat\x12\x18\n" +
+	"\arest_ms\x18\xdc\x01 \x01(\rR\x06restMs\x12 \n" +
+	"\vrest_number\x18\xdd\x01 \x01(\x04R\n" +
+	"restNumberB\a\n" +
 	"\x05about\"\x8a\x02\n" +
 	"\aBooking\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12#\n" +
@@ -2390,7 +2418,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Reply\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12(\n" +
 	"\asegment\x18\x02 \x01(\v2\x0e.boreal.SignedR\asegment\x12(\n" +
-	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\xb2\x03\n" +
+	"\ashorter\x18\x03 \x03(\v2\x0e.boreal.SignedR\ashorter\"\xd4\x03\n" +
 	"\vFromStation\x129\n" +
 	"\n" +
 	"downlinked\x18\x01 \x01(\v2\x17.boreal.wire.DownlinkedH\x00R\n" +
@@ -2406,7 +2434,9 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\tuptime_ms\x18\a \x01(\x03R\buptimeMs\x12\x1d\n" +
 	"\n" +
 	"unheard_ms\x18\b \x01(\x03R\tunheardMs\x122\n" +
-	"\bholdings\x18\x8d\x01 \x01(\v2\x15.boreal.wire.HoldingsR\bholdingsB\a\n" +
+	"\bholdings\x18\x8d\x01 \x01(\v2\x15.boreal.wire.HoldingsR\bholdings\x12 \n" +
+	"\vrest_number\x18\xdc\x01 \x01(\x04R\n" +
+	"restNumberB\a\n" +
 	"\x05about\"Y\n" +
 	"\n" +
 	"Downlinked\x12#\n" +

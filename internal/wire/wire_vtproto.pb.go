@@ -623,6 +623,20 @@ func (m *ToStation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.RestNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestNumber))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RestMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1030,6 +1044,13 @@ func (m *FromStation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RestNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestNumber))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Holdings != nil {
 		size, err := m.Holdings.MarshalToSizedBufferVT(dAtA[:i])
@@ -2459,6 +2480,12 @@ func (m *ToStation) SizeVT() (n int) {
 	if vtmsg, ok := m.About.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.RestMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestMs))
+	}
+	if m.RestNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2647,6 +2674,9 @@ func (m *FromStation) SizeVT() (n int) {
 	if m.Holdings != nil {
 		l = m.Holdings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4670,6 +4700,44 @@ func (m *ToStation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.About = &ToStation_Patch{Patch: v}
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestMs", wireType)
+			}
+			m.RestMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestNumber", wireType)
+			}
+			m.RestNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5586,6 +5654,25 @@ func (m *FromStation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestNumber", wireType)
+			}
+			m.RestNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Passed", wireType)

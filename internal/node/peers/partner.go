@@ -26,7 +26,9 @@ type partner struct {
 	routed              chan struct{} // closed when that changes
 	halted, unwitnessed bool          // by the last echo on the route
 	detour              detour
-	detours             int // how many have been tried since the last direct route, so that go-betweens take turns
+	detours             int           // how many have been tried since the last direct route, so that go-betweens take turns
+	lastWord            StationSet    // of its stations, at the last tick
+	wordChanged         chan struct{} // closed when that changes
 }
 
 // A detour is a link through a go-between. The zero value is none.

@@ -49,7 +49,8 @@ type Peers struct {
 	followersDetours *rate.Limiter
 	// stationSearches lets a leader look for all stations at once, but not again and again, as it would if it were only starved.
 	stationSearches *rate.Limiter
-	digest          atomic.Pointer[[]byte] // see Advertise
+	digest          atomic.Pointer[[]byte]      // see Advertise
+	ownWord         atomic.Pointer[StationWord] // see Vouch
 
 	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
 	detector *health.Detector
@@ -65,7 +66,7 @@ func New(config Config) (*Peers, error) {
 	p.stationSearches = rate.NewLimiter(30, config.Charter.StationNumbers())
 	p.detector = health.NewDetector(0, len(config.Charter.Nations), health.PartnerBeat)
 	for nation, members := range config.Charter.Nations {
-		partner := &partner{peers: p, nation: nation, routed: make(chan struct{})}
+		partner := &partner{peers: p, nation: nation, routed: make(chan struct{}), wordChanged: make(chan struct{})}
 		p.nations = append(p.nations, partner)
 		for replica := range members.Replicas {
 			if to := (wire.Identity{Role: wire.Replica, Nation: nation, Index: replica}); to != p.self {
@@ -102,6 +103,7 @@ func (p *Peers) Run(ctx context.Context) {
 		p.detector.Tick(p.now())
 		for _, partner := range p.nations {
 			partner.tick(ctx, leads)
+			partner.noteStationWord()
 		}
 		p.mu.Unlock()
 		p.unwitnessed.Store(p.config.Witnessed != nil && !p.config.Witnessed())

@@ -73,6 +73,9 @@ func (s *service) Beat(stream wire.Route_BeatServer) error {
 		if digest := s.peers.digest.Load(); digest != nil {
 			echo.CertificatesDigest = *digest
 		}
+		if caller.Nation != s.peers.self.Nation {
+			echo.StationsOnTime = s.peers.vouched()
+		}
 		if c.Term != nil {
 			echo.Term = c.Term()
 		}

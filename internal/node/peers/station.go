@@ -23,7 +23,7 @@ type StationConn struct {
 // DialStation returns a connection without a go-between. It connects at first use.
 func (p *Peers) DialStation(station int) (*StationConn, error) {
 	to := wire.Identity{Role: wire.Station, Index: station}
-	return p.dialStation(p.config.Endpoint.Path(to), to)
+	return p.dialStation(p.sparing(station, p.config.Endpoint.Path(to)), to)
 }
 
 func (p *Peers) dialStation(path wire.Path, to wire.Identity) (conn *StationConn, err error) {
@@ -50,6 +50,7 @@ func (p *Peers) FindStation(ctx context.Context, station int, answered func()) (
 	var answers atomic.Int64
 	var won atomic.Bool
 	for i, path := range paths {
+		path = p.sparing(station, path)
 		searches.Go(func() {
 			for wait := time.Duration(i) * headStart; clock.Pause(ctx, wait) && wire.Knock(ctx, path) != nil; {
 				wait = knockEvery

@@ -121,6 +121,12 @@ func (d *Detector) State(now time.Duration, peer int) State {
 	return d.judge(&d.peers[peer], d.read(now))
 }
 
+// OnTime reports whether a peer's next heartbeat is not yet overdue.
+func (d *Detector) OnTime(now time.Duration, peer int) bool {
+	p := &d.peers[peer]
+	return p.heard && d.read(now)-p.heardAt < d.beat+jitter
+}
+
 // Heard notes bytes from a peer which show that the link worked both ways, age ago.
 func (d *Detector) Heard(now time.Duration, peer int, age time.Duration) {
 	at, p := d.read(now)-max(age, 0), &d.peers[peer]

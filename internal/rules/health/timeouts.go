@@ -13,6 +13,8 @@ const (
 	StationBeat = 500 * time.Millisecond
 	// jitter is how late a heartbeat may be on an ordinary link.
 	jitter = 200 * time.Millisecond
+	// LongestRest is the most time between heartbeats on a line to a partner's station, while that partner vouches for it.
+	LongestRest = 10 * time.Second
 
 	// DownAfter is the silence after which a peer on an ordinary link is Down. It leaves
 	// time for a tick and a commit, so that a desk is answered within 2 s of a cut.
@@ -32,6 +34,13 @@ const (
 // CallTimeout is how long to wait for an answer that takes one round trip and a commit.
 func CallTimeout(roundTrip time.Duration) time.Duration {
 	return time.Second + 2*min(roundTrip, LongestRoundTrip)
+}
+
+// Rest is the time between heartbeats on a line that rests, at a speed of the mission clock. It is a whole number of beats,
+// and at most a mission minute, so that a broken path costs no more of a contact in a sped-up trial.
+func Rest(speed float64) time.Duration {
+	minute := time.Duration(float64(time.Minute) / max(speed, 1))
+	return min(max(minute.Truncate(StationBeat), StationBeat), LongestRest)
 }
 
 // suspectAfter is the silence after which a peer is no longer Up: two heartbeats are missing.
