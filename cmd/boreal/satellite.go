@@ -49,6 +49,11 @@ to it, or five of seven.`,
 			if shared.Thaws, err = satellite.WatchThaws(); err != nil {
 				return err
 			}
+			stopProfile, err := profileCPU("satellite")
+			if err != nil {
+				return err
+			}
+			defer stopProfile()
 			if shared.Clock, err = clock.Open(cmd.Context(), clockPath); err != nil {
 				return err
 			}

@@ -28,6 +28,11 @@ It also keeps a copy of its nation's records. One that has no antenna does only
 that: see "boreal keepers".`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			stopProfile, err := profileCPU("station")
+			if err != nil {
+				return err
+			}
+			defer stopProfile()
 			if config.Clock, err = clock.Open(cmd.Context(), clockPath); err != nil {
 				return err
 			}
