@@ -3,11 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"time"
-
-	"accord.example/boreal/client/backup"
 )
 
 // A Role is what a token may do. Each may do all that the one before may.
@@ -87,26 +84,6 @@ func (c *Client) Whoami(ctx context.Context) (Token, error) {
 // Audit returns one page of who ordered, cancelled, lent and voted, newest first.
 func (c *Client) Audit(ctx context.Context, paging Paging) (Page[Act], error) {
 	return page[Act](ctx, c, "/v1/audit", query{}, paging)
-}
-
-// Backup copies a consistent snapshot of the nation's ledger to w. It returns nil only if w has all of it, by the backup's own checksums.
-func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err error) {
-	response, err := c.stream(ctx, hasMajority, "/v1/backup")
-	for CodeOf(err) == CodeUnavailable && !c.config.NoRetry { // as until a nation that has started has heard its stations
-		select {
-		case <-time.After(4 * retryPause):
-		case <-ctx.Done():
-			return 0, gaveUp(ctx, err)
-		}
-		response, err = c.stream(ctx, hasMajority, "/v1/backup")
-	}
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	copied := &endWatcher{to: w}
-	err = backup.Check(io.TeeReader(response.Body, copied))
-	return copied.written, err
 }
 
 // A TimeSetting says what the time really is.

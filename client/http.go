@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -39,9 +40,7 @@ func (c *Client) send(ctx context.Context, to *replica, call call, payload []byt
 	if call.writeID != "" {
 		request.Header.Set(WriteHeader, call.writeID)
 	}
-	if call.sets != "" {
-		request.Header.Set(SetsHeader, call.sets)
-	}
+	maps.Copy(request.Header, call.header)
 	if position, resumes := ctx.Value(lastEvent{}).(string); resumes {
 		request.Header.Set(LastEventHeader, position)
 	}

@@ -109,5 +109,9 @@ const SetsHeader = "Boreal-Sets"
 // SetPolicyFields is SetPolicy for a policy that was read, and is sent back with its revision. The fields with
 // the given JSON names count as set even if they don't change, so that nothing which a recovery reads later undoes them.
 func (c *Client) SetPolicyFields(ctx context.Context, policy Policy, fields ...string) (Policy, error) {
-	return fetch[Policy](ctx, c, call{method: http.MethodPut, path: "/v1/policy", body: policy, once: true, sets: strings.Join(fields, ",")})
+	header := http.Header{}
+	if len(fields) > 0 {
+		header.Set(SetsHeader, strings.Join(fields, ","))
+	}
+	return fetch[Policy](ctx, c, call{method: http.MethodPut, path: "/v1/policy", body: policy, once: true, header: header})
 }

@@ -14,6 +14,8 @@ type Copy struct {
 	LagS    int64  `json:"lag_s" doc:"Mission time since the first of those"`
 	Unread  int    `json:"unread,omitzero" doc:"How many keepers may hold orders of a former life that the new one has yet to read"`
 	Missing []int  `json:"missing,omitempty" doc:"The nation's keepers that don't take it, if the others are no majority. The nation then confirms nothing"`
+
+	ArrivingBytes int64 `json:"arriving_bytes,omitzero" doc:"At the leader, how much of the copy it has read back from all keepers. Left out if nothing has come for 30 s"`
 }
 
 // Life says how a nation stands that has halted, or has come back from a halt.

@@ -15,25 +15,33 @@ import (
 var ErrCutShort = errors.New("the answer is cut short")
 
 // stream opens an answer of any length at a replica that passes a probe. It makes as many tries as there are replicas.
-func (c *Client) stream(ctx context.Context, fit probe, path string) (_ *http.Response, failure error) {
+func (c *Client) stream(ctx context.Context, fit probe, path string) (*http.Response, error) {
+	_, response, err := c.streamFrom(ctx, fit, call{method: http.MethodGet, path: path})
+	return response, err
+}
+
+// streamFrom is stream for any call, and says which replica answered.
+func (c *Client) streamFrom(ctx context.Context, fit probe, call call) (_ *replica, _ *http.Response, failure error) {
 	for range c.replicas {
 		to, err := c.find(ctx, fit)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		response, err := c.roundTrip(ctx, to, call{method: http.MethodGet, path: path}, nil)
-		if failure = err; err == nil {
+		response, err := c.roundTrip(ctx, to, call, nil)
+		if err == nil {
 			if response.StatusCode < 400 {
-				return response, nil
+				return to, response, nil
 			}
-			body, err := readAnswer(response)
-			if failure = errors.Join(err, problemIn(response, body)); response.StatusCode < 500 && response.StatusCode != http.StatusTooManyRequests {
-				break
+			body, broke := readAnswer(response)
+			if err = errors.Join(broke, problemIn(response, body)); response.StatusCode < 500 && response.StatusCode != http.StatusTooManyRequests {
+				return nil, nil, err
 			}
 		}
-		to.shun()
+		if to.shun(); CodeOf(err) != "" || CodeOf(failure) == "" { // what a replica said tells more than that another is down
+			failure = err
+		}
 	}
-	return nil, failure
+	return nil, nil, failure
 }
 
 // An endWatcher passes writes on, and notes what shows whether they were all of an export.

@@ -86,8 +86,10 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 		rows = append(rows, [2]string{name, fmt.Sprintf(format, args...)})
 	}
 	switch {
+	case kept.ArrivingBytes > 0 && (life.ReadingCopy || life.AwaitsStations):
+		add("copy", "is being read back: %.1f MB have come so far", float64(kept.ArrivingBytes)/1e6)
 	case life.ReadingCopy:
-		add("copy", `is being read back, which takes a majority of the keepers and every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss --keys FOLDER"`)
+		add("copy", `is being read back by the leader, whose status shows any progress. That takes a majority of the keepers and every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss --keys FOLDER"`)
 	case status.Halted != "":
 		add("copy", "read back from %d of %d holders", life.ReadFrom, kept.Keepers)
 	case kept.Unsent > 0:
@@ -102,6 +104,8 @@ func recoveryRows(status *client.Status) (rows [][2]string) {
 		add("former life", "%d holders are unread, and may hold more of its orders; if they are up, see the leader's log for a missing key", kept.Unread)
 	}
 	switch {
+	case life.AwaitsStations && kept.ArrivingBytes > 0:
+		add("new life", "%s is voted, and waits for the reading", life.Asked)
 	case life.AwaitsStations:
 		add("new life", `%s is voted, and waits to read a majority of the keepers: start them, and give the replicas every key that the nation has had; if those are gone for good, run "boreal recover --accept-loss --keys FOLDER"`, life.Asked)
 	case life.Asked != "":

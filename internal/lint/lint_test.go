@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"node/logship"},
 	{"node/feed", "node/peers", "node/offsite", "node/timing", "platform/replica", "platform/threads", "platform/garbage"},
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
-	{"platform/spool", "platform/headroom", "platform/socket"},
+	{"platform/spool", "platform/headroom", "platform/socket", "platform/bulk"},
 	{"rules/control"},
 	{"rules/lending", "rules/placement", "compat"},
 	{"rules/ledger", "rules/mirror", "rules/onboard"},

@@ -149,11 +149,12 @@ type CopyStatus struct {
 	Unsent           uint64  // commits
 	Since            int64   // when the first of those was made
 	Missing          []int32 // stations, if the others make no quorum
+	ArrivingBytes    int64   // see offsite.Copy.ArrivingBytes
 }
 
 // CopyStatus never waits for other replicas.
 func (n *Node) CopyStatus() CopyStatus {
-	s := CopyStatus{Keepers: n.copy.Keepers(), Missing: *n.machine.missing.Load()}
+	s := CopyStatus{Keepers: n.copy.Keepers(), Missing: *n.machine.missing.Load(), ArrivingBytes: n.copy.ArrivingBytes()}
 	n.machine.view(func(r store.Reader) { s.Reached, s.Unsent, s.Since = ledger.Archive{Reader: r}.CopyLag(n.Nation()) })
 	return s
 }
@@ -185,4 +186,8 @@ func (s *partnerService) Keep(ctx context.Context, request *wire.KeepRequest) (*
 
 func (s *partnerService) Kept(ctx context.Context, request *wire.KeptRequest) (*wire.KeptPieces, error) {
 	return s.node.keeper.Kept(ctx, request)
+}
+
+func (s *partnerService) KeptAll(stream wire.Partner_KeptAllServer) error {
+	return wire.ServeKept(stream, s.Kept)
 }

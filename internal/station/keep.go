@@ -32,3 +32,8 @@ func (s *Station) keep(ctx context.Context, requests ...*wire.KeepRequest) (*wir
 func (s *Station) Kept(ctx context.Context, request *wire.KeptRequest) (*wire.KeptPieces, error) {
 	return s.keeper.Kept(ctx, request)
 }
+
+// KeptAll does so on a stream.
+func (s *Station) KeptAll(stream wire.Station_KeptAllServer) error {
+	return wire.ServeKept(stream, s.Kept)
+}

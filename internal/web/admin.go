@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -9,10 +10,14 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/access"
 )
@@ -39,7 +44,10 @@ func (s *server) mountAdministration(r *router) {
 	s.mountVerification(r)
 	r.serveRaw(route{pattern: "GET /v1/backup", id: "backup", role: client.Administer, gate: s.backupGate, tag: "administration",
 		summary: "Download a backup", details: "It holds every write that was answered before the request, with the orders' targets."},
-		shape{answers: map[int]answer{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)
+		shape{parameters: []*huma.Param{
+			{Name: client.BackupHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeString}, Description: "A random name, of the same form as an order's id, so that a download that breaks off can be resumed"},
+			{Name: client.BackupOffsetHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeInteger}, Description: "Send that backup from this byte on. Only the same replica can, within two minutes; otherwise the answer is 404"},
+		}, answers: map[int]answer{http.StatusOK: {meaning: "The backup", contentType: "application/octet-stream"}}}, s.backup)
 }
 
 func (s *server) setTime(ctx context.Context, in *struct{ Body client.TimeSetting }) (client.Status, error) {
@@ -194,12 +202,29 @@ func (s *server) caughtUpOrSays(w http.ResponseWriter, r *http.Request) bool {
 }
 
 func (s *server) backup(w http.ResponseWriter, r *http.Request) {
-	ctx := r.Context()
-	if !s.caughtUpOrSays(w, r) {
+	ctx, name := r.Context(), r.Header.Get(client.BackupHeader)
+	offset, err := strconv.ParseUint(cmp.Or(r.Header.Get(client.BackupOffsetHeader), "0"), 10, 63)
+	if err != nil {
+		writeProblem(w, invalid.about(client.BackupOffsetHeader, "give a whole number of bytes"))
+		return
+	} else if wrong := checkName(client.BackupHeader, name); wrong != nil && (name != "" || offset > 0) {
+		writeProblem(w, wrong)
+		return
+	} else if !s.caughtUpOrSays(w, r) {
 		return
 	}
 	streamAs(w, "application/octet-stream")
-	if err := s.node.Replica().Backup(r.Context(), checked{stream{w}, func() error { return s.stillLive(ctx) }}); err != nil {
+	to := checked{stream{w}, func() error { return s.stillLive(ctx) }}
+	if name == "" {
+		err = s.node.Replica().Backup(ctx, to)
+	} else {
+		w.Header().Set(client.BackupHeader, name)
+		err = s.node.Replica().ResumableBackup(ctx, name, int64(offset), to)
+	}
+	if errors.Is(err, replica.ErrBackupGone) {
+		writeProblem(w, notFound.say("%s: begin another", err))
+		return
+	} else if err != nil {
 		s.log.Warn("a backup broke off", "error", err)
 		panic(http.ErrAbortHandler) // so that the client can't take half of one for a whole
 	}

@@ -34,7 +34,7 @@ func (s *server) mountRecovery(r *router) {
 
 func (s *server) viewCopy() client.Copy {
 	now := s.node.CopyStatus()
-	view := client.Copy{Keepers: now.Keepers, Reached: now.Reached, Unsent: now.Unsent}
+	view := client.Copy{Keepers: now.Keepers, Reached: now.Reached, Unsent: now.Unsent, ArrivingBytes: now.ArrivingBytes}
 	for _, station := range now.Missing {
 		view.Missing = append(view.Missing, int(station))
 	}

@@ -99,3 +99,19 @@ func TestABurstOnALinkWithADeepQueueEndsNoOtherConnection(t *testing.T) {
 		}
 	})
 }
+
+// Raft may send a follower many megabytes at once, and gRPC says nothing until a quarter of its window has come.
+func TestASiblingsLineOutlastsItsOwnBacklog(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, a testAccord) {
+		a.serve(a.endpoint(server, ""))
+		a.behindADeepQueue()
+		conn := a.dial(a.endpoint(Identity{Role: Replica, Index: 1}, ""))
+		if err := a.call(conn, grpc.WaitForReady(true)); err != nil {
+			t.Fatal(err)
+		}
+		backlog := &ToStation{About: &ToStation_Booking{Booking: &Booking{Segment: &msg.Signed{Body: make([]byte, 470_000)}}}}
+		if err := conn.Invoke(t.Context(), Sibling_Time_FullMethodName, backlog, new(Reading)); err != nil {
+			t.Error(err)
+		}
+	})
+}

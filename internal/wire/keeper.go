@@ -55,6 +55,7 @@ func Keepers(c *charter.Charter, nation int) (stations, partners []Identity) {
 type KeeperClient interface {
 	Keep(context.Context, *KeepRequest, ...grpc.CallOption) (*Newest, error)
 	Kept(context.Context, *KeptRequest, ...grpc.CallOption) (*KeptPieces, error)
+	KeptAll(context.Context, ...grpc.CallOption) (grpc.BidiStreamingClient[KeptRequest, KeptBytes], error)
 }
 
 // NewKeeperClient returns the client for a connection to a keeper.
@@ -164,21 +165,6 @@ func (k *Keeper) Keep(ctx context.Context, requests ...*KeepRequest) (*Newest, e
 // Whole reports whether the keeper still has all that it ever confirmed, as far as it can know.
 func (n *Newest) Whole() bool {
 	return (n.GetHead() != nil || n.GetBeyondDamage() != nil) && !n.Refilling
-}
-
-// Kept serves the method of that name.
-func (k *Keeper) Kept(ctx context.Context, request *KeptRequest) (*KeptPieces, error) {
-	kept := new(KeptPieces)
-	return kept, k.with(ctx, keptBytes, func(s *spool.Spool) error {
-		records, cursor, err := s.Read(request.Cursor, keptBytes)
-		kept.Cursor, kept.End = cursor, s.End()
-		for _, record := range records {
-			piece := new(Piece)
-			err = errors.Join(err, piece.UnmarshalVT(record))
-			kept.Pieces, piece.Earlier = append(append(kept.Pieces, piece.Earlier...), piece), nil
-		}
-		return err
-	})
 }
 
 // Close must come after the last call has returned.

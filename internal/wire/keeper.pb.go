@@ -282,7 +282,9 @@ func (x *Newest) GetAnswers() uint32 {
 
 type KeptRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"` // 0, or the last answer's
+	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                                // 0, or the last answer's
+	EnoughBytes   uint32                 `protobuf:"varint,260,opt,name=enough_bytes,json=enoughBytes,proto3" json:"enough_bytes,omitempty"` // when the answer is full, if that is to be sooner than usual
+	Landmark      *Landmark              `protobuf:"bytes,261,opt,name=landmark,proto3" json:"landmark,omitempty"`                           // if given, and the keeper has no such record just before the cursor, the call fails with NotFound
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,12 +326,27 @@ func (x *KeptRequest) GetCursor() uint64 {
 	return 0
 }
 
+func (x *KeptRequest) GetEnoughBytes() uint32 {
+	if x != nil {
+		return x.EnoughBytes
+	}
+	return 0
+}
+
+func (x *KeptRequest) GetLandmark() *Landmark {
+	if x != nil {
+		return x.Landmark
+	}
+	return nil
+}
+
 // KeptPieces are oldest first. There are none at the end. An empty one stands for any that the keeper's disk has damaged.
 type KeptPieces struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pieces        []*Piece               `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"` // the cursor after all that the keeper has just now, or 0 if it doesn't say
+	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`            // the cursor after all that the keeper has just now, or 0 if it doesn't say
+	Landmark      *Landmark              `protobuf:"bytes,260,opt,name=landmark,proto3" json:"landmark,omitempty"` // of the record just before the cursor, unless that is damaged or the keeper is of wire 13
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +402,110 @@ func (x *KeptPieces) GetEnd() uint64 {
 	return 0
 }
 
+func (x *KeptPieces) GetLandmark() *Landmark {
+	if x != nil {
+		return x.Landmark
+	}
+	return nil
+}
+
+// A Landmark names a record on a keeper's disk. A keeper only appends, so if that is still in its place then so is all before it.
+type Landmark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         uint32                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Landmark) Reset() {
+	*x = Landmark{}
+	mi := &file_internal_wire_keeper_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Landmark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Landmark) ProtoMessage() {}
+
+func (x *Landmark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_keeper_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Landmark.ProtoReflect.Descriptor instead.
+func (*Landmark) Descriptor() ([]byte, []int) {
+	return file_internal_wire_keeper_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Landmark) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Landmark) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type KeptBytes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptBytes) Reset() {
+	*x = KeptBytes{}
+	mi := &file_internal_wire_keeper_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptBytes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptBytes) ProtoMessage() {}
+
+func (x *KeptBytes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_keeper_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptBytes.ProtoReflect.Descriptor instead.
+func (*KeptBytes) Descriptor() ([]byte, []int) {
+	return file_internal_wire_keeper_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeptBytes) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_internal_wire_keeper_proto protoreflect.FileDescriptor
 
 const file_internal_wire_keeper_proto_rawDesc = "" +
@@ -416,14 +537,22 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\aclock_s\x18\x94\n" +
 	" \x01(\x03R\x06clockS\x12\x18\n" +
 	"\astreams\x18\x03 \x01(\bR\astreams\x12\x18\n" +
-	"\aanswers\x18\x04 \x01(\rR\aanswers\"%\n" +
+	"\aanswers\x18\x04 \x01(\rR\aanswers\"}\n" +
 	"\vKeptRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"b\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\"\n" +
+	"\fenough_bytes\x18\x84\x02 \x01(\rR\venoughBytes\x122\n" +
+	"\blandmark\x18\x85\x02 \x01(\v2\x15.boreal.wire.LandmarkR\blandmark\"\x96\x01\n" +
 	"\n" +
 	"KeptPieces\x12*\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x12.boreal.wire.PieceR\x06pieces\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03endB%Z#accord.example/boreal/internal/wireb\x06proto3"
+	"\x03end\x18\x03 \x01(\x04R\x03end\x122\n" +
+	"\blandmark\x18\x84\x02 \x01(\v2\x15.boreal.wire.LandmarkR\blandmark\"8\n" +
+	"\bLandmark\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\rR\x05bytes\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x1f\n" +
+	"\tKeptBytes\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04dataB%Z#accord.example/boreal/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_keeper_proto_rawDescOnce sync.Once
@@ -437,29 +566,33 @@ func file_internal_wire_keeper_proto_rawDescGZIP() []byte {
 	return file_internal_wire_keeper_proto_rawDescData
 }
 
-var file_internal_wire_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_keeper_proto_goTypes = []any{
 	(*Piece)(nil),       // 0: boreal.wire.Piece
 	(*KeepRequest)(nil), // 1: boreal.wire.KeepRequest
 	(*Newest)(nil),      // 2: boreal.wire.Newest
 	(*KeptRequest)(nil), // 3: boreal.wire.KeptRequest
 	(*KeptPieces)(nil),  // 4: boreal.wire.KeptPieces
-	(*msg.Signed)(nil),  // 5: boreal.Signed
+	(*Landmark)(nil),    // 5: boreal.wire.Landmark
+	(*KeptBytes)(nil),   // 6: boreal.wire.KeptBytes
+	(*msg.Signed)(nil),  // 7: boreal.Signed
 }
 var file_internal_wire_keeper_proto_depIdxs = []int32{
-	5, // 0: boreal.wire.Piece.head:type_name -> boreal.Signed
-	0, // 1: boreal.wire.Piece.earlier:type_name -> boreal.wire.Piece
-	0, // 2: boreal.wire.KeepRequest.piece:type_name -> boreal.wire.Piece
-	5, // 3: boreal.wire.Newest.head:type_name -> boreal.Signed
-	5, // 4: boreal.wire.Newest.published:type_name -> boreal.Signed
-	5, // 5: boreal.wire.Newest.deeds:type_name -> boreal.Signed
-	5, // 6: boreal.wire.Newest.beyond_damage:type_name -> boreal.Signed
-	0, // 7: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7,  // 0: boreal.wire.Piece.head:type_name -> boreal.Signed
+	0,  // 1: boreal.wire.Piece.earlier:type_name -> boreal.wire.Piece
+	0,  // 2: boreal.wire.KeepRequest.piece:type_name -> boreal.wire.Piece
+	7,  // 3: boreal.wire.Newest.head:type_name -> boreal.Signed
+	7,  // 4: boreal.wire.Newest.published:type_name -> boreal.Signed
+	7,  // 5: boreal.wire.Newest.deeds:type_name -> boreal.Signed
+	7,  // 6: boreal.wire.Newest.beyond_damage:type_name -> boreal.Signed
+	5,  // 7: boreal.wire.KeptRequest.landmark:type_name -> boreal.wire.Landmark
+	0,  // 8: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
+	5,  // 9: boreal.wire.KeptPieces.landmark:type_name -> boreal.wire.Landmark
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_keeper_proto_init() }
@@ -473,7 +606,7 @@ func file_internal_wire_keeper_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_keeper_proto_rawDesc), len(file_internal_wire_keeper_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

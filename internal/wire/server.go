@@ -76,6 +76,7 @@ func (e *Endpoint) NewServer(options ...grpc.ServerOption) *Server {
 			grpc.StaticConnWindowSize(connectionWindowBytes),
 		}, options...)...)}
 	}
+	RegisterLineServer(s.doors[siblingToReplica].server, lineService{})
 	return s
 }
 

@@ -10,6 +10,7 @@
 package wire
 
 import (
+	bulk "accord.example/boreal/internal/platform/bulk"
 	msg "accord.example/boreal/internal/world/msg"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -2346,7 +2347,7 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a\x1ainternal/wire/keeper.proto\x1a\"internal/world/msg/authority.proto\x1a internal/world/msg/lending.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
+	"\x18internal/wire/wire.proto\x12\vboreal.wire\x1a!internal/platform/bulk/bulk.proto\x1a\x1ainternal/wire/keeper.proto\x1a\"internal/world/msg/authority.proto\x1a internal/world/msg/lending.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"M\n" +
 	"\tChallenge\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
@@ -2518,10 +2519,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Count\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tsteady_ms\x18\x02 \x01(\x03R\bsteadyMs\x12\x14\n" +
-	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xa2\x05\n" +
+	"\x05speed\x18\x03 \x01(\x01R\x05speed2\xe3\x05\n" +
 	"\aPartner\x125\n" +
 	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
-	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12.\n" +
+	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12?\n" +
+	"\aKeptAll\x12\x18.boreal.wire.KeptRequest\x1a\x16.boreal.wire.KeptBytes(\x010\x01\x12.\n" +
 	"\x06Follow\x12\x13.boreal.wire.Cursor\x1a\r.boreal.Chunk0\x01\x12/\n" +
 	"\x05Pulse\x12\x16.boreal.wire.Challenge\x1a\x0e.boreal.Signed\x12)\n" +
 	"\x06Borrow\x12\v.boreal.Ask\x1a\x12.boreal.wire.Taken\x12=\n" +
@@ -2531,10 +2533,11 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05Deeds\x12\x19.boreal.wire.DeedsRequest\x1a\x14.boreal.wire.Fetched\x12F\n" +
 	"\fCertificates\x12 .boreal.wire.CertificatesRequest\x1a\x14.boreal.wire.Carried\x12@\n" +
 	"\bHoldsKey\x12\x18.boreal.wire.KeyQuestion\x1a\x1a.boreal.wire.KeySignatures\x126\n" +
-	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\xb1\x02\n" +
+	"\x04Time\x12\x18.boreal.wire.TimeRequest\x1a\x14.boreal.wire.Reading2\xf2\x02\n" +
 	"\aStation\x125\n" +
 	"\x04Keep\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest\x129\n" +
-	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12<\n" +
+	"\x04Kept\x12\x18.boreal.wire.KeptRequest\x1a\x17.boreal.wire.KeptPieces\x12?\n" +
+	"\aKeptAll\x12\x18.boreal.wire.KeptRequest\x1a\x16.boreal.wire.KeptBytes(\x010\x01\x12<\n" +
 	"\aKeepAll\x12\x18.boreal.wire.KeepRequest\x1a\x13.boreal.wire.Newest(\x010\x01\x12>\n" +
 	"\x06Attach\x12\x16.boreal.wire.ToStation\x1a\x18.boreal.wire.FromStation(\x010\x01\x126\n" +
 	"\x06Uptime\x12\x18.boreal.wire.TimeRequest\x1a\x12.boreal.wire.Count2C\n" +
@@ -2545,9 +2548,12 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\aServing\x12\x1b.boreal.wire.ServingRequest\x1a\x13.boreal.wire.Health\x124\n" +
 	"\x03Fit\x12\x17.boreal.wire.FitRequest\x1a\x14.boreal.wire.Fitness\x125\n" +
 	"\x04Safe\x12\x18.boreal.wire.SafeRequest\x1a\x13.boreal.wire.Safety\x12=\n" +
-	"\x06Timing\x12\x1a.boreal.wire.TimingRequest\x1a\x17.boreal.wire.KeptTiming2n\n" +
+	"\x06Timing\x12\x1a.boreal.wire.TimingRequest\x1a\x17.boreal.wire.KeptTiming2E\n" +
+	"\x04Line\x12=\n" +
+	"\x05Pulse\x12\x18.boreal.wire.TimeRequest\x1a\x18.boreal.wire.TimeRequest0\x012\xa3\x01\n" +
 	"\x06Mirror\x120\n" +
-	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x122\n" +
+	"\x06Extent\x12\x12.boreal.wire.Shelf\x1a\x12.boreal.wire.Reach\x123\n" +
+	"\aHistory\x12\x11.boreal.bulk.Part\x1a\x11.boreal.bulk.Part(\x010\x01\x122\n" +
 	"\x04Copy\x12\x12.boreal.wire.Shelf\x1a\x14.boreal.wire.Records0\x01B%Z#accord.example/boreal/internal/wireb\x06proto3"
 
 var (
@@ -2614,9 +2620,11 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*KeptRequest)(nil),         // 47: boreal.wire.KeptRequest
 	(*msg.Ask)(nil),             // 48: boreal.Ask
 	(*msg.Delivery)(nil),        // 49: boreal.Delivery
-	(*Newest)(nil),              // 50: boreal.wire.Newest
-	(*KeptPieces)(nil),          // 51: boreal.wire.KeptPieces
-	(*msg.Chunk)(nil),           // 52: boreal.Chunk
+	(*bulk.Part)(nil),           // 50: boreal.bulk.Part
+	(*Newest)(nil),              // 51: boreal.wire.Newest
+	(*KeptPieces)(nil),          // 52: boreal.wire.KeptPieces
+	(*KeptBytes)(nil),           // 53: boreal.wire.KeptBytes
+	(*msg.Chunk)(nil),           // 54: boreal.Chunk
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
 	37, // 0: boreal.wire.DeedsRequest.held:type_name -> boreal.DeedsHeld
@@ -2651,56 +2659,64 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	36, // 29: boreal.wire.Safety.station_clocks:type_name -> boreal.wire.Safety.StationClocksEntry
 	46, // 30: boreal.wire.Partner.Keep:input_type -> boreal.wire.KeepRequest
 	47, // 31: boreal.wire.Partner.Kept:input_type -> boreal.wire.KeptRequest
-	9,  // 32: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
-	0,  // 33: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
-	48, // 34: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
-	38, // 35: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
-	38, // 36: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
-	49, // 37: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
-	3,  // 38: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
-	5,  // 39: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
-	7,  // 40: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
-	33, // 41: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
-	46, // 42: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
-	47, // 43: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
-	46, // 44: boreal.wire.Station.KeepAll:input_type -> boreal.wire.KeepRequest
-	11, // 45: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
-	33, // 46: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
-	20, // 47: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
-	33, // 48: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
-	28, // 49: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
-	26, // 50: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
-	24, // 51: boreal.wire.Sibling.Safe:input_type -> boreal.wire.SafeRequest
-	22, // 52: boreal.wire.Sibling.Timing:input_type -> boreal.wire.TimingRequest
-	30, // 53: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
-	30, // 54: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
-	50, // 55: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
-	51, // 56: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
-	52, // 57: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
-	38, // 58: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
-	10, // 59: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
-	1,  // 60: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
-	38, // 61: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
-	2,  // 62: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
-	4,  // 63: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
-	6,  // 64: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
-	8,  // 65: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
-	34, // 66: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
-	50, // 67: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
-	51, // 68: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
-	50, // 69: boreal.wire.Station.KeepAll:output_type -> boreal.wire.Newest
-	16, // 70: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
-	35, // 71: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
-	21, // 72: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
-	34, // 73: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
-	29, // 74: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
-	27, // 75: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
-	25, // 76: boreal.wire.Sibling.Safe:output_type -> boreal.wire.Safety
-	23, // 77: boreal.wire.Sibling.Timing:output_type -> boreal.wire.KeptTiming
-	31, // 78: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
-	32, // 79: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
-	55, // [55:80] is the sub-list for method output_type
-	30, // [30:55] is the sub-list for method input_type
+	47, // 32: boreal.wire.Partner.KeptAll:input_type -> boreal.wire.KeptRequest
+	9,  // 33: boreal.wire.Partner.Follow:input_type -> boreal.wire.Cursor
+	0,  // 34: boreal.wire.Partner.Pulse:input_type -> boreal.wire.Challenge
+	48, // 35: boreal.wire.Partner.Borrow:input_type -> boreal.Ask
+	38, // 36: boreal.wire.Partner.Countersign:input_type -> boreal.Signed
+	38, // 37: boreal.wire.Partner.Earmark:input_type -> boreal.Signed
+	49, // 38: boreal.wire.Partner.Deliver:input_type -> boreal.Delivery
+	3,  // 39: boreal.wire.Partner.Deeds:input_type -> boreal.wire.DeedsRequest
+	5,  // 40: boreal.wire.Partner.Certificates:input_type -> boreal.wire.CertificatesRequest
+	7,  // 41: boreal.wire.Partner.HoldsKey:input_type -> boreal.wire.KeyQuestion
+	33, // 42: boreal.wire.Partner.Time:input_type -> boreal.wire.TimeRequest
+	46, // 43: boreal.wire.Station.Keep:input_type -> boreal.wire.KeepRequest
+	47, // 44: boreal.wire.Station.Kept:input_type -> boreal.wire.KeptRequest
+	47, // 45: boreal.wire.Station.KeptAll:input_type -> boreal.wire.KeptRequest
+	46, // 46: boreal.wire.Station.KeepAll:input_type -> boreal.wire.KeepRequest
+	11, // 47: boreal.wire.Station.Attach:input_type -> boreal.wire.ToStation
+	33, // 48: boreal.wire.Station.Uptime:input_type -> boreal.wire.TimeRequest
+	20, // 49: boreal.wire.Satellite.Pass:input_type -> boreal.wire.Uplink
+	33, // 50: boreal.wire.Sibling.Time:input_type -> boreal.wire.TimeRequest
+	28, // 51: boreal.wire.Sibling.Serving:input_type -> boreal.wire.ServingRequest
+	26, // 52: boreal.wire.Sibling.Fit:input_type -> boreal.wire.FitRequest
+	24, // 53: boreal.wire.Sibling.Safe:input_type -> boreal.wire.SafeRequest
+	22, // 54: boreal.wire.Sibling.Timing:input_type -> boreal.wire.TimingRequest
+	33, // 55: boreal.wire.Line.Pulse:input_type -> boreal.wire.TimeRequest
+	30, // 56: boreal.wire.Mirror.Extent:input_type -> boreal.wire.Shelf
+	50, // 57: boreal.wire.Mirror.History:input_type -> boreal.bulk.Part
+	30, // 58: boreal.wire.Mirror.Copy:input_type -> boreal.wire.Shelf
+	51, // 59: boreal.wire.Partner.Keep:output_type -> boreal.wire.Newest
+	52, // 60: boreal.wire.Partner.Kept:output_type -> boreal.wire.KeptPieces
+	53, // 61: boreal.wire.Partner.KeptAll:output_type -> boreal.wire.KeptBytes
+	54, // 62: boreal.wire.Partner.Follow:output_type -> boreal.Chunk
+	38, // 63: boreal.wire.Partner.Pulse:output_type -> boreal.Signed
+	10, // 64: boreal.wire.Partner.Borrow:output_type -> boreal.wire.Taken
+	1,  // 65: boreal.wire.Partner.Countersign:output_type -> boreal.wire.Countersignatures
+	38, // 66: boreal.wire.Partner.Earmark:output_type -> boreal.Signed
+	2,  // 67: boreal.wire.Partner.Deliver:output_type -> boreal.wire.Delivered
+	4,  // 68: boreal.wire.Partner.Deeds:output_type -> boreal.wire.Fetched
+	6,  // 69: boreal.wire.Partner.Certificates:output_type -> boreal.wire.Carried
+	8,  // 70: boreal.wire.Partner.HoldsKey:output_type -> boreal.wire.KeySignatures
+	34, // 71: boreal.wire.Partner.Time:output_type -> boreal.wire.Reading
+	51, // 72: boreal.wire.Station.Keep:output_type -> boreal.wire.Newest
+	52, // 73: boreal.wire.Station.Kept:output_type -> boreal.wire.KeptPieces
+	53, // 74: boreal.wire.Station.KeptAll:output_type -> boreal.wire.KeptBytes
+	51, // 75: boreal.wire.Station.KeepAll:output_type -> boreal.wire.Newest
+	16, // 76: boreal.wire.Station.Attach:output_type -> boreal.wire.FromStation
+	35, // 77: boreal.wire.Station.Uptime:output_type -> boreal.wire.Count
+	21, // 78: boreal.wire.Satellite.Pass:output_type -> boreal.wire.Downlink
+	34, // 79: boreal.wire.Sibling.Time:output_type -> boreal.wire.Reading
+	29, // 80: boreal.wire.Sibling.Serving:output_type -> boreal.wire.Health
+	27, // 81: boreal.wire.Sibling.Fit:output_type -> boreal.wire.Fitness
+	25, // 82: boreal.wire.Sibling.Safe:output_type -> boreal.wire.Safety
+	23, // 83: boreal.wire.Sibling.Timing:output_type -> boreal.wire.KeptTiming
+	33, // 84: boreal.wire.Line.Pulse:output_type -> boreal.wire.TimeRequest
+	31, // 85: boreal.wire.Mirror.Extent:output_type -> boreal.wire.Reach
+	50, // 86: boreal.wire.Mirror.History:output_type -> boreal.bulk.Part
+	32, // 87: boreal.wire.Mirror.Copy:output_type -> boreal.wire.Records
+	59, // [59:88] is the sub-list for method output_type
+	30, // [30:59] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -2740,7 +2756,7 @@ func file_internal_wire_wire_proto_init() {
 			NumEnums:      0,
 			NumMessages:   37,
 			NumExtensions: 0,
-			NumServices:   5,
+			NumServices:   6,
 		},
 		GoTypes:           file_internal_wire_wire_proto_goTypes,
 		DependencyIndexes: file_internal_wire_wire_proto_depIdxs,

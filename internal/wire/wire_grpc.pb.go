@@ -10,6 +10,7 @@
 package wire
 
 import (
+	bulk "accord.example/boreal/internal/platform/bulk"
 	msg "accord.example/boreal/internal/world/msg"
 	context "context"
 	grpc "google.golang.org/grpc"
@@ -25,6 +26,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Partner_Keep_FullMethodName         = "/boreal.wire.Partner/Keep"
 	Partner_Kept_FullMethodName         = "/boreal.wire.Partner/Kept"
+	Partner_KeptAll_FullMethodName      = "/boreal.wire.Partner/KeptAll"
 	Partner_Follow_FullMethodName       = "/boreal.wire.Partner/Follow"
 	Partner_Pulse_FullMethodName        = "/boreal.wire.Partner/Pulse"
 	Partner_Borrow_FullMethodName       = "/boreal.wire.Partner/Borrow"
@@ -46,6 +48,9 @@ type PartnerClient interface {
 	// Keep adds a piece to the copy of the caller's nation, and Kept reads that back. See Keepers for who has one.
 	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Newest, error)
 	Kept(ctx context.Context, in *KeptRequest, opts ...grpc.CallOption) (*KeptPieces, error)
+	// KeptAll streams the answers of Kept from the first request's cursor on, each after its length. Each request gets its enough_bytes
+	// of that stream, or fewer at the end of the copy. So the caller decides how much is in flight, however large a piece is.
+	KeptAll(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[KeptRequest, KeptBytes], error)
 	// Follow streams a log from a position on: the server's own, or one that it
 	// relays. A log with nothing new gets a chunk without entries now and then.
 	Follow(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[msg.Chunk], error)
@@ -99,9 +104,22 @@ func (c *partnerClient) Kept(ctx context.Context, in *KeptRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *partnerClient) KeptAll(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[KeptRequest, KeptBytes], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Partner_ServiceDesc.Streams[0], Partner_KeptAll_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[KeptRequest, KeptBytes]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Partner_KeptAllClient = grpc.BidiStreamingClient[KeptRequest, KeptBytes]
+
 func (c *partnerClient) Follow(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (grpc.ServerStreamingClient[msg.Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Partner_ServiceDesc.Streams[0], Partner_Follow_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Partner_ServiceDesc.Streams[1], Partner_Follow_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -217,6 +235,9 @@ type PartnerServer interface {
 	// Keep adds a piece to the copy of the caller's nation, and Kept reads that back. See Keepers for who has one.
 	Keep(context.Context, *KeepRequest) (*Newest, error)
 	Kept(context.Context, *KeptRequest) (*KeptPieces, error)
+	// KeptAll streams the answers of Kept from the first request's cursor on, each after its length. Each request gets its enough_bytes
+	// of that stream, or fewer at the end of the copy. So the caller decides how much is in flight, however large a piece is.
+	KeptAll(grpc.BidiStreamingServer[KeptRequest, KeptBytes]) error
 	// Follow streams a log from a position on: the server's own, or one that it
 	// relays. A log with nothing new gets a chunk without entries now and then.
 	Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error
@@ -255,6 +276,9 @@ func (UnimplementedPartnerServer) Keep(context.Context, *KeepRequest) (*Newest, 
 }
 func (UnimplementedPartnerServer) Kept(context.Context, *KeptRequest) (*KeptPieces, error) {
 	return nil, status.Error(codes.Unimplemented, "method Kept not implemented")
+}
+func (UnimplementedPartnerServer) KeptAll(grpc.BidiStreamingServer[KeptRequest, KeptBytes]) error {
+	return status.Error(codes.Unimplemented, "method KeptAll not implemented")
 }
 func (UnimplementedPartnerServer) Follow(*Cursor, grpc.ServerStreamingServer[msg.Chunk]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
@@ -342,6 +366,13 @@ func _Partner_Kept_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Partner_KeptAll_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(PartnerServer).KeptAll(&grpc.GenericServerStream[KeptRequest, KeptBytes]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Partner_KeptAllServer = grpc.BidiStreamingServer[KeptRequest, KeptBytes]
 
 func _Partner_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(Cursor)
@@ -570,6 +601,12 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 	},
 	Streams: []grpc.StreamDesc{
 		{
+			StreamName:    "KeptAll",
+			Handler:       _Partner_KeptAll_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
 			StreamName:    "Follow",
 			Handler:       _Partner_Follow_Handler,
 			ServerStreams: true,
@@ -581,6 +618,7 @@ var Partner_ServiceDesc = grpc.ServiceDesc{
 const (
 	Station_Keep_FullMethodName    = "/boreal.wire.Station/Keep"
 	Station_Kept_FullMethodName    = "/boreal.wire.Station/Kept"
+	Station_KeptAll_FullMethodName = "/boreal.wire.Station/KeptAll"
 	Station_KeepAll_FullMethodName = "/boreal.wire.Station/KeepAll"
 	Station_Attach_FullMethodName  = "/boreal.wire.Station/Attach"
 	Station_Uptime_FullMethodName  = "/boreal.wire.Station/Uptime"
@@ -595,6 +633,7 @@ type StationClient interface {
 	// As in Partner.
 	Keep(ctx context.Context, in *KeepRequest, opts ...grpc.CallOption) (*Newest, error)
 	Kept(ctx context.Context, in *KeptRequest, opts ...grpc.CallOption) (*KeptPieces, error)
+	KeptAll(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[KeptRequest, KeptBytes], error)
 	// KeepAll is Keep for a caller that doesn't wait for answers. The station takes the requests in order, flushes all that have come
 	// together, and gives one answer for them. A replica's new stream ends its old one.
 	KeepAll(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[KeepRequest, Newest], error)
@@ -633,9 +672,22 @@ func (c *stationClient) Kept(ctx context.Context, in *KeptRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *stationClient) KeptAll(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[KeptRequest, KeptBytes], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Station_ServiceDesc.Streams[0], Station_KeptAll_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[KeptRequest, KeptBytes]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Station_KeptAllClient = grpc.BidiStreamingClient[KeptRequest, KeptBytes]
+
 func (c *stationClient) KeepAll(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[KeepRequest, Newest], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Station_ServiceDesc.Streams[0], Station_KeepAll_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Station_ServiceDesc.Streams[1], Station_KeepAll_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -648,7 +700,7 @@ type Station_KeepAllClient = grpc.BidiStreamingClient[KeepRequest, Newest]
 
 func (c *stationClient) Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ToStation, FromStation], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Station_ServiceDesc.Streams[1], Station_Attach_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Station_ServiceDesc.Streams[2], Station_Attach_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -678,6 +730,7 @@ type StationServer interface {
 	// As in Partner.
 	Keep(context.Context, *KeepRequest) (*Newest, error)
 	Kept(context.Context, *KeptRequest) (*KeptPieces, error)
+	KeptAll(grpc.BidiStreamingServer[KeptRequest, KeptBytes]) error
 	// KeepAll is Keep for a caller that doesn't wait for answers. The station takes the requests in order, flushes all that have come
 	// together, and gives one answer for them. A replica's new stream ends its old one.
 	KeepAll(grpc.BidiStreamingServer[KeepRequest, Newest]) error
@@ -701,6 +754,9 @@ func (UnimplementedStationServer) Keep(context.Context, *KeepRequest) (*Newest, 
 }
 func (UnimplementedStationServer) Kept(context.Context, *KeptRequest) (*KeptPieces, error) {
 	return nil, status.Error(codes.Unimplemented, "method Kept not implemented")
+}
+func (UnimplementedStationServer) KeptAll(grpc.BidiStreamingServer[KeptRequest, KeptBytes]) error {
+	return status.Error(codes.Unimplemented, "method KeptAll not implemented")
 }
 func (UnimplementedStationServer) KeepAll(grpc.BidiStreamingServer[KeepRequest, Newest]) error {
 	return status.Error(codes.Unimplemented, "method KeepAll not implemented")
@@ -768,6 +824,13 @@ func _Station_Kept_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Station_KeptAll_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(StationServer).KeptAll(&grpc.GenericServerStream[KeptRequest, KeptBytes]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Station_KeptAllServer = grpc.BidiStreamingServer[KeptRequest, KeptBytes]
+
 func _Station_KeepAll_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(StationServer).KeepAll(&grpc.GenericServerStream[KeepRequest, Newest]{ServerStream: stream})
 }
@@ -821,6 +884,12 @@ var Station_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "KeptAll",
+			Handler:       _Station_KeptAll_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
 		{
 			StreamName:    "KeepAll",
 			Handler:       _Station_KeepAll_Handler,
@@ -1204,8 +1273,120 @@ var Sibling_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Mirror_Extent_FullMethodName = "/boreal.wire.Mirror/Extent"
-	Mirror_Copy_FullMethodName   = "/boreal.wire.Mirror/Copy"
+	Line_Pulse_FullMethodName = "/boreal.wire.Line/Pulse"
+)
+
+// LineClient is the client API for Line service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Line is served by every replica, to the others of its nation.
+type LineClient interface {
+	// Pulse answers once in each second in which many bytes arrive on the caller's connection. See line.go.
+	Pulse(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TimeRequest], error)
+}
+
+type lineClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewLineClient(cc grpc.ClientConnInterface) LineClient {
+	return &lineClient{cc}
+}
+
+func (c *lineClient) Pulse(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TimeRequest], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Line_ServiceDesc.Streams[0], Line_Pulse_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[TimeRequest, TimeRequest]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Line_PulseClient = grpc.ServerStreamingClient[TimeRequest]
+
+// LineServer is the server API for Line service.
+// All implementations must embed UnimplementedLineServer
+// for forward compatibility.
+//
+// Line is served by every replica, to the others of its nation.
+type LineServer interface {
+	// Pulse answers once in each second in which many bytes arrive on the caller's connection. See line.go.
+	Pulse(*TimeRequest, grpc.ServerStreamingServer[TimeRequest]) error
+	mustEmbedUnimplementedLineServer()
+}
+
+// UnimplementedLineServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedLineServer struct{}
+
+func (UnimplementedLineServer) Pulse(*TimeRequest, grpc.ServerStreamingServer[TimeRequest]) error {
+	return status.Error(codes.Unimplemented, "method Pulse not implemented")
+}
+func (UnimplementedLineServer) mustEmbedUnimplementedLineServer() {}
+func (UnimplementedLineServer) testEmbeddedByValue()              {}
+
+// UnsafeLineServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to LineServer will
+// result in compilation errors.
+type UnsafeLineServer interface {
+	mustEmbedUnimplementedLineServer()
+}
+
+func RegisterLineServer(s grpc.ServiceRegistrar, srv LineServer) {
+	// If the following call panics, it indicates UnimplementedLineServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Line_ServiceDesc, srv)
+}
+
+func _Line_Pulse_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(TimeRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LineServer).Pulse(m, &grpc.GenericServerStream[TimeRequest, TimeRequest]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Line_PulseServer = grpc.ServerStreamingServer[TimeRequest]
+
+// Line_ServiceDesc is the grpc.ServiceDesc for Line service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Line_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "boreal.wire.Line",
+	HandlerType: (*LineServer)(nil),
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Pulse",
+			Handler:       _Line_Pulse_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "internal/wire/wire.proto",
+}
+
+const (
+	Mirror_Extent_FullMethodName  = "/boreal.wire.Mirror/Extent"
+	Mirror_History_FullMethodName = "/boreal.wire.Mirror/History"
+	Mirror_Copy_FullMethodName    = "/boreal.wire.Mirror/Copy"
 )
 
 // MirrorClient is the client API for Mirror service.
@@ -1216,7 +1397,10 @@ const (
 // own mirrors from it. Recent entries they get by Partner.Follow.
 type MirrorClient interface {
 	Extent(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (*Reach, error)
-	// Copy streams all that the mirror has of one partner, as it was at one moment.
+	// History carries all that the mirror has of one partner, as it was at one moment. The caller writes a Shelf, and reads Records
+	// up to an empty one. Each comes after its length.
+	History(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[bulk.Part, bulk.Part], error)
+	// Copy does that for replicas of wire 13, and starts afresh after a break.
 	Copy(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Records], error)
 }
 
@@ -1238,9 +1422,22 @@ func (c *mirrorClient) Extent(ctx context.Context, in *Shelf, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *mirrorClient) History(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[bulk.Part, bulk.Part], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Mirror_ServiceDesc.Streams[0], Mirror_History_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[bulk.Part, bulk.Part]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Mirror_HistoryClient = grpc.BidiStreamingClient[bulk.Part, bulk.Part]
+
 func (c *mirrorClient) Copy(ctx context.Context, in *Shelf, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Records], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Mirror_ServiceDesc.Streams[0], Mirror_Copy_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Mirror_ServiceDesc.Streams[1], Mirror_Copy_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -1265,7 +1462,10 @@ type Mirror_CopyClient = grpc.ServerStreamingClient[Records]
 // own mirrors from it. Recent entries they get by Partner.Follow.
 type MirrorServer interface {
 	Extent(context.Context, *Shelf) (*Reach, error)
-	// Copy streams all that the mirror has of one partner, as it was at one moment.
+	// History carries all that the mirror has of one partner, as it was at one moment. The caller writes a Shelf, and reads Records
+	// up to an empty one. Each comes after its length.
+	History(grpc.BidiStreamingServer[bulk.Part, bulk.Part]) error
+	// Copy does that for replicas of wire 13, and starts afresh after a break.
 	Copy(*Shelf, grpc.ServerStreamingServer[Records]) error
 	mustEmbedUnimplementedMirrorServer()
 }
@@ -1279,6 +1479,9 @@ type UnimplementedMirrorServer struct{}
 
 func (UnimplementedMirrorServer) Extent(context.Context, *Shelf) (*Reach, error) {
 	return nil, status.Error(codes.Unimplemented, "method Extent not implemented")
+}
+func (UnimplementedMirrorServer) History(grpc.BidiStreamingServer[bulk.Part, bulk.Part]) error {
+	return status.Error(codes.Unimplemented, "method History not implemented")
 }
 func (UnimplementedMirrorServer) Copy(*Shelf, grpc.ServerStreamingServer[Records]) error {
 	return status.Error(codes.Unimplemented, "method Copy not implemented")
@@ -1322,6 +1525,13 @@ func _Mirror_Extent_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Mirror_History_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(MirrorServer).History(&grpc.GenericServerStream[bulk.Part, bulk.Part]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Mirror_HistoryServer = grpc.BidiStreamingServer[bulk.Part, bulk.Part]
+
 func _Mirror_Copy_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(Shelf)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1346,6 +1556,12 @@ var Mirror_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "History",
+			Handler:       _Mirror_History_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
 		{
 			StreamName:    "Copy",
 			Handler:       _Mirror_Copy_Handler,

@@ -40,6 +40,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"accord.example/boreal/internal/platform/bulk"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
@@ -105,9 +106,10 @@ type Config struct {
 
 // A Feed is one replica's end of all logs.
 type Feed struct {
-	config Config
-	self   wire.Identity
-	keeper *keeper
+	config    Config
+	self      wire.Identity
+	keeper    *keeper
+	histories bulk.Server // the copies of the mirror that siblings are reading
 	// unweighedBytes is what each partner has sent since its room was last checked.
 	unweighedBytes []int
 	paces          []*rate.Limiter // by nation, for its authority log
@@ -179,6 +181,7 @@ func (f *Feed) Close() error {
 	for _, c := range f.dialled {
 		c.current().Close()
 	}
+	f.histories.Close()
 	return f.keeper.close()
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -10,7 +11,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protodelim"
 
+	"accord.example/boreal/internal/platform/bulk"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/health"
@@ -33,6 +36,8 @@ const (
 	// After longestRefill, a replica that is in touch with its group no longer waits for a
 	// sibling that is gone, nor for the end of a log that a partner keeps from ending.
 	longestRefill = time.Minute
+	// siblingsAnswerWithin has room for a new connection to a far sibling.
+	siblingsAnswerWithin = 5 * time.Second
 )
 
 var errCopyRests = errors.New("the last copy broke off a moment ago")
@@ -115,14 +120,18 @@ func (fo *follower) shelf() *wire.Shelf {
 }
 
 // askSiblings asks each sibling how much of the log it has. The answer is nil for one that doesn't
-// give it in time.
+// give it in time, or soon after another has.
 func (fo *follower) askSiblings(ctx context.Context) []*wire.Reach {
-	ctx, cancel := context.WithTimeout(ctx, silence)
+	ctx, cancel := context.WithTimeout(ctx, siblingsAnswerWithin)
 	defer cancel()
 	reaches := make([]*wire.Reach, len(fo.feed.siblings))
 	var asking sync.WaitGroup
 	for i, line := range fo.feed.siblings {
-		asking.Go(func() { reaches[i], _ = line.mirror.Extent(ctx, fo.shelf()) })
+		asking.Go(func() {
+			if reaches[i], _ = line.mirror.Extent(ctx, fo.shelf()); reaches[i] != nil {
+				time.AfterFunc(silence, cancel)
+			}
+		})
 	}
 	asking.Wait()
 	return reaches
@@ -141,10 +150,11 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *line, position uint6
 	defer fo.track.wake()
 	fo.track.setDrawing(time.Now(), true)
 	defer func() { fo.track.setDrawing(time.Now(), false) }()
-	call, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	watchdog := time.AfterFunc(backlogSilence, hangUp)
-	defer watchdog.Stop()
+	call, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	watchdog := &watchdog{inflow: sibling.inflow, hangUp: hangUp}
+	watchdog.start(backlogSilence, 0)
+	defer watchdog.stop()
 
 	chunks, err := sibling.Follow(call, fo.cursor(), grpc.MaxCallRecvMsgSize(maxChunkMessageBytes))
 	for err == nil && fo.feed.end(fo.log) < position {
@@ -160,23 +170,30 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *line, position uint6
 	return fo.copyFrom(call, sibling, watchdog)
 }
 
-// copyFrom puts a sibling's whole copy in the place of ours. A copy that breaks off leaves us with
+// copyFrom puts a sibling's whole copy in the place of ours. A copy that fails leaves us with
 // nothing, not even what the partner had sent. So the wait before the next try doubles each time,
 // to let the partner fill the mirror instead.
-func (fo *follower) copyFrom(ctx context.Context, sibling *line, watchdog *time.Timer) error {
+func (fo *follower) copyFrom(ctx context.Context, sibling *line, watchdog *watchdog) error {
 	if time.Now().Before(fo.nextCopy) {
 		return errCopyRests
 	}
-	records, err := sibling.mirror.Copy(ctx, fo.shelf(), grpc.MaxCallRecvMsgSize(maxRecordsMessageBytes))
-	if err != nil {
-		return err
+	conn := bulk.Dial(ctx, historyPatience, sibling.mirror.History)
+	defer conn.Close()
+	_, _ = protodelim.MarshalTo(conn, fo.shelf()) // if that fails, so does the reading
+	next := readRecords(bufio.NewReader(conn))
+	first, err := next()
+	if status.Code(err) == codes.Unimplemented { // it is of wire 13
+		var records grpc.ServerStreamingClient[wire.Records]
+		if records, err = sibling.mirror.Copy(ctx, fo.shelf(), grpc.MaxCallRecvMsgSize(maxRecordsMessageBytes)); err == nil {
+			next = func() (*wire.Records, error) { return receive(records, watchdog) }
+			first, err = next()
+		}
 	}
-	first, err := receive(records, watchdog)
 	if err != nil {
 		return err // such as a refusal, which must cost us nothing
 	}
 	copied := func(yield func(mirror.Records, error) bool) {
-		for some, err := first, error(nil); !errors.Is(err, io.EOF); some, err = receive(records, watchdog) {
+		for some, err := first, error(nil); !errors.Is(err, io.EOF); some, err = next() {
 			if !yield(mirror.Records{Keys: some.GetKeys(), Values: some.GetValues()}, err) {
 				return
 			}
@@ -191,10 +208,25 @@ func (fo *follower) copyFrom(ctx context.Context, sibling *line, watchdog *time.
 	return errors.Join(damaged, err)
 }
 
+// readRecords returns a function that gives the messages of Mirror.History in turn, and then io.EOF.
+func readRecords(from protodelim.Reader) func() (*wire.Records, error) {
+	return func() (*wire.Records, error) {
+		records := new(wire.Records)
+		switch err := (protodelim.UnmarshalOptions{MaxSize: maxRecordsMessageBytes}).UnmarshalFrom(from, records); {
+		case errors.Is(err, io.EOF):
+			return nil, io.ErrUnexpectedEOF
+		case err == nil && len(records.Keys) == 0:
+			return nil, io.EOF
+		default:
+			return records, err
+		}
+	}
+}
+
 // receive waits for a stream's next message. The watchdog runs only during the wait, since the time
 // that we spend on a message is not the source's silence.
-func receive[M any](stream grpc.ServerStreamingClient[M], watchdog *time.Timer) (*M, error) {
-	watchdog.Reset(backlogSilence)
-	defer watchdog.Stop()
+func receive[M any](stream grpc.ServerStreamingClient[M], watchdog *watchdog) (*M, error) {
+	watchdog.start(backlogSilence, longestRefill)
+	defer watchdog.stop()
 	return stream.Recv()
 }

@@ -1,8 +1,11 @@
 package feed
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,9 +13,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/lab/memnet"
+	"accord.example/boreal/internal/platform/bulk"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
@@ -129,13 +134,16 @@ func TestARelayNoticesItsOwnDamageAndIsNotBlamed(t *testing.T) {
 func TestSiblingsThatCannotCopyDoNotKeepAMirrorFromFilling(t *testing.T) {
 	t.Parallel()
 	const orders, dayS = 20_000, 24 * 3600
-	for name, records := range map[string]int{"of another layout": 0, "that break off": 1} {
+	for name, fail := range map[string]grpc.ServerOption{
+		"of another layout": failCopyAfter(0, false), "that break off": failCopyAfter(1, false),
+		"of wire 13 and another layout": failCopyAfter(0, true), "of wire 13 that break off": failCopyAfter(1, true),
+	} {
 		t.Run(name, func(t *testing.T) {
 			memnet.Test(t, func(t *testing.T) {
 				r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual)
 				replicas := r.nations[0].replicas
 				for _, rep := range replicas {
-					rep.options = append(rep.options, failCopyAfter(records))
+					rep.options = append(rep.options, fail)
 				}
 				r.write(1, func(s store.Store) {
 					for serial := range uint64(orders) {
@@ -248,14 +256,71 @@ func TestAMirrorIsBlindToAPartnerWhileItsSiblingsFillIt(t *testing.T) {
 	})
 }
 
-func failCopyAfter(records int) grpc.ServerOption {
+func failCopyAfter(records int, wire13 bool) grpc.ServerOption {
 	return grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, call *grpc.StreamServerInfo, serve grpc.StreamHandler) error {
-		if call.FullMethod != wire.Mirror_Copy_FullMethodName {
+		var message any = new(wire.Records)
+		switch history := call.FullMethod == wire.Mirror_History_FullMethodName; {
+		case history && wire13:
+			return status.Error(codes.Unimplemented, "no such method")
+		case history:
+			some := &wire.Records{Keys: [][]byte{claims(1).EndKey()}, Values: [][]byte{nil}}
+			message = &bulk.Part{Data: protowire.AppendBytes(nil, msg.Encode(some))}
+		case call.FullMethod != wire.Mirror_Copy_FullMethodName:
 			return serve(server, stream)
 		}
 		for range records {
-			_ = stream.SendMsg(new(wire.Records))
+			_ = stream.SendMsg(message)
 		}
 		return status.Error(codes.FailedPrecondition, "no copy")
 	})
+}
+
+// nearOrFar is a replica's network, with a link to its siblings if that isn't nil.
+type nearOrFar struct {
+	*memnet.Network
+	link     *memnet.Link
+	siblings []charter.Replica
+}
+
+func (n nearOrFar) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err == nil && n.link != nil && slices.ContainsFunc(n.siblings, func(r charter.Replica) bool { return r.Address == address }) {
+		conn = n.link.Over(conn)
+	}
+	return conn, err
+}
+
+func TestAMirrorIsRefilledOverAFarAndThinLinkThatKeepsBreaking(t *testing.T) {
+	t.Parallel()
+	const orders, dayS = 40_000, 24 * 3600
+	for name, trimmed := range map[string]bool{"from the log": false, "from a copy": true} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				r := newRig(t, charter.Size{Nations: 2, Replicas: 3}, usual)
+				r.write(1, func(s store.Store) {
+					for serial := range uint64(orders) {
+						claims(1).AppendClaims(s, []*msg.Claim{{Order: serial + 1, Start: 100, DurationS: 1, State: msg.State_ACCEPTED}})
+					}
+				})
+				replicas := r.startAll().nations[0].replicas
+				for _, rep := range replicas {
+					r.until("the claims are mirrored", func() bool { return rep.Partner(1).Claims.Position == orders })
+					if r.fills(rep, 1, orders); trimmed {
+						rep.Mirror().Retain(dayS, 30*dayS)
+						rep.Mirror().Retain(dayS+2*chain.KeepS(r.charter), 30*dayS)
+					}
+				}
+				r.cut(0, 1, links.Silent)
+				link := &memnet.Link{RoundTrip: 600 * time.Millisecond, BitsS: 384e3}
+				defer link.Break()
+				r.restart(0, 0, func(rep *replica) { rep.toSiblings = link; check(t, os.RemoveAll(rep.dir)) })
+				began := time.Now()
+				for ; !replicas[0].Filled(1) && time.Since(began) < 3*time.Minute; link.Break() {
+					clock.Pause(t.Context(), 8*time.Second)
+				}
+				t.Log("it took", time.Since(began), "and the queue came to", link.LongestQueue())
+				r.fills(replicas[0], 1, orders)
+			})
+		})
+	}
 }

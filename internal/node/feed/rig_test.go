@@ -71,6 +71,8 @@ type replica struct {
 	options  []grpc.ServerOption
 	stop     func()
 
+	toSiblings *memnet.Link // nil if they are next door
+
 	certificateCalls atomic.Int32
 
 	adrift atomic.Bool
@@ -152,7 +154,7 @@ func (r *rig) startAll() *rig {
 func (r *rig) endpoint(n, i int) *wire.Endpoint {
 	e, err := wire.NewEndpoint(r.charter, wire.Identity{Role: wire.Replica, Nation: n, Index: i}, r.keys.Replicas[n][i], r.network.Proxy(n))
 	check(r.t, err)
-	e.Use(&r.under)
+	e.Use(nearOrFar{&r.under, r.nations[n].replicas[i].toSiblings, r.charter.Nations[n].Replicas})
 	return e
 }
 

@@ -79,6 +79,7 @@ type Copy struct {
 	heardEnough, heardEvery atomic.Bool
 	readSinceStart          atomic.Bool
 	rereads                 rereads
+	arrivals                arrivals
 
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter

@@ -12,6 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
@@ -50,6 +53,25 @@ func (c *Copy) Unread(l *ledger.Ledger) (keepers int) {
 	return keepers
 }
 
+// arrivals measures a replica's reading.
+type arrivals struct {
+	bytes  atomic.Int64
+	lastAt atomic.Pointer[time.Time]
+}
+
+func (a *arrivals) note(bytes int) {
+	a.bytes.Add(int64(bytes))
+	a.lastAt.Store(new(time.Now()))
+}
+
+// ArrivingBytes returns how much of the copy this replica has read back from all keepers, or 0 if nothing has come lately.
+func (c *Copy) ArrivingBytes() int64 {
+	if at := c.arrivals.lastAt.Load(); at == nil || time.Since(*at) > pieceWithin {
+		return 0
+	}
+	return c.arrivals.bytes.Load()
+}
+
 // readBack follows each keeper for as long as the ledger wants its copy. It tells a halted ledger once each has been read or has failed,
 // and again once a quorum is sealed and read. That is a quorum of the newest set that the reading has given the ledger.
 func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
@@ -63,8 +85,17 @@ func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
 		readers.Go(func() {
 			c.visit(k, func(client wire.KeeperClient) {
 				done := sync.OnceFunc(func() { r.done.Add(1) })
-				for pause := callEvery; c.Wants(k.number()) && r.follow(ctx, k, client, done) != nil && clock.Pause(ctx, pause); {
-					pause = min(2*pause, time.Minute)
+				for mark, pause := newBookmark(k), callEvery; c.Wants(k.number()); pause = min(2*pause, time.Minute) {
+					before := mark.cursor
+					err := r.follow(ctx, k, client, mark, done)
+					if errors.Is(err, errStartOver) {
+						mark = newBookmark(k)
+					} else if mark.cursor > before {
+						pause = retryEvery
+					}
+					if err == nil || !clock.Pause(ctx, pause) {
+						return
+					}
 				}
 			})
 		})
@@ -122,17 +153,25 @@ type bookmark struct {
 	leftBytes int
 	// unopened has the keys of pieces that did not open. Each is true if the replica lacked the key, and false if the piece was damaged.
 	unopened map[string]bool
+	landmark *wire.Landmark // just before the cursor, if the keeper gave one
 }
 
-// follow reads all that a keeper has, and then what an old site adds. If it fails, the keeper must be read again from the start.
-func (r *reading) follow(ctx context.Context, k *keeper, client wire.KeeperClient, done func()) error {
+func newBookmark(k *keeper) *bookmark {
+	mark := &bookmark{leftBytes: 2 * wire.CopyRoomBytes, unopened: map[string]bool{}}
+	if k.Role == wire.Station { // it holds as much as the load came to, and the newest comes last
+		mark.leftBytes = math.MaxInt
+	}
+	return mark
+}
+
+// follow reads all that a keeper has from a bookmark on, and then what an old site adds. After errStartOver the bookmark is void.
+func (r *reading) follow(ctx context.Context, k *keeper, client wire.KeeperClient, mark *bookmark, done func()) error {
 	newest, err := askNewest(ctx, client, false)
 	if err != nil {
 		return err
 	}
-	mark := &bookmark{leftBytes: 2 * wire.CopyRoomBytes, unopened: map[string]bool{}}
-	if k.Role == wire.Station { // it holds as much as the load came to, and the newest comes last
-		mark.leftBytes = math.MaxInt
+	if mark.landmark == nil { // without one, nothing would show that the keeper has had another disk since
+		*mark = *newBookmark(k)
 	}
 	r.busy.Add(1)
 	if err = r.readOn(ctx, k, client, mark); err == nil {
@@ -154,7 +193,7 @@ func (r *reading) follow(ctx context.Context, k *keeper, client wire.KeeperClien
 		}
 		for key, lacked := range mark.unopened {
 			if lacked && r.holds([]byte(key)) {
-				return errors.New("a key has been given")
+				return errStartOver // a key has been given
 			}
 		}
 	}
@@ -208,11 +247,15 @@ func (r *reading) holds(key []byte) bool {
 // readOn reads from a bookmark to the keeper's end, as that stands at the first answer. A busy leader, of an old site or of the
 // new life, adds a piece in less than a round trip, so there may never be an empty answer.
 func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClient, mark *bookmark) error {
-	for end := uint64(0); (end == 0 || mark.cursor < end) && mark.leftBytes > 0 && len(mark.unopened) < mostUnknownKeys; {
-		call, cancel := context.WithTimeout(ctx, pieceWithin)
-		kept, err := client.Kept(call, &wire.KeptRequest{Cursor: mark.cursor})
-		cancel()
-		if err != nil || len(kept.Pieces) == 0 {
+	goesOn := func() bool { return mark.leftBytes > 0 && len(mark.unopened) < mostUnknownKeys }
+	if !goesOn() {
+		return nil
+	}
+	end := uint64(0)
+	for kept, err := range wire.ReadKept(ctx, client, mark.cursor, mark.landmark, pieceWithin) {
+		if status.Code(err) == codes.NotFound {
+			return errStartOver
+		} else if err != nil || len(kept.Pieces) == 0 {
 			return err
 		}
 		var opened [][]byte
@@ -233,7 +276,12 @@ func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClien
 		if err := r.take(ctx, opened); err != nil {
 			return err
 		}
+		r.arrivals.note(kept.SizeVT())
+		mark.landmark = kept.Landmark
 		mark.cursor, mark.leftBytes, end = kept.Cursor, mark.leftBytes-kept.SizeVT(), cmp.Or(end, kept.End)
+		if end != 0 && mark.cursor >= end || !goesOn() {
+			break
+		}
 	}
 	return nil
 }

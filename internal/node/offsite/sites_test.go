@@ -14,10 +14,11 @@ import (
 
 // A site is where one of the rig's stations stands. The zero site is next door.
 type site struct {
-	roundTrip atomic.Int64 // a Duration
-	bytesS    atomic.Int64 // towards the station; 0 is no limit
-	paused    atomic.Bool  // nothing reaches the station until this is false again
-	wire13    atomic.Bool  // the station serves no stream
+	roundTrip atomic.Int64                // a Duration
+	bytesS    atomic.Int64                // towards the station; 0 is no limit
+	paused    atomic.Bool                 // nothing reaches the station until this is false again
+	wire13    atomic.Bool                 // the station serves no stream
+	link      atomic.Pointer[memnet.Link] // if set, it takes the place of roundTrip and bytesS, in both directions
 
 	sent, waiting atomic.Int64 // bytes: in all, and those that have yet to arrive
 	flushes       atomic.Int64
@@ -62,6 +63,13 @@ func (s station) Kept(ctx context.Context, request *wire.KeptRequest) (*wire.Kep
 	return kept, err
 }
 
+func (s station) KeptAll(stream wire.Station_KeptAllServer) error {
+	if s.site.wire13.Load() {
+		return s.UnimplementedStationServer.KeptAll(stream)
+	}
+	return wire.ServeKept(stream, s.Kept)
+}
+
 // A network holds up what is sent to a station as its site says. The way back takes no time.
 type network struct {
 	*memnet.Network
@@ -72,6 +80,9 @@ func (n network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.Network.Dial(ctx, address)
 	for i, station := range n.rig.charter.Stations {
 		if err == nil && station.Address == address {
+			if link := n.rig.sites[i].link.Load(); link != nil {
+				return link.Over(conn), nil
+			}
 			far := &farConn{Conn: conn, site: &n.rig.sites[i], packets: make(chan packet, 1<<14)}
 			far.open, far.close = context.WithCancel(context.Background())
 			go far.deliver(n.rig.Context())

@@ -64,16 +64,41 @@ func restoreWith(files vfs.FS, dir string, fill func(*pebble.DB) (position, erro
 }
 
 func (d *disk) writeState(ctx context.Context, w io.Writer) error {
-	state := d.borrowState()
-	if state == nil {
-		return errStopped
-	}
-	defer state.release()
-	iter, err := state.db.NewIter(nil)
+	still, err := d.freeze()
 	if err != nil {
 		return err
 	}
-	defer iter.Close()
+	defer still.close()
+	return still.write(ctx, w)
+}
+
+// A frozen state is the state as it was at one moment. Each write of it gives the same bytes.
+type frozen struct {
+	disk  *disk
+	state *state
+	iter  *pebble.Iterator
+}
+
+func (d *disk) freeze() (*frozen, error) {
+	state := d.borrowState()
+	if state == nil {
+		return nil, errStopped
+	}
+	iter, err := state.db.NewIter(nil)
+	if err != nil {
+		state.release()
+		return nil, err
+	}
+	return &frozen{d, state, iter}, nil
+}
+
+func (f *frozen) close() {
+	_ = f.iter.Close() // write has reported its error
+	f.state.release()
+}
+
+func (f *frozen) write(ctx context.Context, w io.Writer) error {
+	d, iter := f.disk, f.iter
 	out, err := backup.NewWriter(w, release.Backup)
 	if err != nil {
 		return err

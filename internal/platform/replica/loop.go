@@ -46,9 +46,9 @@ type loop struct {
 	view      raft.BasicStatus
 	applied   position
 	ready     bool
-	leaving   bool   // Run's context has ended
-	copying   bool   // a snapshot is arriving
-	installed string // the last state folder that Raft took as a snapshot
+	leaving   bool     // Run's context has ended
+	copying   *arrival // nil unless a snapshot is arriving
+	installed string   // the last state folder that Raft took as a snapshot
 
 	now          int
 	readyAt      int // the last tick at which the replica was ready
@@ -237,7 +237,8 @@ func (l *loop) observe() {
 		l.ledIn = l.view.GetTerm()
 	}
 	l.checkCaughtUp()
-	farBehind := l.copying && l.view.RaftState != raft.StateLeader
+	l.abandonSnapshot(l.view.GetTerm())
+	farBehind := l.copying != nil && l.view.RaftState != raft.StateLeader
 	l.ready = l.settled && !l.leaving && !l.hung() && !l.stuck() && !farBehind && l.view.Lead != raft.None &&
 		l.applied.term == l.view.GetTerm() && l.applied.index >= l.appliedFloor
 	if l.ready {
@@ -308,8 +309,8 @@ func (l *loop) publish() {
 		status.Waiting = "it is shutting down"
 	case l.node == nil:
 		status.Waiting = l.unheard
-	case l.copying:
-		status.Waiting = "it is copying a snapshot from the leader"
+	case l.copying != nil:
+		status.Waiting = l.copying.String()
 	case l.hung():
 		status.Waiting = hungWords
 	case l.view.Lead == raft.None && l.pair != nil:

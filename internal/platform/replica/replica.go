@@ -25,6 +25,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
+
+	"accord.example/boreal/internal/platform/bulk"
 )
 
 var (
@@ -136,8 +138,10 @@ type Replica struct {
 
 	calls        chan func()   // run by the loop
 	stopped      chan struct{} // closed when the loop has ended
-	ticked       atomic.Bool   // set by the loop, and cleared by watchLoop
-	waitingBytes atomic.Int64  // of the proposals that the loop holds
+	snapshots    bulk.Server
+	held         heldBackup
+	ticked       atomic.Bool  // set by the loop, and cleared by watchLoop
+	waitingBytes atomic.Int64 // of the proposals that the loop holds
 
 	mu          sync.Mutex // guards the rest
 	status      Status
@@ -210,6 +214,8 @@ func (r *Replica) Run(ctx context.Context) error {
 	l.run(work, leave)
 
 	close(r.stopped)
+	r.snapshots.Close()
+	r.held.stop()
 	stopWork()
 	stopPolling()
 	l.endLeadership()

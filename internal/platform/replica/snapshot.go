@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"bufio"
 	"context"
-	"errors"
+	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,15 +12,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protodelim"
 
+	"accord.example/boreal/internal/platform/bulk"
 	"accord.example/boreal/internal/platform/replica/replicapb"
 )
 
 const (
-	chunkBytes = 512 << 10
-	// A transfer ends when one side has been silent this long, so that a paused peer pins nothing for ever.
-	senderSilence   = 30 * time.Second
-	receiverSilence = 5 * time.Second
+	// A transfer ends when the other side has been silent for snapshotPatience, so that a paused peer pins nothing for ever.
+	snapshotPatience = 2 * time.Minute
 	// catchUpGrace keeps the log after a snapshot for long enough that its receiver can load it and read on.
 	catchUpGrace = 10 * time.Second
 )
@@ -54,110 +54,102 @@ func (l *loop) startSnapshots(ctx context.Context) {
 }
 
 func (l *loop) sendSnapshot(ctx context.Context, to *peer, term uint64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(senderSilence, cancel)
-	defer watchdog.Stop()
-	stream, err := to.client.Install(ctx)
-	if err != nil {
-		return err
+	first := &replicapb.Chunk{Term: term, History: l.disk.log.currentHead().History}
+	conn := bulk.Dial(ctx, snapshotPatience, to.client.Snapshot)
+	defer conn.Close()
+	_, err := protodelim.MarshalTo(conn, first)
+	if err == nil {
+		err = l.disk.writeState(ctx, conn)
 	}
-	if err = stream.Send(&replicapb.Chunk{Term: term, History: l.disk.log.currentHead().History}); err == nil {
-		err = l.disk.writeState(ctx, chunkWriter{stream, watchdog})
+	if err == nil {
+		_, err = io.Copy(io.Discard, conn) // until the receiver ends the transfer
 	}
-	if err == nil || errors.Is(err, io.EOF) { // EOF: the receiver has ended the call, and says why
-		_, err = stream.CloseAndRecv()
+	if status.Code(err) == codes.Unimplemented {
+		return l.sendToWire13(ctx, to, first)
 	}
 	return err
 }
 
-type chunkWriter struct {
-	stream   replicapb.Replica_InstallClient
-	watchdog *time.Timer
-}
-
-func (w chunkWriter) Write(p []byte) (int, error) {
-	for data := range slices.Chunk(p, chunkBytes) {
-		w.watchdog.Reset(senderSilence)
-		if err := w.stream.Send(&replicapb.Chunk{Data: slices.Clone(data)}); err != nil {
-			return 0, err
+// Snapshot receives a snapshot.
+func (s service) Snapshot(stream replicapb.Replica_SnapshotServer) error {
+	from, err := s.caller(stream.Context())
+	if err != nil {
+		return err
+	}
+	return s.r.snapshots.Serve(stream, snapshotPatience, func(ctx context.Context, conn *bulk.Conn) error {
+		in, first := bufio.NewReader(conn), new(replicapb.Chunk)
+		if err := protodelim.UnmarshalFrom(in, first); err != nil {
+			return err
 		}
-	}
-	return len(p), nil
+		return s.r.install(ctx, from, first, in, &arrival{term: first.Term, abandon: conn.Close, progress: conn.Progress})
+	})
 }
 
-// Install receives a snapshot. It needs no challenge (see fence.go), because a state holds only committed entries,
-// and those are true even if the sender has restarted since.
-func (s service) Install(stream replicapb.Replica_InstallServer) error {
-	ctx, d := stream.Context(), s.r.disk
-	from, err := s.caller(ctx)
-	if err != nil {
-		return err
+// An arrival is a snapshot on its way in.
+type arrival struct {
+	term     uint64 // its sender's
+	abandon  func()
+	progress func() (bytes uint64, silent time.Duration) // nil if the sender is of wire 13
+}
+
+// String is for the replica's status.
+func (a *arrival) String() string {
+	const words = "it is copying a snapshot from the leader"
+	if a.progress == nil {
+		return words
 	}
-	first, err := stream.Recv()
-	if err != nil {
-		return err
+	bytes, silent := a.progress()
+	if silent > 5*time.Second {
+		return fmt.Sprintf("%s: it has %.1f MB, and nothing has come for %v", words, float64(bytes)/1e6, silent.Truncate(time.Second))
 	}
+	return fmt.Sprintf("%s: it has %.1f MB so far", words, float64(bytes)/1e6)
+}
+
+// install stores a snapshot and offers it to Raft. That needs no challenge (see fence.go), because a state holds only
+// committed entries, and those are true even if the sender has restarted since.
+func (r *Replica) install(ctx context.Context, from *peer, first *replicapb.Chunk, state io.Reader, a *arrival) error {
+	d := r.disk
 	if !d.receiving.TryLock() {
+		_ = r.post(ctx, func() { r.loop.abandonSnapshot(first.Term + 1) }) // a leader sends one at a time, so it has given the other up
 		return status.Error(codes.Unavailable, "another snapshot is arriving, or the replica has stopped")
 	}
 	defer d.receiving.Unlock()
-	wanted, err := ask(ctx, s.r, func() bool { return s.r.loop.beginSnapshot(first.History, first.Term) })
+	defer r.post(context.Background(), func() { r.loop.copying = nil }) // moot if it has stopped
+	wanted, err := ask(ctx, r, func() bool { return r.loop.beginSnapshot(first.History, a) })
 	if err != nil {
 		return err
 	}
 	if !wanted {
 		return status.Error(codes.Unavailable, "the replica is still calling the roll, is of another history, or knows of a later leader")
 	}
-	defer s.r.post(context.Background(), func() { s.r.loop.copying = false }) // moot if it has stopped
-
-	// Recv can't be interrupted, but a pipe can.
-	reader, writer := io.Pipe()
-	defer reader.Close()
-	go func() { writer.CloseWithError(s.copyChunks(writer, stream)) }()
-	name, at, err := d.createState(func(db *pebble.DB) (position, error) { return readState(db, reader) })
+	name, at, err := d.createState(func(db *pebble.DB) (position, error) { return readState(db, state) })
 	if err != nil {
 		return err
 	}
 	offer := &raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: new(raftID(from.member)), To: new(raftID(s.r.config.Self)),
-		Term: new(first.Term), Snapshot: describeSnapshot(at, s.r.config.Members, name),
+		Type: raftpb.MsgSnap.Enum(), From: new(raftID(from.member)), To: new(raftID(r.config.Self)),
+		Term: new(first.Term), Snapshot: describeSnapshot(at, r.config.Members, name),
 	}
-	taken, err := ask(context.Background(), s.r, func() bool { return s.r.loop.offerSnapshot(offer) })
-	if err != nil {
-		return err // the next start keeps the state or removes it, as the log says
-	}
-	if !taken {
+	taken, err := ask(context.Background(), r, func() bool { return r.loop.offerSnapshot(offer) })
+	if err == nil && !taken {
 		d.remove(name)
 	}
-	return stream.SendAndClose(new(replicapb.Done))
+	return err // after which the next start keeps the state or removes it, as the log says
 }
 
-func (s service) copyChunks(to *io.PipeWriter, stream replicapb.Replica_InstallServer) error {
-	watchdog := time.AfterFunc(receiverSilence, func() { to.CloseWithError(errors.New("the sender has gone silent")) })
-	defer watchdog.Stop()
-	for {
-		chunk, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		watchdog.Stop()
-		select {
-		case <-s.r.stopped:
-			return errStopped
-		default:
-		}
-		if _, err := to.Write(chunk.Data); err != nil {
-			return err
-		}
-		watchdog.Reset(receiverSilence)
+// beginSnapshot says whether a snapshot is worth copying.
+func (l *loop) beginSnapshot(history uint64, a *arrival) bool {
+	if l.node != nil && history == l.history && a.term >= l.view.GetTerm() {
+		l.copying = a
 	}
+	return l.copying == a
 }
 
-// beginSnapshot says whether a snapshot from the leader of a term is worth copying.
-func (l *loop) beginSnapshot(history, term uint64) bool {
-	l.copying = l.node != nil && history == l.history && term >= l.view.GetTerm()
-	return l.copying
+// abandonSnapshot stops copying from the leader of a term before the given one. Raft would refuse that snapshot.
+func (l *loop) abandonSnapshot(term uint64) {
+	if l.copying != nil && l.copying.term < term {
+		l.copying.abandon()
+	}
 }
 
 // offerSnapshot says whether Raft took a snapshot that has arrived.

@@ -291,6 +291,15 @@ func (s *Spool) Read(from Cursor, enoughBytes int) (records [][]byte, next Curso
 	return nil, from, nil
 }
 
+// Before returns the record of some size that ends at a cursor, or nil if there is none.
+func (s *Spool) Before(end Cursor, size int) ([]byte, error) {
+	records, next, err := s.Read(end-uint64(headerBytes+size), 1)
+	if len(records) != 1 || next != end {
+		return nil, err
+	}
+	return records[0], nil
+}
+
 // End returns the cursor after the newest record, or 0 if no file is open for more.
 func (s *Spool) End() Cursor {
 	s.mu.Lock()

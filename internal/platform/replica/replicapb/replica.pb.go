@@ -10,6 +10,7 @@
 package replicapb
 
 import (
+	bulk "accord.example/boreal/internal/platform/bulk"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -793,7 +794,7 @@ var File_internal_platform_replica_replicapb_replica_proto protoreflect.FileDesc
 
 const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"1internal/platform/replica/replicapb/replica.proto\x12\x11boreal.replica.v1\"\x06\n" +
+	"1internal/platform/replica/replicapb/replica.proto\x12\x11boreal.replica.v1\x1a!internal/platform/bulk/bulk.proto\"\x06\n" +
 	"\x04Done\"\x96\x02\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1c\n" +
@@ -858,10 +859,11 @@ const file_internal_platform_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04seed\x18\a \x01(\bR\x04seed\x12\x18\n" +
 	"\ahistory\x18\b \x01(\x06R\ahistory\x12,\n" +
 	"\x04pair\x18\xfc\x02 \x01(\v2\x17.boreal.replica.v1.PairR\x04pairJ\x04\b\t\x10\n" +
-	"J\x04\b \x10!2\x89\x02\n" +
+	"J\x04\b \x10!2\xbf\x02\n" +
 	"\aReplica\x12>\n" +
 	"\x04Send\x12\x1b.boreal.replica.v1.Envelope\x1a\x17.boreal.replica.v1.Done(\x01\x12B\n" +
-	"\bCallRoll\x12\x1b.boreal.replica.v1.RollCall\x1a\x19.boreal.replica.v1.Answer\x12>\n" +
+	"\bCallRoll\x12\x1b.boreal.replica.v1.RollCall\x1a\x19.boreal.replica.v1.Answer\x124\n" +
+	"\bSnapshot\x12\x11.boreal.bulk.Part\x1a\x11.boreal.bulk.Part(\x010\x01\x12>\n" +
 	"\aInstall\x12\x18.boreal.replica.v1.Chunk\x1a\x17.boreal.replica.v1.Done(\x01\x12:\n" +
 	"\x04Poll\x12\x17.boreal.replica.v1.Done\x1a\x19.boreal.replica.v1.AnswerB;Z9accord.example/boreal/internal/platform/replica/replicapbb\x06proto3"
 
@@ -880,36 +882,39 @@ func file_internal_platform_replica_replicapb_replica_proto_rawDescGZIP() []byte
 var file_internal_platform_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_platform_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_platform_replica_replicapb_replica_proto_goTypes = []any{
-	(Pair_Stage)(0),  // 0: boreal.replica.v1.Pair.Stage
-	(*Done)(nil),     // 1: boreal.replica.v1.Done
-	(*Envelope)(nil), // 2: boreal.replica.v1.Envelope
-	(*Forward)(nil),  // 3: boreal.replica.v1.Forward
-	(*Refusal)(nil),  // 4: boreal.replica.v1.Refusal
-	(*Pair)(nil),     // 5: boreal.replica.v1.Pair
-	(*RollCall)(nil), // 6: boreal.replica.v1.RollCall
-	(*Answer)(nil),   // 7: boreal.replica.v1.Answer
-	(*Chunk)(nil),    // 8: boreal.replica.v1.Chunk
-	(*Head)(nil),     // 9: boreal.replica.v1.Head
+	(Pair_Stage)(0),   // 0: boreal.replica.v1.Pair.Stage
+	(*Done)(nil),      // 1: boreal.replica.v1.Done
+	(*Envelope)(nil),  // 2: boreal.replica.v1.Envelope
+	(*Forward)(nil),   // 3: boreal.replica.v1.Forward
+	(*Refusal)(nil),   // 4: boreal.replica.v1.Refusal
+	(*Pair)(nil),      // 5: boreal.replica.v1.Pair
+	(*RollCall)(nil),  // 6: boreal.replica.v1.RollCall
+	(*Answer)(nil),    // 7: boreal.replica.v1.Answer
+	(*Chunk)(nil),     // 8: boreal.replica.v1.Chunk
+	(*Head)(nil),      // 9: boreal.replica.v1.Head
+	(*bulk.Part)(nil), // 10: boreal.bulk.Part
 }
 var file_internal_platform_replica_replicapb_replica_proto_depIdxs = []int32{
-	3, // 0: boreal.replica.v1.Envelope.forward:type_name -> boreal.replica.v1.Forward
-	4, // 1: boreal.replica.v1.Envelope.refusal:type_name -> boreal.replica.v1.Refusal
-	0, // 2: boreal.replica.v1.Pair.stage:type_name -> boreal.replica.v1.Pair.Stage
-	5, // 3: boreal.replica.v1.Answer.pair:type_name -> boreal.replica.v1.Pair
-	5, // 4: boreal.replica.v1.Head.pair:type_name -> boreal.replica.v1.Pair
-	2, // 5: boreal.replica.v1.Replica.Send:input_type -> boreal.replica.v1.Envelope
-	6, // 6: boreal.replica.v1.Replica.CallRoll:input_type -> boreal.replica.v1.RollCall
-	8, // 7: boreal.replica.v1.Replica.Install:input_type -> boreal.replica.v1.Chunk
-	1, // 8: boreal.replica.v1.Replica.Poll:input_type -> boreal.replica.v1.Done
-	1, // 9: boreal.replica.v1.Replica.Send:output_type -> boreal.replica.v1.Done
-	7, // 10: boreal.replica.v1.Replica.CallRoll:output_type -> boreal.replica.v1.Answer
-	1, // 11: boreal.replica.v1.Replica.Install:output_type -> boreal.replica.v1.Done
-	7, // 12: boreal.replica.v1.Replica.Poll:output_type -> boreal.replica.v1.Answer
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3,  // 0: boreal.replica.v1.Envelope.forward:type_name -> boreal.replica.v1.Forward
+	4,  // 1: boreal.replica.v1.Envelope.refusal:type_name -> boreal.replica.v1.Refusal
+	0,  // 2: boreal.replica.v1.Pair.stage:type_name -> boreal.replica.v1.Pair.Stage
+	5,  // 3: boreal.replica.v1.Answer.pair:type_name -> boreal.replica.v1.Pair
+	5,  // 4: boreal.replica.v1.Head.pair:type_name -> boreal.replica.v1.Pair
+	2,  // 5: boreal.replica.v1.Replica.Send:input_type -> boreal.replica.v1.Envelope
+	6,  // 6: boreal.replica.v1.Replica.CallRoll:input_type -> boreal.replica.v1.RollCall
+	10, // 7: boreal.replica.v1.Replica.Snapshot:input_type -> boreal.bulk.Part
+	8,  // 8: boreal.replica.v1.Replica.Install:input_type -> boreal.replica.v1.Chunk
+	1,  // 9: boreal.replica.v1.Replica.Poll:input_type -> boreal.replica.v1.Done
+	1,  // 10: boreal.replica.v1.Replica.Send:output_type -> boreal.replica.v1.Done
+	7,  // 11: boreal.replica.v1.Replica.CallRoll:output_type -> boreal.replica.v1.Answer
+	10, // 12: boreal.replica.v1.Replica.Snapshot:output_type -> boreal.bulk.Part
+	1,  // 13: boreal.replica.v1.Replica.Install:output_type -> boreal.replica.v1.Done
+	7,  // 14: boreal.replica.v1.Replica.Poll:output_type -> boreal.replica.v1.Answer
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_platform_replica_replicapb_replica_proto_init() }

@@ -10,6 +10,7 @@
 package replicapb
 
 import (
+	bulk "accord.example/boreal/internal/platform/bulk"
 	context "context"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
@@ -24,6 +25,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Replica_Send_FullMethodName     = "/boreal.replica.v1.Replica/Send"
 	Replica_CallRoll_FullMethodName = "/boreal.replica.v1.Replica/CallRoll"
+	Replica_Snapshot_FullMethodName = "/boreal.replica.v1.Replica/Snapshot"
 	Replica_Install_FullMethodName  = "/boreal.replica.v1.Replica/Install"
 	Replica_Poll_FullMethodName     = "/boreal.replica.v1.Replica/Poll"
 )
@@ -36,7 +38,9 @@ type ReplicaClient interface {
 	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Done], error)
 	// CallRoll asks what the replica knows, and fences what the asker said before it started.
 	CallRoll(ctx context.Context, in *RollCall, opts ...grpc.CallOption) (*Answer, error)
-	// Install streams a leader's state to a replica that its log no longer reaches.
+	// Snapshot carries a leader's state to a replica that its log no longer reaches: a Chunk with no data, after its length, and then a backup.
+	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[bulk.Part, bulk.Part], error)
+	// Install does that for replicas of wire 13, and starts afresh after a break.
 	Install(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Chunk, Done], error)
 	// Poll asks what the replica knows, and changes nothing.
 	Poll(ctx context.Context, in *Done, opts ...grpc.CallOption) (*Answer, error)
@@ -73,9 +77,22 @@ func (c *replicaClient) CallRoll(ctx context.Context, in *RollCall, opts ...grpc
 	return out, nil
 }
 
+func (c *replicaClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[bulk.Part, bulk.Part], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Replica_ServiceDesc.Streams[1], Replica_Snapshot_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[bulk.Part, bulk.Part]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_SnapshotClient = grpc.BidiStreamingClient[bulk.Part, bulk.Part]
+
 func (c *replicaClient) Install(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Chunk, Done], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Replica_ServiceDesc.Streams[1], Replica_Install_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Replica_ServiceDesc.Streams[2], Replica_Install_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +121,9 @@ type ReplicaServer interface {
 	Send(grpc.ClientStreamingServer[Envelope, Done]) error
 	// CallRoll asks what the replica knows, and fences what the asker said before it started.
 	CallRoll(context.Context, *RollCall) (*Answer, error)
-	// Install streams a leader's state to a replica that its log no longer reaches.
+	// Snapshot carries a leader's state to a replica that its log no longer reaches: a Chunk with no data, after its length, and then a backup.
+	Snapshot(grpc.BidiStreamingServer[bulk.Part, bulk.Part]) error
+	// Install does that for replicas of wire 13, and starts afresh after a break.
 	Install(grpc.ClientStreamingServer[Chunk, Done]) error
 	// Poll asks what the replica knows, and changes nothing.
 	Poll(context.Context, *Done) (*Answer, error)
@@ -123,6 +142,9 @@ func (UnimplementedReplicaServer) Send(grpc.ClientStreamingServer[Envelope, Done
 }
 func (UnimplementedReplicaServer) CallRoll(context.Context, *RollCall) (*Answer, error) {
 	return nil, status.Error(codes.Unimplemented, "method CallRoll not implemented")
+}
+func (UnimplementedReplicaServer) Snapshot(grpc.BidiStreamingServer[bulk.Part, bulk.Part]) error {
+	return status.Error(codes.Unimplemented, "method Snapshot not implemented")
 }
 func (UnimplementedReplicaServer) Install(grpc.ClientStreamingServer[Chunk, Done]) error {
 	return status.Error(codes.Unimplemented, "method Install not implemented")
@@ -176,6 +198,13 @@ func _Replica_CallRoll_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ReplicaServer).Snapshot(&grpc.GenericServerStream[bulk.Part, bulk.Part]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_SnapshotServer = grpc.BidiStreamingServer[bulk.Part, bulk.Part]
+
 func _Replica_Install_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(ReplicaServer).Install(&grpc.GenericServerStream[Chunk, Done]{ServerStream: stream})
 }
@@ -221,6 +250,12 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Send",
 			Handler:       _Replica_Send_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Snapshot",
+			Handler:       _Replica_Snapshot_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 		{
