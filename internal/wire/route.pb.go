@@ -86,7 +86,8 @@ type Echo struct {
 	Unwitnessed        bool                   `protobuf:"varint,582,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                                        // too many of the server's witnesses are down for it to lend
 	CertificatesDigest []byte                 `protobuf:"bytes,130,opt,name=certificates_digest,json=certificatesDigest,proto3" json:"certificates_digest,omitempty"` // a leader's: what Partner.Certificates would now give as its digest
 	// A leader's, to partners: a bit for each of its nation's stations whose heartbeats it hears on time. Station i has bit i%8 of byte i/8.
-	StationsOnTime []byte `protobuf:"bytes,220,opt,name=stations_on_time,json=stationsOnTime,proto3,oneof" json:"stations_on_time,omitempty"`
+	StationsOnTime []byte     `protobuf:"bytes,220,opt,name=stations_on_time,json=stationsOnTime,proto3,oneof" json:"stations_on_time,omitempty"`
+	Unheard        []*Unheard `protobuf:"bytes,221,rep,name=unheard,proto3" json:"unheard,omitempty"` // a leader's, to partners: some of the logs of which it has no news to relay
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -184,6 +185,74 @@ func (x *Echo) GetStationsOnTime() []byte {
 	return nil
 }
 
+func (x *Echo) GetUnheard() []*Unheard {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+// Unheard is a third nation's log, and where the server's copy of it ends.
+type Unheard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Claims        bool                   `protobuf:"varint,2,opt,name=claims,proto3" json:"claims,omitempty"` // or else authority
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unheard) Reset() {
+	*x = Unheard{}
+	mi := &file_internal_wire_route_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unheard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unheard) ProtoMessage() {}
+
+func (x *Unheard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_route_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
+func (*Unheard) Descriptor() ([]byte, []int) {
+	return file_internal_wire_route_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Unheard) GetNation() int32 {
+	if x != nil {
+		return x.Nation
+	}
+	return 0
+}
+
+func (x *Unheard) GetClaims() bool {
+	if x != nil {
+		return x.Claims
+	}
+	return false
+}
+
+func (x *Unheard) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type Leader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
@@ -196,7 +265,7 @@ type Leader struct {
 
 func (x *Leader) Reset() {
 	*x = Leader{}
-	mi := &file_internal_wire_route_proto_msgTypes[2]
+	mi := &file_internal_wire_route_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +277,7 @@ func (x *Leader) String() string {
 func (*Leader) ProtoMessage() {}
 
 func (x *Leader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_route_proto_msgTypes[2]
+	mi := &file_internal_wire_route_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +290,7 @@ func (x *Leader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leader.ProtoReflect.Descriptor instead.
 func (*Leader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_route_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_route_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Leader) GetNation() int32 {
@@ -266,7 +335,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_wire_route_proto_msgTypes[3]
+	mi := &file_internal_wire_route_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +347,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_route_proto_msgTypes[3]
+	mi := &file_internal_wire_route_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +360,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_wire_route_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_route_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Parcel) GetAbout() isParcel_About {
@@ -358,7 +427,7 @@ const file_internal_wire_route_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x1e\n" +
 	"\n" +
-	"wants_news\x18\xc4\x04 \x01(\bR\twantsNews\"\xc4\x02\n" +
+	"wants_news\x18\xc4\x04 \x01(\bR\twantsNews\"\xf5\x02\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x11R\x06leader\x12)\n" +
@@ -368,8 +437,13 @@ const file_internal_wire_route_proto_rawDesc = "" +
 	"\aunasked\x18\xc5\x04 \x01(\bR\aunasked\x12!\n" +
 	"\vunwitnessed\x18\xc6\x04 \x01(\bR\vunwitnessed\x120\n" +
 	"\x13certificates_digest\x18\x82\x01 \x01(\fR\x12certificatesDigest\x12.\n" +
-	"\x10stations_on_time\x18\xdc\x01 \x01(\fH\x00R\x0estationsOnTime\x88\x01\x01B\x13\n" +
-	"\x11_stations_on_time\"\x8f\x01\n" +
+	"\x10stations_on_time\x18\xdc\x01 \x01(\fH\x00R\x0estationsOnTime\x88\x01\x01\x12/\n" +
+	"\aunheard\x18\xdd\x01 \x03(\v2\x14.boreal.wire.UnheardR\aunheardB\x13\n" +
+	"\x11_stations_on_time\"U\n" +
+	"\aUnheard\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x16\n" +
+	"\x06claims\x18\x02 \x01(\bR\x06claims\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x8f\x01\n" +
 	"\x06Leader\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x05R\areplica\x12\"\n" +
@@ -399,25 +473,27 @@ func file_internal_wire_route_proto_rawDescGZIP() []byte {
 	return file_internal_wire_route_proto_rawDescData
 }
 
-var file_internal_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_route_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_route_proto_goTypes = []any{
-	(*Ping)(nil),   // 0: boreal.wire.Ping
-	(*Echo)(nil),   // 1: boreal.wire.Echo
-	(*Leader)(nil), // 2: boreal.wire.Leader
-	(*Parcel)(nil), // 3: boreal.wire.Parcel
+	(*Ping)(nil),    // 0: boreal.wire.Ping
+	(*Echo)(nil),    // 1: boreal.wire.Echo
+	(*Unheard)(nil), // 2: boreal.wire.Unheard
+	(*Leader)(nil),  // 3: boreal.wire.Leader
+	(*Parcel)(nil),  // 4: boreal.wire.Parcel
 }
 var file_internal_wire_route_proto_depIdxs = []int32{
-	2, // 0: boreal.wire.Echo.hears:type_name -> boreal.wire.Leader
-	2, // 1: boreal.wire.Parcel.to_leader:type_name -> boreal.wire.Leader
-	0, // 2: boreal.wire.Route.Beat:input_type -> boreal.wire.Ping
-	3, // 3: boreal.wire.Route.Carry:input_type -> boreal.wire.Parcel
-	1, // 4: boreal.wire.Route.Beat:output_type -> boreal.wire.Echo
-	3, // 5: boreal.wire.Route.Carry:output_type -> boreal.wire.Parcel
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: boreal.wire.Echo.hears:type_name -> boreal.wire.Leader
+	2, // 1: boreal.wire.Echo.unheard:type_name -> boreal.wire.Unheard
+	3, // 2: boreal.wire.Parcel.to_leader:type_name -> boreal.wire.Leader
+	0, // 3: boreal.wire.Route.Beat:input_type -> boreal.wire.Ping
+	4, // 4: boreal.wire.Route.Carry:input_type -> boreal.wire.Parcel
+	1, // 5: boreal.wire.Route.Beat:output_type -> boreal.wire.Echo
+	4, // 6: boreal.wire.Route.Carry:output_type -> boreal.wire.Parcel
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_route_proto_init() }
@@ -426,8 +502,8 @@ func file_internal_wire_route_proto_init() {
 		return
 	}
 	file_internal_wire_route_proto_msgTypes[1].OneofWrappers = []any{}
-	file_internal_wire_route_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_wire_route_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_wire_route_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_wire_route_proto_msgTypes[4].OneofWrappers = []any{
 		(*Parcel_ToLeader)(nil),
 		(*Parcel_ToStation)(nil),
 		(*Parcel_Data)(nil),
@@ -438,7 +514,7 @@ func file_internal_wire_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_route_proto_rawDesc), len(file_internal_wire_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,7 +14,7 @@
 // A chunk's way through the files: serve.go sends it, at the pace of backlog.go and rest.go,
 // packed by packing.go and columns.go, unless doubt.go finds that the nation may be an old copy.
 // follow.go reads it from the source that route.go picks, for as long as watchdog.go allows.
-// poll.go asks the relays that wait for their turn, and spares.go keeps connections ready.
+// poll.go asks the relays that wait for their turn, unheard.go passes over those that have nothing, and spares.go keeps connections ready.
 // room.go bounds what it may take, way.go says what goes first after a cut, and track.go
 // notes how fresh the view now is, with pulse.go if it came by a relay. confirm.go tells the owner how far we have got.
 // Votes and certificates also come by overtake.go.
@@ -71,6 +71,7 @@ type Config struct {
 	// Follows reports whether another replica is known to lead a reader's nation. Default: none is; see rest.go.
 	Follows func(reader wire.Identity) bool
 	Changes func() int64 // counts those to our claims, for Follows
+	Relays  Relays       // may be nil; see unheard.go
 	// View lends the Raft state, as committed and unchanging, for one short read.
 	// It need not call read while there is no state to lend.
 	View func(read func(store.Reader))
@@ -247,6 +248,7 @@ func (f *Feed) Run(ctx context.Context) {
 	defer mirroring.Wait()
 	mirroring.Go(func() { f.mirrorClaims(ctx) })
 	mirroring.Go(func() { clock.Every(ctx, stallBeat, f.checkWrites) })
+	mirroring.Go(func() { clock.Every(ctx, heartbeatEvery, f.sayUnheard) })
 
 	// Claims wait for each stream's next heartbeat, and share its signature.
 	authority, woken := chain.Log{Nation: f.self.Nation, Kind: msg.Log_AUTHORITY}, uint64(0)

@@ -167,7 +167,7 @@ func (fo *follower) try(ctx context.Context, r *route) ending {
 	if from.nation == fo.log.Nation {
 		fo.track.replica.Store(int32(from.replica))
 	}
-	if !fo.feed.line(fo.log, from).worthCalling(!r.onlyReady) || r.budget != nil && r.budget.Wait(ctx) != nil {
+	if fo.hasNothing(from.nation) || !fo.feed.line(fo.log, from).worthCalling(!r.onlyReady) || r.budget != nil && r.budget.Wait(ctx) != nil {
 		return uncalled
 	}
 	calls, held := &fo.calls[from.nation], new(hold)

@@ -36,7 +36,7 @@ const (
 	lied
 	done     // a relay on the side has no more for us
 	unheard  // a refusal by a relay that is in touch with its group, and lacks the log too
-	uncalled // there is no connection to it
+	uncalled // there is no connection to it, or it says that it has nothing
 )
 
 // A route decides which source to try next, and when. It cycles through the replicas of some

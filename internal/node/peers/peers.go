@@ -49,8 +49,9 @@ type Peers struct {
 	followersDetours *rate.Limiter
 	// stationSearches lets a leader look for all stations at once, but not again and again, as it would if it were only starved.
 	stationSearches *rate.Limiter
-	digest          atomic.Pointer[[]byte]      // see Advertise
-	ownWord         atomic.Pointer[StationWord] // see Vouch
+	digest          atomic.Pointer[[]byte]   // see Advertise
+	ownWord         lapsing[StationSet]      // see Vouch
+	unheard         lapsing[[]*wire.Unheard] // see SayUnheard
 
 	mu       sync.Mutex // guards the detector, and all that changes in nations and their links
 	detector *health.Detector
@@ -153,6 +154,19 @@ func (p *Peers) Advertised(nation int) []byte {
 	defer p.mu.Unlock()
 	if route := p.nations[nation].route; route != nil {
 		return route.echo.GetCertificatesDigest()
+	}
+	return nil
+}
+
+// SayUnheard has this replica's echoes name some logs that it doesn't hear. They do so only while the calls keep coming.
+func (p *Peers) SayUnheard(logs []*wire.Unheard) { p.unheard.say(logs) }
+
+// Unheard returns those that the last echo of a partner's leader names, if that is heard.
+func (p *Peers) Unheard(nation int) []*wire.Unheard {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if route := p.nations[nation].route; route != nil {
+		return route.echo.GetUnheard()
 	}
 	return nil
 }

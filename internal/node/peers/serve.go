@@ -10,11 +10,34 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/wire"
 )
 
 // carriedBytesS is how much a replica carries for one partner, both ways together.
 const carriedBytesS = 4 << 20
+
+// A lapsing word goes into echoes only while it is renewed, so that a duty that is stuck or over says nothing.
+type lapsing[T any] struct {
+	mu     sync.Mutex
+	word   T
+	saidAt time.Time
+}
+
+func (l *lapsing[T]) say(word T) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.word, l.saidAt = word, time.Now()
+}
+
+func (l *lapsing[T]) read() (word T) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.saidAt) < health.PauseAfter {
+		word = l.word
+	}
+	return word
+}
 
 type service struct {
 	wire.UnimplementedRouteServer
@@ -74,7 +97,7 @@ func (s *service) Beat(stream wire.Route_BeatServer) error {
 			echo.CertificatesDigest = *digest
 		}
 		if caller.Nation != s.peers.self.Nation {
-			echo.StationsOnTime = s.peers.vouched()
+			echo.StationsOnTime, echo.Unheard = s.peers.ownWord.read(), s.peers.unheard.read()
 		}
 		if c.Term != nil {
 			echo.Term = c.Term()

@@ -33,18 +33,11 @@ func (s StationSet) With(station int) StationSet {
 // A StationWord is what a nation's leader says of its stations.
 type StationWord struct {
 	OnTime StationSet // nil if it says nothing that can be taken
-	At     time.Time  // when that was heard, or said
+	At     time.Time  // when that was heard
 }
 
 // Vouch has this replica's echoes say which of its nation's stations it hears on time. They do so only while the calls keep coming.
-func (p *Peers) Vouch(onTime StationSet) { p.ownWord.Store(&StationWord{onTime, time.Now()}) }
-
-func (p *Peers) vouched() StationSet {
-	if word := p.ownWord.Load(); word != nil && time.Since(word.At) < health.PauseAfter {
-		return word.OnTime
-	}
-	return nil
-}
+func (p *Peers) Vouch(onTime StationSet) { p.ownWord.say(onTime) }
 
 // StationWords returns each partner's word.
 func (p *Peers) StationWords() []StationWord {
