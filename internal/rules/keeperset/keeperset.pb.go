@@ -72,17 +72,22 @@ func (x Site_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Site_State.Descriptor instead.
 func (Site_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // A Set says whose flush makes a change safe. With no group, the nation's first nine stations do.
 type Set struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Life          uint32                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`              // the mandate with which the ledger's life began. A later life's set outranks an earlier one's
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`            // rises as a change of the groups begins, and as it ends
-	Groups        []*Group               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`           // several while the set changes, and then the last is the one that will stay
-	Dropped       []int32                `protobuf:"varint,4,rep,packed,name=dropped,proto3" json:"dropped,omitempty"` // members that an administrator has removed for good, and that count in no group
-	Choice        *Choice                `protobuf:"bytes,5,opt,name=choice,proto3" json:"choice,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Life    uint32                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`              // the mandate with which the ledger's life began. A later life's set outranks an earlier one's
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`            // rises as a change of the groups begins, and as it ends
+	Groups  []*Group               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`           // several while the set changes, and then the last is the one that will stay
+	Dropped []int32                `protobuf:"varint,4,rep,packed,name=dropped,proto3" json:"dropped,omitempty"` // members that an administrator has removed for good, and that count in no group
+	Choice  *Choice                `protobuf:"bytes,5,opt,name=choice,proto3" json:"choice,omitempty"`
+	Alone   *Alone                 `protobuf:"bytes,270,opt,name=alone,proto3" json:"alone,omitempty"`
+	// The rest are a ledger's own, and are not read back from a copy.
+	Noticed       []int32 `protobuf:"varint,271,rep,packed,name=noticed,proto3" json:"noticed,omitempty"`                  // keepers that a command has been about to remove or relist
+	SafeRoster    uint32  `protobuf:"varint,272,opt,name=safe_roster,json=safeRoster,proto3" json:"safe_roster,omitempty"` // a version of the nation's roster that is known to be safe
+	Appeal        uint64  `protobuf:"fixed64,273,opt,name=appeal,proto3" json:"appeal,omitempty"`                          // the number by which this site's appeals to its partners name it, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +157,103 @@ func (x *Set) GetChoice() *Choice {
 	return nil
 }
 
+func (x *Set) GetAlone() *Alone {
+	if x != nil {
+		return x.Alone
+	}
+	return nil
+}
+
+func (x *Set) GetNoticed() []int32 {
+	if x != nil {
+		return x.Noticed
+	}
+	return nil
+}
+
+func (x *Set) GetSafeRoster() uint32 {
+	if x != nil {
+		return x.SafeRoster
+	}
+	return 0
+}
+
+func (x *Set) GetAppeal() uint64 {
+	if x != nil {
+		return x.Appeal
+	}
+	return 0
+}
+
+// Alone says who may go on without the other, and with no vote. With none, the keepers may.
+type Alone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // the ledger's revision
+	Centre        bool                   `protobuf:"varint,2,opt,name=centre,proto3" json:"centre,omitempty"`   // is chosen
+	Free          bool                   `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`       // and a quorum is known to have that choice
+	Barred        bool                   `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`   // the centre has been chosen under the present key, so some disk of it may be free
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Alone) Reset() {
+	*x = Alone{}
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Alone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Alone) ProtoMessage() {}
+
+func (x *Alone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Alone.ProtoReflect.Descriptor instead.
+func (*Alone) Descriptor() ([]byte, []int) {
+	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Alone) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Alone) GetCentre() bool {
+	if x != nil {
+		return x.Centre
+	}
+	return false
+}
+
+func (x *Alone) GetFree() bool {
+	if x != nil {
+		return x.Free
+	}
+	return false
+}
+
+func (x *Alone) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
+}
+
 // A Group is some stations, in rising order.
 type Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -162,7 +264,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[1]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +276,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[1]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +289,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{1}
+	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Group) GetStations() []int32 {
@@ -208,7 +310,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[2]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +322,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[2]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +335,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{2}
+	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Choice) GetStations() []int32 {
@@ -262,7 +364,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[3]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +376,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[3]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +389,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{3}
+	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Site) GetStation() int32 {
@@ -321,7 +423,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[4]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +435,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[4]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +448,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{4}
+	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Survey) GetSites() []*Site {
@@ -368,6 +470,11 @@ type Change struct {
 	//	*Change_End
 	//	*Change_Drop
 	//	*Change_Survey
+	//	*Change_ChooseCentre
+	//	*Change_Free
+	//	*Change_Notice
+	//	*Change_SafeRoster
+	//	*Change_Appeal
 	Does          isChange_Does `protobuf_oneof:"does"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -375,7 +482,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[5]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +494,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[5]
+	mi := &file_internal_rules_keeperset_keeperset_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +507,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{5}
+	return file_internal_rules_keeperset_keeperset_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Change) GetLife() uint32 {
@@ -469,6 +576,51 @@ func (x *Change) GetSurvey() *Survey {
 	return nil
 }
 
+func (x *Change) GetChooseCentre() bool {
+	if x != nil {
+		if x, ok := x.Does.(*Change_ChooseCentre); ok {
+			return x.ChooseCentre
+		}
+	}
+	return false
+}
+
+func (x *Change) GetFree() uint64 {
+	if x != nil {
+		if x, ok := x.Does.(*Change_Free); ok {
+			return x.Free
+		}
+	}
+	return 0
+}
+
+func (x *Change) GetNotice() int32 {
+	if x != nil {
+		if x, ok := x.Does.(*Change_Notice); ok {
+			return x.Notice
+		}
+	}
+	return 0
+}
+
+func (x *Change) GetSafeRoster() uint32 {
+	if x != nil {
+		if x, ok := x.Does.(*Change_SafeRoster); ok {
+			return x.SafeRoster
+		}
+	}
+	return 0
+}
+
+func (x *Change) GetAppeal() uint64 {
+	if x != nil {
+		if x, ok := x.Does.(*Change_Appeal); ok {
+			return x.Appeal
+		}
+	}
+	return 0
+}
+
 type isChange_Does interface {
 	isChange_Does()
 }
@@ -493,6 +645,26 @@ type Change_Survey struct {
 	Survey *Survey `protobuf:"bytes,7,opt,name=survey,proto3,oneof"`
 }
 
+type Change_ChooseCentre struct {
+	ChooseCentre bool `protobuf:"varint,270,opt,name=choose_centre,json=chooseCentre,proto3,oneof"` // to go on alone, or else the keepers
+}
+
+type Change_Free struct {
+	Free uint64 `protobuf:"varint,271,opt,name=free,proto3,oneof"` // the proposer has seen that version of the choice become safe
+}
+
+type Change_Notice struct {
+	Notice int32 `protobuf:"varint,272,opt,name=notice,proto3,oneof"` // a keeper is about to be removed or relisted
+}
+
+type Change_SafeRoster struct {
+	SafeRoster uint32 `protobuf:"varint,273,opt,name=safe_roster,json=safeRoster,proto3,oneof"` // the proposer has seen that version become safe
+}
+
+type Change_Appeal struct {
+	Appeal uint64 `protobuf:"fixed64,274,opt,name=appeal,proto3,oneof"` // a random number, for a site that has none
+}
+
 func (*Change_Choose) isChange_Does() {}
 
 func (*Change_Begin) isChange_Does() {}
@@ -503,17 +675,37 @@ func (*Change_Drop) isChange_Does() {}
 
 func (*Change_Survey) isChange_Does() {}
 
+func (*Change_ChooseCentre) isChange_Does() {}
+
+func (*Change_Free) isChange_Does() {}
+
+func (*Change_Notice) isChange_Does() {}
+
+func (*Change_SafeRoster) isChange_Does() {}
+
+func (*Change_Appeal) isChange_Does() {}
+
 var File_internal_rules_keeperset_keeperset_proto protoreflect.FileDescriptor
 
 const file_internal_rules_keeperset_keeperset_proto_rawDesc = "" +
 	"\n" +
-	"(internal/rules/keeperset/keeperset.proto\x12\x10boreal.keeperset\"\xac\x01\n" +
+	"(internal/rules/keeperset/keeperset.proto\x12\x10boreal.keeperset\"\xb2\x02\n" +
 	"\x03Set\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
 	"\x06groups\x18\x03 \x03(\v2\x17.boreal.keeperset.GroupR\x06groups\x12\x18\n" +
 	"\adropped\x18\x04 \x03(\x05R\adropped\x120\n" +
-	"\x06choice\x18\x05 \x01(\v2\x18.boreal.keeperset.ChoiceR\x06choice\"#\n" +
+	"\x06choice\x18\x05 \x01(\v2\x18.boreal.keeperset.ChoiceR\x06choice\x12.\n" +
+	"\x05alone\x18\x8e\x02 \x01(\v2\x17.boreal.keeperset.AloneR\x05alone\x12\x19\n" +
+	"\anoticed\x18\x8f\x02 \x03(\x05R\anoticed\x12 \n" +
+	"\vsafe_roster\x18\x90\x02 \x01(\rR\n" +
+	"safeRoster\x12\x17\n" +
+	"\x06appeal\x18\x91\x02 \x01(\x06R\x06appeal\"e\n" +
+	"\x05Alone\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06centre\x18\x02 \x01(\bR\x06centre\x12\x12\n" +
+	"\x04free\x18\x03 \x01(\bR\x04free\x12\x16\n" +
+	"\x06barred\x18\x04 \x01(\bR\x06barred\"#\n" +
 	"\x05Group\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\">\n" +
 	"\x06Choice\x12\x1a\n" +
@@ -530,7 +722,7 @@ const file_internal_rules_keeperset_keeperset_proto_rawDesc = "" +
 	"\x06BEHIND\x10\x02\x12\b\n" +
 	"\x04DOWN\x10\x03\"6\n" +
 	"\x06Survey\x12,\n" +
-	"\x05sites\x18\x01 \x03(\v2\x16.boreal.keeperset.SiteR\x05sites\"\xfc\x01\n" +
+	"\x05sites\x18\x01 \x03(\v2\x16.boreal.keeperset.SiteR\x05sites\"\x95\x03\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -538,7 +730,13 @@ const file_internal_rules_keeperset_keeperset_proto_rawDesc = "" +
 	"\x05begin\x18\x04 \x01(\v2\x17.boreal.keeperset.GroupH\x00R\x05begin\x12\x12\n" +
 	"\x03end\x18\x05 \x01(\bH\x00R\x03end\x12\x14\n" +
 	"\x04drop\x18\x06 \x01(\x05H\x00R\x04drop\x122\n" +
-	"\x06survey\x18\a \x01(\v2\x18.boreal.keeperset.SurveyH\x00R\x06surveyB\x06\n" +
+	"\x06survey\x18\a \x01(\v2\x18.boreal.keeperset.SurveyH\x00R\x06survey\x12&\n" +
+	"\rchoose_centre\x18\x8e\x02 \x01(\bH\x00R\fchooseCentre\x12\x15\n" +
+	"\x04free\x18\x8f\x02 \x01(\x04H\x00R\x04free\x12\x19\n" +
+	"\x06notice\x18\x90\x02 \x01(\x05H\x00R\x06notice\x12\"\n" +
+	"\vsafe_roster\x18\x91\x02 \x01(\rH\x00R\n" +
+	"safeRoster\x12\x19\n" +
+	"\x06appeal\x18\x92\x02 \x01(\x06H\x00R\x06appealB\x06\n" +
 	"\x04doesB0Z.accord.example/boreal/internal/rules/keepersetb\x06proto3"
 
 var (
@@ -554,29 +752,31 @@ func file_internal_rules_keeperset_keeperset_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rules_keeperset_keeperset_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rules_keeperset_keeperset_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_rules_keeperset_keeperset_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_rules_keeperset_keeperset_proto_goTypes = []any{
 	(Site_State)(0), // 0: boreal.keeperset.Site.State
 	(*Set)(nil),     // 1: boreal.keeperset.Set
-	(*Group)(nil),   // 2: boreal.keeperset.Group
-	(*Choice)(nil),  // 3: boreal.keeperset.Choice
-	(*Site)(nil),    // 4: boreal.keeperset.Site
-	(*Survey)(nil),  // 5: boreal.keeperset.Survey
-	(*Change)(nil),  // 6: boreal.keeperset.Change
+	(*Alone)(nil),   // 2: boreal.keeperset.Alone
+	(*Group)(nil),   // 3: boreal.keeperset.Group
+	(*Choice)(nil),  // 4: boreal.keeperset.Choice
+	(*Site)(nil),    // 5: boreal.keeperset.Site
+	(*Survey)(nil),  // 6: boreal.keeperset.Survey
+	(*Change)(nil),  // 7: boreal.keeperset.Change
 }
 var file_internal_rules_keeperset_keeperset_proto_depIdxs = []int32{
-	2, // 0: boreal.keeperset.Set.groups:type_name -> boreal.keeperset.Group
-	3, // 1: boreal.keeperset.Set.choice:type_name -> boreal.keeperset.Choice
-	0, // 2: boreal.keeperset.Site.state:type_name -> boreal.keeperset.Site.State
-	4, // 3: boreal.keeperset.Survey.sites:type_name -> boreal.keeperset.Site
-	2, // 4: boreal.keeperset.Change.choose:type_name -> boreal.keeperset.Group
-	2, // 5: boreal.keeperset.Change.begin:type_name -> boreal.keeperset.Group
-	5, // 6: boreal.keeperset.Change.survey:type_name -> boreal.keeperset.Survey
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 0: boreal.keeperset.Set.groups:type_name -> boreal.keeperset.Group
+	4, // 1: boreal.keeperset.Set.choice:type_name -> boreal.keeperset.Choice
+	2, // 2: boreal.keeperset.Set.alone:type_name -> boreal.keeperset.Alone
+	0, // 3: boreal.keeperset.Site.state:type_name -> boreal.keeperset.Site.State
+	5, // 4: boreal.keeperset.Survey.sites:type_name -> boreal.keeperset.Site
+	3, // 5: boreal.keeperset.Change.choose:type_name -> boreal.keeperset.Group
+	3, // 6: boreal.keeperset.Change.begin:type_name -> boreal.keeperset.Group
+	6, // 7: boreal.keeperset.Change.survey:type_name -> boreal.keeperset.Survey
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_keeperset_keeperset_proto_init() }
@@ -584,12 +784,17 @@ func file_internal_rules_keeperset_keeperset_proto_init() {
 	if File_internal_rules_keeperset_keeperset_proto != nil {
 		return
 	}
-	file_internal_rules_keeperset_keeperset_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_rules_keeperset_keeperset_proto_msgTypes[6].OneofWrappers = []any{
 		(*Change_Choose)(nil),
 		(*Change_Begin)(nil),
 		(*Change_End)(nil),
 		(*Change_Drop)(nil),
 		(*Change_Survey)(nil),
+		(*Change_ChooseCentre)(nil),
+		(*Change_Free)(nil),
+		(*Change_Notice)(nil),
+		(*Change_SafeRoster)(nil),
+		(*Change_Appeal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -597,7 +802,7 @@ func file_internal_rules_keeperset_keeperset_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_keeperset_keeperset_proto_rawDesc), len(file_internal_rules_keeperset_keeperset_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

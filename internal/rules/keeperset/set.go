@@ -5,7 +5,8 @@
 // safe, the old ones are let go. So most keepers of every set have heard of the next, and whoever reads a quorum of the
 // newest set that it has heard of has read all that was ever confirmed, however old the set was that it began with.
 //
-// set.go has the quorums, state.go the ledger's part, and plan.go what the leader aims at. spec/keepers.pml is the model.
+// set.go has the quorums, state.go the ledger's part, and plan.go what the leader aims at. spec/keepers.pml is their model.
+// alone.go and appeal.go say who goes on when the replicas and their keepers have lost each other.
 package keeperset
 
 import (
@@ -115,7 +116,7 @@ func (s *Set) Newer(other *Set) *Set {
 	next := s.clone()
 	switch cmp.Or(cmp.Compare(other.GetLife(), s.GetLife()), cmp.Compare(other.GetEpoch(), s.GetEpoch())) {
 	case 1:
-		next = other.clone()
+		next.Life, next.Epoch, next.Groups, next.Dropped = other.Life, other.Epoch, slices.Clone(other.Groups), slices.Clone(other.Dropped)
 	case 0:
 		for _, group := range other.GetGroups() {
 			if !slices.ContainsFunc(next.Groups, func(g *Group) bool { return slices.Equal(g.Stations, group.Stations) }) {
@@ -124,8 +125,11 @@ func (s *Set) Newer(other *Set) *Set {
 		}
 		next.Dropped = append(next.Dropped, without(other.GetDropped(), next.Dropped)...)
 	}
-	if next.Choice = s.GetChoice(); other.GetChoice().GetVersion() > next.Choice.GetVersion() {
+	if other.GetChoice().GetVersion() > next.Choice.GetVersion() {
 		next.Choice = other.Choice
+	}
+	if other.GetAlone().GetVersion() > next.Alone.GetVersion() {
+		next.Alone = other.Alone
 	}
 	if next.sameAs(s) {
 		return s
@@ -134,11 +138,14 @@ func (s *Set) Newer(other *Set) *Set {
 }
 
 func (s *Set) clone() *Set {
-	return &Set{Life: s.GetLife(), Epoch: s.GetEpoch(), Groups: slices.Clone(s.GetGroups()), Dropped: slices.Clone(s.GetDropped()), Choice: s.GetChoice()}
+	return &Set{
+		Life: s.GetLife(), Epoch: s.GetEpoch(), Groups: slices.Clone(s.GetGroups()), Dropped: slices.Clone(s.GetDropped()), Choice: s.GetChoice(),
+		Alone: s.GetAlone(), Noticed: slices.Clone(s.GetNoticed()), SafeRoster: s.GetSafeRoster(), Appeal: s.GetAppeal(),
+	}
 }
 
 // sameAs is for a set that has been made from the other.
 func (s *Set) sameAs(other *Set) bool {
 	return s.Life == other.GetLife() && s.Epoch == other.GetEpoch() && len(s.Groups) == len(other.GetGroups()) &&
-		len(s.Dropped) == len(other.GetDropped()) && s.Choice == other.GetChoice()
+		len(s.Dropped) == len(other.GetDropped()) && s.Choice == other.GetChoice() && s.Alone == other.GetAlone()
 }

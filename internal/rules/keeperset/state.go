@@ -85,11 +85,30 @@ func (st *State) Apply(s store.Store, c *charter.Charter, nation int, revision u
 		}
 		last := quorum.Groups[len(quorum.Groups)-1]
 		next.Epoch, next.Groups, next.Dropped = next.Epoch+1, []*Group{{Stations: last}}, nil
+		next.Noticed = slices.DeleteFunc(next.Noticed, func(station int32) bool { return !slices.Contains(last, station) })
 		did = fmt.Sprint("the keepers are ", last)
 	case *Change_Drop: // it keeps its rank, since a ledger that may be old drops too
 		if quorum.Has(does.Drop) && c.Station(int(does.Drop)).OutOfService {
 			next.Dropped = append(next.Dropped, does.Drop)
 			did = fmt.Sprintf("station %d is removed, and is no keeper any more", does.Drop)
+		}
+	case *Change_ChooseCentre:
+		did = next.chooseAlone(does.ChooseCentre, revision)
+	case *Change_Free:
+		if alone := next.Alone; !alone.GetCentre() || alone.Version != does.Free {
+			return "", ErrOvertaken
+		} else if !alone.Free {
+			next.Alone, did = &Alone{Version: alone.Version + 1, Centre: true, Free: true, Barred: true}, "most keepers know that the centre goes on alone"
+		}
+	case *Change_Notice:
+		next.Noticed = append(without(next.Noticed, []int32{does.Notice}), does.Notice)
+		st.save(s, next)
+	case *Change_SafeRoster:
+		next.SafeRoster = max(next.SafeRoster, does.SafeRoster)
+		st.save(s, next)
+	case *Change_Appeal:
+		if next.Appeal == 0 {
+			next.Appeal, did = does.Appeal, fmt.Sprintf("this site appeals to the partners as %016x", does.Appeal)
 		}
 	}
 	if did != "" {
@@ -131,6 +150,7 @@ func (st *State) Recover(s store.Store, c *charter.Charter, nation int, found *S
 // BeginLife has the set outrank those of all former lives.
 func (st *State) BeginLife(s store.Store, mandate uint32) {
 	next := st.Set.clone()
-	next.Life, next.Epoch = mandate, 0
+	next.Life, next.Epoch, next.Noticed, next.Appeal = mandate, 0, nil, 0
 	st.save(s, next)
+	st.NewKey(s)
 }
