@@ -43,11 +43,14 @@ var (
 // A target is a system that is running, ready to be sent orders.
 type target struct {
 	connections int // that suit it
-	connect     func(context.Context) (sender, error)
-	begin       func(context.Context) error            // starts its mission clock; may be nil
-	saved       func(context.Context) ([]grant, error) // nil if it saves nothing
+	connect     connector
+	newDesk     func(ctx context.Context, name string) (connector, error) // with a token of its own; only Boreal has it
+	begin       func(context.Context) error                               // starts its mission clock; may be nil
+	saved       func(context.Context) ([]grant, error)                    // nil if it saves nothing
 	stop        func()
 }
+
+type connector func(context.Context) (sender, error)
 
 // A sender sends some orders in one request on its own connection, and waits for their answers. Each order is
 // a grant with only its ID and Satellite. A refusal is one with no Start.
@@ -55,6 +58,9 @@ type sender func(ctx context.Context, orders []grant) ([]grant, error)
 
 // errTurnedAway is a right answer, but to none of a request's orders.
 var errTurnedAway = errors.New("turned away")
+
+// errUnavailable is the kind of errTurnedAway after which the orders may be saved all the same.
+var errUnavailable = fmt.Errorf("%w, with 503", errTurnedAway)
 
 var targets = map[string]func(context.Context) (*target, error){
 	"postgres": startPostgres, "echo": startEcho,
@@ -154,15 +160,19 @@ func outOfRange(g grant) bool {
 	return g.End != g.Start+1 || g.Start < missionStart.Unix() || g.End > notAfter.Unix()
 }
 
+func drawSatellite(random *rand.Rand) int {
+	if hot := random.IntN(hotSatellites); random.Float64() < hotPart {
+		return hot
+	}
+	return hotSatellites + random.IntN(fleetSize-hotSatellites)
+}
+
 func (t *tally) drive(ctx context.Context, send sender, connection, batch int, deadline time.Time) error {
 	random := rand.New(rand.NewPCG(uint64(connection), 0))
 	prefix, orders := "c"+strconv.Itoa(connection)+"-", make([]grant, batch)
 	for n, sent := 0, time.Now(); sent.Before(deadline) && ctx.Err() == nil; n += batch {
 		for i := range orders {
-			orders[i] = grant{ID: prefix + strconv.Itoa(n+i), Satellite: random.IntN(hotSatellites)}
-			if random.Float64() >= hotPart {
-				orders[i].Satellite = hotSatellites + random.IntN(fleetSize-hotSatellites)
-			}
+			orders[i] = grant{ID: prefix + strconv.Itoa(n+i), Satellite: drawSatellite(random)}
 		}
 		answers, err := send(ctx, orders)
 		answered := time.Now()

@@ -88,8 +88,10 @@ func parseAnswer(status int, body []byte) (answers []grant, err error) {
 		Results []result `json:"results"`
 	}
 	switch status {
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	case http.StatusTooManyRequests:
 		return nil, errTurnedAway
+	case http.StatusServiceUnavailable:
+		return nil, errUnavailable
 	case http.StatusOK:
 		err = json.Unmarshal(body, &batch)
 	default:

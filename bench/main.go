@@ -14,7 +14,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "bench", Short: "Measure Boreal against its peers", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(crisisCommand(), flatOutCommand(), monthCommand(), reunionCommand(), echoServerCommand())
+	root.AddCommand(crisisCommand(), flatOutCommand(), overloadCommand(), monthCommand(), reunionCommand(), echoServerCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

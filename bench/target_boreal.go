@@ -64,11 +64,22 @@ func startBoreal(ctx context.Context, leaderOnly bool) (t *target, err error) {
 	if leaderOnly {
 		apis = apis[leader : leader+1]
 	}
-	return &target{
-		connections: 4096, stop: stop,
-		connect: func(ctx context.Context) (sender, error) {
+	connectWith := func(token string) connector {
+		return func(ctx context.Context) (sender, error) {
 			connected++
-			return httpSender(ctx, strings.TrimPrefix(apis[connected%len(apis)], "http://"), accord.Token(0))
+			return httpSender(ctx, strings.TrimPrefix(apis[connected%len(apis)], "http://"), token)
+		}
+	}
+	return &target{
+		connections: 4096, stop: stop, connect: connectWith(accord.Token(0)),
+		newDesk: func(ctx context.Context, name string) (connector, error) {
+			admin, err := client.New(client.Config{Endpoints: accord.APIs(0), Token: accord.Token(0)})
+			if err != nil {
+				return nil, err
+			}
+			defer admin.Close()
+			token, err := admin.CreateToken(ctx, name, client.Task)
+			return connectWith(token.Secret), err
 		},
 		saved: func(ctx context.Context) ([]grant, error) { return savedByBoreal(ctx, accord) },
 		begin: func(context.Context) error {
