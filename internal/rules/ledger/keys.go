@@ -58,6 +58,9 @@ const (
 	dayPrefix         = 'y' // day, serial: a glance at an ended order that touches the day
 )
 
+// IDPrefix begins the keys of orders' ids. Each new order looks one up, in vain.
+const IDPrefix = idPrefix
+
 var totalsKey = []byte{'T'}
 
 // Short names for the functions of package keyspace, which most files here use.

@@ -17,6 +17,7 @@ import (
 // Flush it before the batch is committed or closed, or else Commit it.
 type Buffer struct {
 	to      batch
+	filter  *Filter          // may be nil
 	lookups *pebble.Iterator // over the batch as it was at the last Flush, or nil
 	*table                   // nil until it is needed, and after a Flush
 }
@@ -34,7 +35,7 @@ func (b *Buffer) entries() *table {
 func (b *Buffer) Get(key []byte) ([]byte, bool) {
 	if e := b.entries().find(key); e != nil && e.present {
 		return append([]byte{}, b.value(e)...), true
-	} else if e != nil {
+	} else if e != nil || b.filter.rulesOut(key) {
 		return nil, false
 	}
 	if b.lookups == nil {
@@ -93,7 +94,10 @@ func (b *Buffer) ReadAhead(db *pebble.DB, keys [][]byte) {
 	}
 }
 
-func (b *Buffer) Set(key, value []byte) { b.entries().put(key, value, true).written = true }
+func (b *Buffer) Set(key, value []byte) {
+	b.filter.add(key)
+	b.entries().put(key, value, true).written = true
+}
 
 func (b *Buffer) Delete(key []byte) { b.entries().put(key, nil, false).written = true }
 

@@ -121,3 +121,52 @@ func TestWhatWasReadAheadNeverHidesAWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestAFilterHidesNoKeyAndSparesMostLookups(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	const stored, each = 5000, 40
+	key := func(n int) []byte { return fmt.Append([]byte{'i'}, n) } // so new keys fall on both sides of the last that it has read
+	for n := range stored {
+		db.Set(key(n), []byte{1}, pebble.NoSync)
+	}
+	filter := disk.NewFilter('i')
+	commit := func(from int, use func(*disk.Buffer)) {
+		batch := db.NewIndexedBatch()
+		defer batch.Close()
+		buffer := disk.NewBuffer(batch)
+		var keys [][]byte
+		for n := range each {
+			keys = append(keys, key(from+n))
+		}
+		buffer.UseFilter(filter, db, keys)
+		use(buffer)
+		if err := buffer.Commit(db, pebble.NoSync); err != nil {
+			t.Fatal(err)
+		}
+	}
+	end := stored
+	for range 20 {
+		commit(end, func(buffer *disk.Buffer) {
+			for range each {
+				buffer.Set(key(end), []byte{1})
+				end++
+			}
+			buffer.Flush() // as any scan does
+			for n := range end + each {
+				if _, ok := buffer.Get(key(n)); ok != (n < end) {
+					t.Fatalf("with %d keys, key %d is found: %v", end, n, ok)
+				}
+			}
+		})
+	}
+	db.Set(key(end), []byte{1}, pebble.NoSync) // behind the filter's back, to show whether the database is asked
+	commit(end, func(buffer *disk.Buffer) {
+		if _, ok := buffer.Get(key(end)); ok {
+			t.Error("the filter has yet to spare a lookup")
+		}
+	})
+}
