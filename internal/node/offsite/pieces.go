@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 )
@@ -97,11 +98,12 @@ func (p *pieceCache) after(position, stored uint64, roomBytes int, pipelined boo
 			return made, true
 		}
 	}
-	p.copy.View(func(r store.Reader) {
+	makePiece := func(r store.Reader) {
 		if records, head := (ledger.Archive{Reader: r}).Piece(p.copy.changes.Nation, position, end-position, roomBytes); head != nil {
 			made = madePiece{p.copy.seal(records, head), head.Position, roomBytes, head.Position < end}
 			slot.made = append(slot.made[max(len(slot.made)-1, 0):], made)
 		}
-	})
+	}
+	p.copy.View(func(r store.Reader) { disk.Sequential(r, makePiece) })
 	return made, made.through < end
 }

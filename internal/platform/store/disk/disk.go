@@ -20,6 +20,26 @@ import (
 // Reader reads a database, a snapshot or an indexed batch.
 func Reader(r pebble.Reader) store.Reader { return reader{r} }
 
+// Sequential lends one goroutine a reader that is several times quicker at getting keys that lie in a row, if r is from Reader.
+func Sequential(r store.Reader, read func(store.Reader)) {
+	if plain, ok := r.(reader); ok {
+		lookups := newLookups(plain.from)
+		defer func() { must(lookups.Close()) }()
+		r = sequential{plain, lookups}
+	}
+	read(r)
+}
+
+type sequential struct {
+	reader
+	lookups *pebble.Iterator
+}
+
+func (s sequential) Get(key []byte) ([]byte, bool) {
+	f := lookUp(s.lookups, key)
+	return f.value, f.ok
+}
+
 // Batch writes to b, which the caller commits. Reading needs b to be indexed.
 func Batch(b *pebble.Batch) store.Store { return batch{reader{b}, b} }
 

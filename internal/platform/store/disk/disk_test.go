@@ -28,6 +28,30 @@ func TestMemoryAndBufferedPebbleAgree(t *testing.T) {
 	})
 }
 
+func TestASequentialReaderGetsWhatAPlainOneDoes(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	for i := range byte(100) {
+		if db.Set([]byte{2 * i}, bytes.Repeat([]byte{i}, int(i%3)), pebble.NoSync); i == 50 {
+			db.Flush()
+		}
+	}
+	plain := disk.Reader(db)
+	disk.Sequential(plain, func(r store.Reader) {
+		for _, step := range []int{1, -1, 37} {
+			for i := range 256 {
+				key := []byte{byte(step * i)}
+				if got, want := fmt.Sprint(r.Get(key)), fmt.Sprint(plain.Get(key)); got != want {
+					t.Fatalf("key %v is %s, not %s", key, got, want)
+				}
+			}
+		}
+	})
+}
+
 func agreesWithMemory(t *testing.T, open func(*pebble.Batch) (s store.Store, flush func())) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	if err != nil {
