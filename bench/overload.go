@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// A replica keeps 4,096 connections for each token, and a flood needs one for every order that waits.
-	floodTokens, floodConnections = 3, 10_000
+	// A flood needs a connection for every order that waits. These are as many as a limit of 20,000 open files allows.
+	floodTokens, floodConnections = 3, 6_400
 	modestOrdersS                 = 200
 )
 
