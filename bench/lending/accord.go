@@ -134,7 +134,9 @@ func (a *accord) order(o *workload.Order) {
 		submit = control.Admit(a.charter, a.sky, r, a.now())
 	}
 	sentMs, held := a.nowMs, a.nations[o.Nation].ledger.Place(r, submit.Sightings)
-	a.nations[o.Nation].submit(submit, func(answer *ledger.Order) {
+	waited := &timeline{sinceMs: sentMs}
+	a.nations[o.Nation].submit(submit, waited, func(answer *ledger.Order) {
+		waited.turnTo(0, a.nowMs)
 		class := "own"
 		switch {
 		case answer.Start == 0:
@@ -142,7 +144,7 @@ func (a *accord) order(o *workload.Order) {
 		case answer.Borrowed:
 			class = "borrowed"
 		}
-		a.replies = append(a.replies, reply{o, class, answer.Reason, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start})
+		a.replies = append(a.replies, reply{o, class, answer.Reason, sentMs, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start, waited})
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
 			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}
 		}

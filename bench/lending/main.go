@@ -22,6 +22,7 @@ import (
 
 var (
 	why       = flag.Bool("why", false, "list what was refused that the reference served, and which orders took several trips")
+	slow      = flag.Bool("slow", false, "list what the orders waited for that took over 170 ms")
 	nextSix   = flag.Bool("next-six", false, "among regions, keep the default witnesses instead of naming the nearest")
 	regions   = flag.Bool("regions", false, "put four nations in seven 24 ms apart, two at 96 ms from those, and one at 280")
 	ends      = flag.Float64("ends", 0, "send no order after this mission second")
@@ -62,6 +63,9 @@ func main() {
 		}
 		plan := must(reference.Schedule(a.charter, w, reference.Pooled))
 		fmt.Println(name, a.summary(plan))
+		if *slow {
+			a.listSlow()
+		}
 		if *why {
 			a.explain(plan)
 		}

@@ -31,12 +31,13 @@ type nation struct {
 
 	claimsSent, noticesSent uint64
 	waiting                 map[uint64]func(*ledger.Order) // by turn
+	timelines               map[uint64]*timeline           // likewise
 }
 
 func newNation(a *accord, index int) *nation {
 	n := &nation{
 		accord: a, index: index, store: store.NewMemory(), controller: control.New(), wakeAtMs: math.MaxInt64,
-		partners: make([]health.Partner, len(a.charter.Nations)), waiting: map[uint64]func(*ledger.Order){},
+		partners: make([]health.Partner, len(a.charter.Nations)), waiting: map[uint64]func(*ledger.Order){}, timelines: map[uint64]*timeline{},
 	}
 	n.ledger = must(ledger.Load(a.charter, index, n.store))
 	n.watchPartners()
@@ -67,6 +68,7 @@ func (n *nation) apply(commands ...*ledger.Command) []ledger.Result {
 	for _, released := range outcome.Released {
 		n.waiting[released.Turn](released.Order)
 		delete(n.waiting, released.Turn)
+		delete(n.timelines, released.Turn)
 	}
 	if control.Concerns(outcome) {
 		n.step(control.Applied{Outcome: outcome})
@@ -74,10 +76,11 @@ func (n *nation) apply(commands ...*ledger.Command) []ledger.Result {
 	return outcome.Results
 }
 
-func (n *nation) submit(admit *ledger.Admit, answer func(*ledger.Order)) {
+func (n *nation) submit(admit *ledger.Admit, waited *timeline, answer func(*ledger.Order)) {
 	n.inTurn(func() {
 		if result := n.apply(&ledger.Command{Does: &ledger.Command_Admit{Admit: admit}})[0]; result.Waits != 0 {
-			n.waiting[result.Waits] = answer
+			n.waiting[result.Waits], n.timelines[result.Waits] = answer, waited
+			waited.turnTo(control.ForController, n.nowMs)
 		} else if result.Order != nil {
 			answer(result.Order)
 		}
@@ -88,7 +91,13 @@ func (n *nation) submit(admit *ledger.Admit, answer func(*ledger.Order)) {
 func (n *nation) step(event control.Event) {
 	defer n.charge()()
 	view := control.View{Ledger: n.ledger, Mirror: n.mirror, Partners: n.partners, Term: 1}
-	for _, action := range n.controller.Step(time.Duration(n.nowMs)*time.Millisecond, event, view) {
+	actions := n.controller.Step(time.Duration(n.nowMs)*time.Millisecond, event, view)
+	if event == (control.Tick{}) {
+		for _, stage := range n.controller.Stages(view) {
+			n.timelines[stage.Turn].turnTo(stage.For, n.nowMs)
+		}
+	}
+	for _, action := range actions {
 		switch a := action.(type) {
 		case control.Wake:
 			n.wake((a.At + time.Millisecond - 1).Milliseconds())

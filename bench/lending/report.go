@@ -16,8 +16,10 @@ type reply struct {
 	*workload.Order
 	class  string // own, borrowed or refused
 	reason msg.Reason
+	sentMs int64
 	waitMs int64
 	local  bool // it was granted no earlier than what its nation held would have allowed
+	*timeline
 }
 
 // waitsMs returns a class's waits, shortest first.
