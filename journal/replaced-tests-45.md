@@ -207,3 +207,9 @@ Both programs were run, and each one's commands against the other's replicas. No
 ## A nearly best angle (not yet checked)
 
 `bench/bugs/792-a-silent-station-costs-the-best-angle/run` now sends `prefer: steepest`, which is what `best_angle` meant when it was written. Its limits are the same.
+
+## The index of vacancies (not yet checked)
+
+| test | why | now |
+|---|---|---|
+| `TestAnIndexRulesOutOnlyWhatWasFoundTakenSinceASearchBegan` | The index [keeps vacant seconds](a-cheap-no.md), and no longer taken ones | `TestAnIndexTellsASearchNothingOlderThanItAsksFor`, which checks it against real ledgers |

@@ -59,6 +59,7 @@ type picks struct {
 	picked     []*ledger.Sighting
 	passed     []*ledger.Sighting // they come before those, and need a loan
 	doubtful   []*ledger.Sighting // they hang on a station, a timetable or a key
+	blockers   []*waiter          // booked, each on a sighting that an eager search could otherwise have had
 	passedOver *ledger.Missing    // whose silence ruled out a steeper one than those picked
 }
 
@@ -104,11 +105,11 @@ func (s *search) judgesWholePass() bool { return s.coarse() && s.judged >= first
 func (s *search) mayHelp(sc *screen, sighting *ledger.Sighting, lenders lending.Nations) bool {
 	switch {
 	case s.seeksOnlyHeld():
-		return sc.mayFit(sighting, usable{unmoved: s.best > given || s.best == given && len(s.picked) >= s.enough, bookable: s.eager}, true)
+		return sc.mayFit(sighting, lending.Usable{Unmoved: s.best > given || s.best == given && len(s.picked) >= s.enough}, true)
 	case !s.eager && (s.best < silentLender || s.best < lendable && s.request.Image.GetBestAngle() || s.judgesWholePass()):
 		lenders = lending.Everyone
 	}
-	return sc.mayFit(sighting, usable{lenders: lenders, bookable: s.eager}, false)
+	return sc.mayFit(sighting, lending.Usable{Lenders: lenders}, false)
 }
 
 // consider adds a sighting to the picks, if it is good enough. For a whole pass, it reports whether any part may have room.

@@ -3,6 +3,7 @@ package control
 // To place an order in a sighting, and to look for lenders there, takes microseconds. A screen rules out most sightings in far less.
 
 import (
+	"slices"
 	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
@@ -18,14 +19,6 @@ const (
 	indexHitsPerRead = 16
 )
 
-// usable says which unclaimed seconds a screen counts.
-type usable struct {
-	lenders  lending.Nations // whose seconds count beside the nation's
-	unmoved  bool            // only those of the nation's that no deed has moved
-	routine  bool            // none of a lender's home half; mayFit sets it
-	bookable bool            // only those that follow a contact, and that no waiting order has booked
-}
-
 // A screen is one search's, for one pass.
 type screen struct {
 	*pass
@@ -33,8 +26,6 @@ type screen struct {
 	allowed escrow.Run
 	routine bool
 	since   placement.Reading // it believes nothing older
-	usable  usable
-	index   *placement.Index // of those seconds; nil until it is needed
 	hits    int
 }
 
@@ -46,45 +37,67 @@ func (p *pass) screen(s *search) *screen {
 	return sc
 }
 
-// mayFit is false only if a sighting has no window after its lane's end, in seconds that are usable. Unless those must be bookable, it knows
-// nothing of contacts or blackouts, so nobody's answer could open a sighting that it rules out. With held, the nation must hold the budget too.
-func (sc *screen) mayFit(sighting *ledger.Sighting, u usable, held bool) bool {
+// mayFit is false only if a sighting has no window after its lane's end, in seconds that are usable. With held, the nation must hold the budget too.
+// An eager search's window must also follow a contact, and be clear of bookings. A thorough one's screen knows nothing of
+// contacts or blackouts, so nobody's answer could open a sighting that it rules out.
+func (sc *screen) mayFit(sighting *ledger.Sighting, u lending.Usable, held bool) bool {
 	r, satellite := sc.search.request, int(sighting.Satellite)
-	if findsOtherQuota(r) || sc.supply.Awaits(satellite) {
+	if findsOtherQuota(r) {
 		return true
 	}
 	if sc.hits++; sc.hits%indexHitsPerRead == 0 {
 		sc.placings++
 	}
-	u.routine = sc.routine && u.lenders != lending.Nations{}
-	if sc.index == nil || u != sc.usable {
-		sc.usable, sc.index = u, sc.broker.searches.indexOf(u)
-	}
+	u.Routine = sc.routine
 	seen := sc.allowed.Clip(escrow.Run{Start: sighting.Start, End: sighting.End})
 	claims := sc.Ledger.ClaimOf(satellite, seen)
 	lengthS := r.DurationS + seen.Start - claims.Start
 	if !r.Urgent {
 		claims.Start = max(claims.Start, sc.Ledger.LaneEnd(satellite))
 	}
-	if !sc.index.MayFit(satellite, claims, lengthS, sc.since) {
-		return false
-	}
-	var booked bookedSeconds
-	if u.bookable {
-		claims.Start = max(claims.Start, sc.Ledger.Earliest(satellite)-(lengthS-r.DurationS))
-		if booked = sc.booked(satellite); !r.Urgent {
-			claims.Start = max(claims.Start, booked.laneEnd)
+	// An old reading may rule a sighting out, but one that it lets through is worth a fresh look before it is placed.
+	for _, since := range [...]placement.Reading{sc.since, sc.broker.reading} {
+		if claims.Len() < lengthS {
+			return false
+		}
+		vacant := sc.supply.Vacant(satellite, claims, u, since)
+		if vacant.Longest() < lengthS || sc.search.eager && !sc.clearOfBookings(satellite, vacant, lengthS, held) {
+			return false
+		}
+		if sc.search.eager {
+			claims.Start = max(claims.Start, sc.Ledger.Earliest(satellite)-(lengthS-r.DurationS))
 		}
 	}
-	if claims.Len() < lengthS || held && !sc.holdsBudget(satellite, seen) {
-		return false
+	return !held || sc.supply.Awaits(satellite) || sc.holdsBudget(satellite, seen)
+}
+
+// clearOfBookings reports whether the orders that are booked leave so many of some vacant seconds in a row.
+// If not, and the search would have borrowed those, it notes the last order that is in its way.
+func (sc *screen) clearOfBookings(satellite int, vacant escrow.Runs, lengthS int64, held bool) bool {
+	booked, span := sc.booked(satellite), escrow.Run{}
+	if sc.search.request.Urgent {
+		booked.laneEnd = 0
 	}
-	vacant := sc.supply.Vacant(satellite, claims, u.lenders, u.unmoved, u.routine)
-	if len(vacant) > 0 && len(booked.claims) > 0 {
-		vacant = vacant.Minus(booked.claims)
+	for _, run := range vacant {
+		if run.Len() < lengthS {
+			continue
+		}
+		span, run.Start = run, max(run.Start, booked.laneEnd)
+		for left := range booked.claims.Gaps(run) {
+			if left.Len() >= lengthS {
+				return true
+			}
+		}
 	}
-	sc.index.Note(satellite, claims, vacant, sc.since, sc.broker.reading)
-	return vacant.Longest() >= lengthS
+	if !held {
+		for _, w := range slices.Backward(booked.waiters) {
+			if claim := w.booking.Claim(); claim.End > span.Start && (claim.Start < span.End || w.movesLane()) {
+				sc.search.blockers = append(sc.search.blockers, w)
+				break
+			}
+		}
+	}
+	return false
 }
 
 func (sc *screen) holdsBudget(satellite int, seen escrow.Run) bool {
@@ -100,35 +113,25 @@ func (sc *screen) holdsBudget(satellite int, seen escrow.Run) bool {
 // findsOtherQuota reports whether a request is placed as if some orders were cancelled, or others granted.
 func findsOtherQuota(r *ledger.Request) bool { return len(r.Replaces) > 0 || r.Batch != 0 }
 
-// forget drops what the indexes have of some satellites, on which quota may have come free, and all that they have after indexLife.
+// forget drops what the index has of some satellites, on which quota may have come free, and all that it has after indexLife.
 func (ss *searches) forget(now time.Duration, satellites map[int]bool) {
 	if now > ss.indexedAt+indexLife {
-		ss.indexes, ss.indexedAt = nil, now
+		ss.index, ss.indexedAt = placement.Index{}, now
 	}
-	for _, index := range ss.indexes {
-		for satellite := range satellites {
-			index.Forget(satellite)
-		}
+	for satellite := range satellites {
+		ss.index.Forget(satellite)
 	}
-}
-
-func (ss *searches) indexOf(u usable) *placement.Index {
-	if ss.indexes[u] == nil {
-		if ss.indexes == nil {
-			ss.indexes = map[usable]*placement.Index{}
-		}
-		ss.indexes[u] = new(placement.Index)
-	}
-	return ss.indexes[u]
 }
 
 // bookedSeconds is what waiting orders will take of one satellite. It is far cheaper to work out than a review.
 type bookedSeconds struct {
 	claims  escrow.Runs
 	laneEnd int64
+	waiters []*waiter
 }
 
 func (b *bookedSeconds) add(w *waiter) {
+	b.waiters = append(b.waiters, w)
 	if b.claims.Add(w.booking.Claim()); w.movesLane() {
 		b.laneEnd = max(b.laneEnd, w.booking.Window.End)
 	}
@@ -143,4 +146,10 @@ func (p *pass) booked(satellite int) bookedSeconds {
 		p.bookedOn[satellite] = b
 	}
 	return b
+}
+
+// mayHaveRoom is false only if none of an order's sightings has a window on the nation's own quota. It is far cheaper than a placing.
+func (p *pass) mayHaveRoom(w *waiter) bool {
+	sc := p.screen(&search{waiter: w})
+	return slices.ContainsFunc(w.sightings, func(one *ledger.Sighting) bool { return sc.mayFit(one, lending.Usable{Unmoved: true}, true) })
 }

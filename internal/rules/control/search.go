@@ -32,8 +32,8 @@ type searches struct {
 	active          []*search
 	restUntil       time.Duration // for queued orders, whose searches take at most half of the time
 
-	indexes   map[usable]*placement.Index
-	indexedAt time.Duration // when those were last emptied
+	index     placement.Index
+	indexedAt time.Duration // when that was last emptied
 	credits   placement.Credits
 }
 
@@ -41,13 +41,15 @@ type searches struct {
 //
 // Most begin eager: they count only what could be booked at once, beside the orders that wait already. An eager search picks in one
 // go, and its order is booked before the next search picks. So a burst of orders takes window after window, and none comes back for another try.
-// An eager search that finds nothing becomes thorough, and counts all that could be hoped for. Only that can end in a refusal.
+// An eager search that finds only booked windows ends, and its order searches again once those bookings have ended.
+// One that finds nothing becomes thorough, and counts all that could be hoped for. Only that can end in a refusal.
 type search struct {
 	*waiter
 	began  time.Duration
 	within escrow.Run
 	sight  ID // under way, if any
 	limit  int
+	sky    uint64 // the digest of the one in which its last look began
 	found  []*ledger.Sighting
 	// These are as in Sight.
 	dividesAll bool
@@ -107,6 +109,12 @@ func (s *search) nextLimit() int {
 	if s.request.Image.GetBestAngle() {
 		return max(3*s.limit, s.enough)
 	}
+	if first := s.sightings; s.limit == 0 && s.prospect == unsearched && len(first) == ledger.FewSightings {
+		// If the order's first sightings show that two looks would get to the end of its range, one is cheaper.
+		if spanS := first[len(first)-1].Start - s.within.Start; s.within.Len()*ledger.FewSightings < 3*firstSightings*spanS {
+			return 4 * firstSightings
+		}
+	}
 	return max(4*s.limit, firstSightings)
 }
 
@@ -125,11 +133,21 @@ func (ss *searches) tick(p *pass) {
 		if ss.active = slices.Delete(ss.active, i, i+1); !s.waits(p.Ledger) {
 			continue
 		}
-		if s.advance(p) {
-			ss.finish(p, s)
-			p.plan(s.waiter)
-		} else {
+		over := false
+		for most := p.reads() + readsAtATick; !over && s.sight == 0 && p.reads() < most; p.placings++ {
+			over = s.advance(p)
+		}
+		switch w := s.waiter; {
+		case !over:
 			ss.active = append(ss.active, s)
+		case s.eager && s.best < lendable:
+			s.end(p)
+			p.park(w, nil, ForOtherOrders)
+			w.prospect, w.inTheWay = unsearched, s.blockers
+		default:
+			s.end(p)
+			ss.finish(p, s)
+			p.plan(w)
 		}
 	}
 }
@@ -141,10 +159,9 @@ func (ss *searches) begin(p *pass) {
 		s := &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
 		w.eager = w.mayBeEager()
 		s.pickAfresh()
-		if w.all != nil && p.Ledger.Place(w.request, w.all).Satellite >= 0 { // or else only the sky can say if it is dark
-			s.found, s.limit, w.all = w.all, ledger.FewSightings, nil
-		}
-		if s.found == nil { // the workers can search the sky while it waits for its turn
+		if w.all.holds(p.Ledger, w.request) {
+			s.found, s.limit, s.sky = w.all.sightings, max(len(w.all.sightings)+1, ledger.FewSightings), w.all.sky
+		} else { // the workers can search the sky while it waits for its turn
 			s.lookFurther(p)
 		}
 		*list, ss.active = (*list)[1:], append(ss.active, s)
@@ -174,9 +191,35 @@ func (ss *searches) finish(p *pass, s *search) {
 			p.propose(&ledger.Command{Does: &ledger.Command_Resight{Resight: &ledger.Resight{Serial: w.serial, Sightings: w.sightings}}})
 		}
 	}
-	if w.asked == nil { // its wait for a search uses up no patience with lenders
-		w.came += p.now - w.searchedFrom
+}
+
+// end keeps a search's sightings for the order's next, if it has found every one.
+func (s *search) end(p *pass) {
+	if s.all = (everySighting{}); s.turn != 0 && len(s.found) < s.limit && s.sieve == nil && s.shut == nil && !s.request.Image.GetBestAngle() {
+		s.all = everySighting{s.found, s.within, s.sky}
 	}
+	if s.asked == nil { // its wait for a search uses up no patience with lenders
+		s.came += p.now - s.searchedFrom
+	}
+}
+
+// everySighting has all that an order's place has within some range, in one sky. The zero value has none.
+type everySighting struct {
+	sightings []*ledger.Sighting
+	within    escrow.Run
+	sky       uint64
+}
+
+func everySightingOf(l *ledger.Ledger, r *ledger.Request, sightings []*ledger.Sighting) everySighting {
+	return everySighting{sightings, r.Range(l.Now(), l.Charter().HorizonS), l.Orbits().Sky().Digest()}
+}
+
+// holds reports whether they are still all that a request has, and one is long enough. If none is, only the sky can say whether it is dark.
+func (all everySighting) holds(l *ledger.Ledger, r *ledger.Request) bool {
+	allowed := r.Range(l.Now(), l.Charter().HorizonS)
+	return all.sky == l.Orbits().Sky().Digest() && allowed.Clip(all.within) == allowed && slices.ContainsFunc(all.sightings, func(one *ledger.Sighting) bool {
+		return allowed.Clip(escrow.Run{Start: one.Start, End: one.End}).Len() >= r.DurationS
+	})
 }
 
 // favourIdleToken puts first the earliest order whose token has no search under way, so that it waits behind no other's flood.
@@ -262,6 +305,8 @@ func (s *search) advanceEagerly(p *pass) bool {
 	case s.judged == len(s.found) && !s.hasAll():
 		s.lookFurther(p)
 		return false
+	case s.hasAll() && len(s.blockers) > 0 && p.lenders(s.waiter, likely) == p.lenders(s.waiter, expected):
+		return true
 	}
 	if s.eager = false; s.sieve != nil {
 		s.found, s.limit, s.sieve = nil, 0, nil
@@ -279,7 +324,7 @@ func (s *search) lookFurther(p *pass) {
 	if s.sieve == nil && s.seeksOnlyHeld() && !r.Image.GetBestAngle() && !findsOtherQuota(r) {
 		s.sieve = p.broker.searches.credits.Sieve(l.Charter(), l.Nation(), r.Budget(), s.found[len(s.found)-1].Start)
 	}
-	s.sight = p.newID()
+	s.sight, s.sky = p.newID(), l.Orbits().Sky().Digest()
 	sight := Sight{ID: s.sight, Request: r, Within: s.within, Limit: s.nextLimit(), Horizon: l.Now() + l.Charter().HorizonS, Shut: s.shut, Sieve: s.sieve}
 	if s.dividesAll {
 		sight.DividesAll, sight.Full = true, slices.Clip(s.full)

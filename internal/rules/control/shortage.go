@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
@@ -143,11 +144,26 @@ func (p *pass) awaitsNews(w *waiter) bool {
 // hoped returns the market by the mirror, less only what lenders have firmly denied since an order came.
 // What they can't have countersigned is left out too, but for the tier anybody.
 func (p *pass) hoped(w *waiter) *lending.Market {
-	firm, r := lending.Quotes{}, w.request
-	allowed := r.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)
-	for from, quote := range p.broker.asks.quotedSince(w.came) {
-		if r.Target == nil && from.Satellite != int(r.Satellite) || p.Ledger.ClaimOf(from.Satellite, allowed).Clip(escrow.Hour(from.Hour)).Len() == 0 {
-			continue // to judge a quote takes a while
+	r := w.request
+	if r.Target == nil { // to judge a quote takes a while
+		allowed := p.Ledger.ClaimOf(int(r.Satellite), r.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS))
+		return p.hopedSince(w.came, func(slot escrow.Slot) bool {
+			return slot.Satellite == int(r.Satellite) && allowed.Clip(escrow.Hour(slot.Hour)).Len() > 0
+		})
+	}
+	// Any satellite may see a place. So the orders for places that came between the same two asks share a market.
+	since := p.broker.asks.firstAnsweredSince(w.came)
+	if p.hopes[since] == nil {
+		p.hopes[since] = p.hopedSince(since, func(escrow.Slot) bool { return true })
+	}
+	return p.hopes[since]
+}
+
+func (p *pass) hopedSince(since time.Duration, matters func(escrow.Slot) bool) *lending.Market {
+	firm := lending.Quotes{}
+	for from, quote := range p.broker.asks.quotedSince(since) {
+		if !matters(from.Slot) {
+			continue
 		}
 		if quote = p.rules.WithStalls(from, quote); quote.Unwitnessed || p.isFirm(from, quote) {
 			firm[from] = quote

@@ -110,6 +110,24 @@ func (s Runs) Minus(other Runs) Runs {
 	return rest
 }
 
+// Gaps yields the parts of a run that are not in the set.
+func (s Runs) Gaps(r Run) iter.Seq[Run] {
+	return func(yield func(Run) bool) {
+		for _, taken := range s[s.firstEndingAfter(r.Start):] {
+			if taken.Start >= r.End {
+				break
+			}
+			if r.Start < taken.Start && !yield(Run{r.Start, taken.Start}) {
+				return
+			}
+			r.Start = taken.End
+		}
+		if r.Start < r.End {
+			yield(r)
+		}
+	}
+}
+
 // Intersect returns the seconds that are in both sets.
 func (s Runs) Intersect(other Runs) Runs { return s.Minus(s.Minus(other)) }
 

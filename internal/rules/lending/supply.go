@@ -3,6 +3,7 @@ package lending
 import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger/sovereign"
+	"accord.example/boreal/internal/rules/placement"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -17,6 +18,10 @@ type Supply struct {
 	awaited map[int]bool                // their satellites
 	homes   map[escrow.Slot]escrow.Runs // those that have been needed
 	reads   int
+
+	index   *placement.Index
+	reading placement.Reading
+	vacant  escrow.Runs // what Vacant last returned
 }
 
 // A stock is the supply of one slot, by nation.
@@ -34,6 +39,7 @@ type stock struct {
 // Supply returns the supply for orders that wait. It counts some deeds that the ledger is about to take in.
 func (v View) Supply(arrived []*escrow.Deed) *Supply {
 	s := &Supply{view: v, slots: map[escrow.Slot]*stock{}, arrived: map[escrow.Slot][]*escrow.Deed{}, awaited: map[int]bool{}}
+	s.Share(new(placement.Index), 1)
 	for _, d := range arrived {
 		if d.Receiver == v.Ledger.Nation() && v.Ledger.Book().Find(d.Slot(), d.ID) == nil {
 			s.arrived[d.Slot()], s.awaited[d.Satellite] = append(s.arrived[d.Slot()], d), true

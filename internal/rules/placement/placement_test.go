@@ -4,60 +4,12 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
-	"accord.example/boreal/internal/lab/seeds"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/placement"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/imaging"
 	"accord.example/boreal/internal/world/orbit"
 )
-
-// The twin has, for each second, the reading that last found it taken.
-func TestAnIndexRulesOutOnlyWhatWasFoundTakenSinceASearchBegan(t *testing.T) {
-	const seconds = 40
-	run := rapid.Custom(func(t *rapid.T) escrow.Run {
-		start := rapid.Int64Range(0, seconds-1).Draw(t, "start")
-		return escrow.Run{Start: start, End: rapid.Int64Range(start, seconds).Draw(t, "end")}
-	})
-	seeds.Check(t, func(t *rapid.T) {
-		var index placement.Index
-		var takenIn [seconds]placement.Reading
-		fits := func(within escrow.Run, lengthS int64, since placement.Reading) bool {
-			for start := within.Start; start+lengthS <= within.End; start++ {
-				if slices.Max(takenIn[start:start+lengthS]) < since {
-					return true
-				}
-			}
-			return false
-		}
-		exact := rapid.Bool().Draw(t, "all searches began at once")
-		for now := placement.Reading(1); now < 12; now++ {
-			since := placement.Reading(1)
-			if !exact {
-				since = placement.Reading(rapid.IntRange(1, int(now)).Draw(t, "since"))
-			}
-			read, vacant := run.Draw(t, "read"), escrow.Runs(nil)
-			for _, r := range rapid.SliceOfN(run, 0, 2).Draw(t, "vacant") {
-				vacant.Add(r)
-			}
-			index.Note(7, read, vacant, since, now)
-			for s := read.Start; s < read.End; s++ {
-				if !vacant.Covers(escrow.Run{Start: s, End: s + 1}) {
-					takenIn[s] = now
-				}
-			}
-			asked, lengthS := run.Draw(t, "asked"), rapid.Int64Range(1, 8).Draw(t, "length")
-			if got, want := index.MayFit(7, asked, lengthS, since), fits(asked, lengthS, since); got != want && (exact || want) {
-				t.Fatalf("%d s may fit in %v: %t", lengthS, asked, got)
-			}
-		}
-		if index.Forget(7); !index.MayFit(7, escrow.Run{End: seconds}, seconds, 0) {
-			t.Fatal("it has not forgotten")
-		}
-	})
-}
 
 // Nation 0 has a share of 0.25%, and has been lent some of every 50th satellite.
 func TestASieveStopsMostSightingsButNoneInWhichTheNationHoldsAWindow(t *testing.T) {
