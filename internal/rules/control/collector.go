@@ -41,6 +41,11 @@ func (c *collector) delivered(now time.Duration, e Delivered) {
 	}
 }
 
+// hasQuorum is a quick test of whether countersigned could return a deed.
+func (c *collector) hasQuorum(promised *escrow.Deed, quorum int) bool {
+	return slices.ContainsFunc(c.byBody[string(promised.Signed.Body)], func(some *collected) bool { return len(some.signatures) >= quorum })
+}
+
 // countersigned returns a promised deed with a quorum's countersignatures, or nil.
 func (c *collector) countersigned(promised *escrow.Deed) *escrow.Deed {
 	for _, some := range c.byBody[string(promised.Signed.Body)] {
