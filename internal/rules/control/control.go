@@ -11,6 +11,7 @@
 //   - broker.go reads it from the ledger. If it names a place, search.go has its sightings found,
 //     and pick.go picks among those that pass screen.go.
 //   - plan.go books it against all that the nation and its partners have free, and shortage.go judges it if that fails.
+//     latecomers.go says whose bookings it then waits for.
 //   - patience.go says how long it waits for a lender.
 //   - asks.go merges what the bookings lack into one ask for each lender.
 //   - lender.go answers at the other end, and pleader.go has the deeds countersigned.

@@ -91,7 +91,7 @@ func (sc *screen) clearOfBookings(satellite int, vacant escrow.Runs, lengthS int
 	}
 	if !held {
 		for _, w := range slices.Backward(booked.waiters) {
-			if claim := w.booking.Claim(); claim.End > span.Start && (claim.Start < span.End || w.movesLane()) {
+			if claim := w.booking.Claim(); claim.End > span.Start && (claim.Start < span.End || w.movesLane()) && !sc.broker.ignores(sc.search.waiter, w) {
 				sc.search.blockers = append(sc.search.blockers, w)
 				break
 			}

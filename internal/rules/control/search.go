@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -305,8 +306,10 @@ func (s *search) advanceEagerly(p *pass) bool {
 	case s.judged == len(s.found) && !s.hasAll():
 		s.lookFurther(p)
 		return false
-	case s.hasAll() && len(s.blockers) > 0 && p.lenders(s.waiter, likely) == p.lenders(s.waiter, expected):
-		return true
+	case s.hasAll() && p.lenders(s.waiter, likely) == p.lenders(s.waiter, expected):
+		if s.foundNoneIn = cmp.Or(s.foundNoneIn, p.broker.reading); len(s.blockers) > 0 {
+			return true
+		}
 	}
 	if s.eager = false; s.sieve != nil {
 		s.found, s.limit, s.sieve = nil, 0, nil

@@ -73,7 +73,7 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 	hoped := p.hoped(w)
 	booking, possible := p.find(hoped, w, chances, anybody)
 	if possible {
-		if _, blocked := p.find(p.quoted, w, chances, askable); blocked { // by bookings, which may yet fall through
+		if _, blocked := p.find(p.lessLatecomers(w, p.quoted), w, chances, askable); blocked { // by bookings, which may yet fall through
 			p.park(w, chances, ForOtherOrders)
 			return
 		}
@@ -85,6 +85,10 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 		// An order that can be queued loses nothing by not waiting.
 		if _, soon := p.find(hoped, w, chances, expected); soon && !w.request.Queue {
 			p.park(w, nil, ForSilentLender)
+			return
+		}
+		if w.foundNoneIn != 0 && p.quoted.Covers(booking, p.lenders(w, expected)) { // a latecomer has it, so it shows no silent partner's seconds
+			p.park(w, chances, ForOtherOrders)
 			return
 		}
 	}
@@ -141,7 +145,7 @@ func (p *pass) awaitsNews(w *waiter) bool {
 	return waited <= patience && p.Ledger.AwaitsNews(w.request, w.sightings)
 }
 
-// hoped returns the market by the mirror, less only what lenders have firmly denied since an order came.
+// hoped returns the market by the mirror, less only what lenders have firmly denied since an order came, and what latecomers have booked.
 // What they can't have countersigned is left out too, but for the tier anybody.
 func (p *pass) hoped(w *waiter) *lending.Market {
 	r := w.request
@@ -156,7 +160,7 @@ func (p *pass) hoped(w *waiter) *lending.Market {
 	if p.hopes[since] == nil {
 		p.hopes[since] = p.hopedSince(since, func(escrow.Slot) bool { return true })
 	}
-	return p.hopes[since]
+	return p.lessLatecomers(w, p.hopes[since])
 }
 
 func (p *pass) hopedSince(since time.Duration, matters func(escrow.Slot) bool) *lending.Market {
