@@ -69,3 +69,16 @@ func TestAnOrderGetsTheWindowOfABookingThatFallsThrough(t *testing.T) {
 		t.Errorf("the orders are %v and %v", first.Order, second.Order)
 	}
 }
+
+// The first order's loan brings a quote, which denies the window that is then cancelled.
+func TestAWindowThatIsCancelledAfterAQuoteIsBorrowedWithNoSurvey(t *testing.T) {
+	a := newAccordOf(t, 2)
+	taken, first := a.nearlyFull(), a.sendPlace()
+	a.await(first)
+	a.leaders[1].commit(&ledger.Command{Does: &ledger.Command_Cancel{Cancel: taken[0].Id}})
+	a.Spread(1)
+	second := a.sendPlace()
+	if a.await(second); !second.granted() || second.waited >= 2*roundTrip {
+		t.Errorf("after %v the order is %v", second.waited, second.Order)
+	}
+}

@@ -148,6 +148,17 @@ func (p *pass) booked(satellite int) bookedSeconds {
 	return b
 }
 
+// unbookSeconds takes an order that has left the line out of its satellite's booked seconds.
+func (p *pass) unbookSeconds(out *waiter) {
+	var left bookedSeconds
+	for _, w := range p.booked(out.booking.Satellite).waiters {
+		if w != out {
+			left.add(w)
+		}
+	}
+	p.bookedOn[out.booking.Satellite] = left
+}
+
 // mayHaveRoom is false only if none of an order's sightings has a window on the nation's own quota. It is far cheaper than a placing.
 func (p *pass) mayHaveRoom(w *waiter) bool {
 	sc := p.screen(&search{waiter: w})

@@ -27,7 +27,8 @@ func (s Source) Compare(other Source) int {
 // By lying in one, a lender can only have itself passed over, or asked in vain.
 type Quote struct {
 	spare    escrow.Bundle
-	floor    *floor // nil unless it keeps some of those seconds
+	claimed  escrow.Runs // by the mirror, when it came; see Beside
+	floor    *floor      // nil unless it keeps some of those seconds
 	later    bool
 	refused  bool // it would lend none of the slot, whatever it held
 	lastDeed uint64
@@ -58,6 +59,15 @@ func NewQuote(s *msg.Spare, hour int64) *Quote {
 		q.floor = &floor{Headroom: &sovereign.Headroom{
 			Kept: runsOf(f.Kept, hour), ShortestS: min(max(f.ShortestS, 1), escrow.HourS), Windows: f.Windows[:min(len(f.Windows), mostLengths)],
 		}}
+	}
+	return q
+}
+
+// Beside notes what the mirror shows claimed as a quote comes. If the mirror later shows that such a second is free, its order has
+// been cancelled, and the mirror is the newer of the two. Otherwise only a survey would find that second, a round trip before its loan.
+func (v View) Beside(from Source, q *Quote) *Quote {
+	if !q.refused && !q.later && v.mirrors(from.Lender) {
+		q.claimed = v.Mirror.Claimed(from.Lender, from.Satellite, from.Hour)
 	}
 	return q
 }
