@@ -17,6 +17,8 @@ const (
 	// shortfall would bring the borrower back for its next order. On a quiet one, a margin would only have to go back.
 	marginS    = 60
 	busyOrders = 16 // within aheadS
+	// Once so many orders for particular moments of one slot wait together, a desk is sending its plan for that hour.
+	planOrders = 4
 	// When seconds are asked for along with a budget, one block in so many is left for the lender's cushion.
 	keptEvery = 4
 )
@@ -69,8 +71,13 @@ func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
 }
 
 // withMargin returns a booking's window, and the seconds around it that more such orders could soon use.
-func (m *Market) withMargin(b Booking) escrow.Run {
-	v := m.supply.view
+// The rest of a plan may fall anywhere in the hour, and would take a deed for nearly every order. So its margin is the whole
+// hour, unless another nation is borrowing there too.
+func (m *Market) withMargin(slot escrow.Slot, b Booking) escrow.Run {
+	v, others := m.supply.view, m.supply.stock(slot).borrowing
+	if others.Remove(m.self); m.pools[slot].moments >= planOrders && others == (Nations{}) {
+		return escrow.Run{Start: v.Ledger.LaneEnd(b.Satellite), End: escrow.Hour(slot.Hour).End}
+	}
 	if !m.supply.ahead && !(m.Surge && b.Sighted) && aheadS*v.Memory.rate(b.Satellite, v.Ledger.Now()) < busyOrders {
 		return b.Window
 	}
@@ -83,6 +90,9 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 		lenders = Nations{}
 	}
 	p := m.timedPool(slot, lenders)
+	if !m.supply.ahead && !b.Sighted && b.Range.Len() <= narrowS {
+		p.moments++
+	}
 	for nation := range p.holders {
 		h := &p.holders[nation]
 		taken := h.time.Within(window)
@@ -92,7 +102,7 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 		if nation != m.self && lenders.Has(nation) && len(taken.Minus(h.asked.Time)) > 0 {
 			want := Want{Bundle: escrow.Bundle{Time: taken.Minus(h.asked.Time)}, Pressing: !b.Routine}
 			if h.floor == nil { // or the margin might use up what the floor allows
-				want.Margin = m.supply.openTo(b.Routine, slot, h.time.Within(m.withMargin(b))).Minus(h.asked.Time)
+				want.Margin = m.supply.openTo(b.Routine, slot, h.time.Within(m.withMargin(slot, b))).Minus(h.asked.Time)
 			}
 			if from := (Source{nation, slot}); len(want.Time)+len(want.Margin) > 0 {
 				wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time, want.Margin)
