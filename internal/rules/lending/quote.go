@@ -163,25 +163,24 @@ type floor struct {
 	barred map[int64]escrow.Runs // starts, by the windows' length
 }
 
-// barredStarts returns where a window of some length can't start, since it would take too much of the lender's seconds.
-func (f *floor) barredStarts(seconds escrow.Runs, slewS, durationS int64) escrow.Runs {
-	barred, known := f.barred[durationS]
-	if known {
-		return barred
-	}
-	start := int64(0)
-	for _, run := range seconds.Intersect(f.Kept) {
-		for start = max(start, run.Start-durationS+1); start < run.End+slewS; start++ {
-			if !f.Allows(seconds.Within(escrow.Run{Start: start - slewS, End: start + durationS})) {
-				barred.Add(escrow.Run{Start: start, End: start + 1})
+// firstAllowed returns the first of some starts at which a window of some length would not take too much of the lender's seconds, or else their end.
+// It judges no start beyond that, since each takes a microsecond and an hour has thousands.
+func (f *floor) firstAllowed(seconds escrow.Runs, starts escrow.Run, slewS, durationS int64) int64 {
+	first, barred := starts.End, f.barred[durationS]
+	for untried := range barred.Gaps(starts) {
+		for start := untried.Start; start < min(untried.End, first); start++ {
+			if claim := (escrow.Run{Start: start - slewS, End: start + durationS}); len(f.Kept.Meeting(claim)) == 0 || f.Allows(seconds.Within(claim)) {
+				first = start
 			}
 		}
 	}
-	if f.barred == nil {
-		f.barred = map[int64]escrow.Runs{}
+	if first > starts.Start {
+		if barred.Add(escrow.Run{Start: starts.Start, End: first}); f.barred == nil {
+			f.barred = map[int64]escrow.Runs{}
+		}
+		f.barred[durationS] = barred
 	}
-	f.barred[durationS] = barred
-	return barred
+	return first
 }
 
 // runsOf reads spans that may be hostile.
