@@ -27,8 +27,8 @@ func (a *accord) upload(blocks escrow.Runs, pause time.Duration) (desks []*desk)
 
 func TestAPlanThatComesOrderByOrderBorrowsItsHourAtOnce(t *testing.T) {
 	a := newAccordOf(t, 7)
-	desks := a.upload(a.Nations[1].Ledger.Free(0, a.Slot.Hour).Time[1:21], 10*time.Millisecond)
-	if deeds := len(a.Nations[0].Ledger.Book().Deeds(0, a.Slot.Hour)); deeds > 4 || desks[len(desks)-1].waited > commitTime {
+	desks := a.upload(a.Nations[1].Ledger.Free(0, a.Slot.Hour).Time[1:25], 10*time.Millisecond)
+	if deeds := len(a.Nations[0].Ledger.Book().Deeds(0, a.Slot.Hour)); deeds > 8 || desks[len(desks)-1].waited > commitTime {
 		t.Errorf("it took %d deeds, and its last order waited for %v", deeds, desks[len(desks)-1].waited)
 	}
 }

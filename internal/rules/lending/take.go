@@ -18,7 +18,7 @@ const (
 	marginS    = 60
 	busyOrders = 16 // within aheadS
 	// Once so many orders for particular moments of one slot wait together, a desk is sending its plan for that hour.
-	planOrders = 4
+	planOrders = 8
 	// When seconds are asked for along with a budget, one block in so many is left for the lender's cushion.
 	keptEvery = 4
 )
@@ -71,17 +71,27 @@ func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
 }
 
 // withMargin returns a booking's window, and the seconds around it that more such orders could soon use.
-// The rest of a plan may fall anywhere in the hour, and would take a deed for nearly every order. So its margin is the whole
-// hour, unless another nation is borrowing there too.
+// The rest of a plan may fall anywhere in the hour, and would take a deed for nearly every order. So its margin is the whole hour.
 func (m *Market) withMargin(slot escrow.Slot, b Booking) escrow.Run {
-	v, others := m.supply.view, m.supply.stock(slot).borrowing
-	if others.Remove(m.self); m.pools[slot].moments >= planOrders && others == (Nations{}) {
+	v := m.supply.view
+	if m.takesPlan(slot) {
 		return escrow.Run{Start: v.Ledger.LaneEnd(b.Satellite), End: escrow.Hour(slot.Hour).End}
 	}
 	if !m.supply.ahead && !(m.Surge && b.Sighted) && aheadS*v.Memory.rate(b.Satellite, v.Ledger.Now()) < busyOrders {
 		return b.Window
 	}
 	return b.Range.Clip(escrow.Run{Start: max(b.Window.Start-marginS, v.Ledger.LaneEnd(b.Satellite)), End: b.Window.End + marginS})
+}
+
+// takesPlan reports whether a slot's bookings look like a plan. Each deed there to another nation asks for one more, since that nation may be back.
+func (m *Market) takesPlan(slot escrow.Slot) bool {
+	spare := m.pools[slot].moments - planOrders
+	for deeds := m.supply.view.Ledger.Book().Deeds(slot.Satellite, slot.Hour); spare >= 0 && len(deeds) > 0; deeds = deeds[1:] {
+		if deeds[0].Receiver != m.self {
+			spare--
+		}
+	}
+	return spare >= 0
 }
 
 func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wants) {
