@@ -10,6 +10,17 @@ import (
 // A surge is surgeOrders for places that wait for loans. Each of those guesses at passesAhead more.
 const surgeOrders, passesAhead = 8, 2
 
+// An upload is so many orders for particular moments that wait for loans. That takes about 200 a second.
+const uploadOrders = 24
+
+// noteUpload counts a booking towards an upload, and tells the pass's market once there is one.
+func (p *pass) noteUpload(w *waiter) {
+	if !w.ready && w.booking.ForAMoment() {
+		p.moments++
+		p.left.Upload = p.moments >= uploadOrders
+	}
+}
+
 // stockUp follows the booking of an order that needs a loan. In a surge it guesses at the next of the order's other chances.
 func (p *pass) stockUp(w *waiter, chances []ledger.Demand) {
 	b, left := p.broker, passesAhead

@@ -26,9 +26,9 @@ func (a *accord) upload(blocks escrow.Runs, pause time.Duration) (desks []*desk)
 }
 
 func TestAPlanThatComesOrderByOrderBorrowsItsHourAtOnce(t *testing.T) {
-	a := newAccordOf(t, 7)
-	desks := a.upload(a.Nations[1].Ledger.Free(0, a.Slot.Hour).Time[1:25], 10*time.Millisecond)
-	if deeds := len(a.Nations[0].Ledger.Book().Deeds(0, a.Slot.Hour)); deeds > 8 || desks[len(desks)-1].waited > commitTime {
+	a := newAccordOf(t, 2)
+	desks := a.upload(a.Nations[1].Ledger.Free(0, a.Slot.Hour).Time[1:71], 4*time.Millisecond)
+	if deeds := len(a.Nations[0].Ledger.Book().Deeds(0, a.Slot.Hour)); deeds > 30 || desks[len(desks)-1].waited > commitTime {
 		t.Errorf("it took %d deeds, and its last order waited for %v", deeds, desks[len(desks)-1].waited)
 	}
 }

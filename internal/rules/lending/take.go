@@ -17,8 +17,8 @@ const (
 	// shortfall would bring the borrower back for its next order. On a quiet one, a margin would only have to go back.
 	marginS    = 60
 	busyOrders = 16 // within aheadS
-	// Once so many orders for particular moments of one slot wait together, a desk is sending its plan for that hour.
-	planOrders = 8
+	// In an upload, a slot is part of the plan once so many orders for particular moments wait in it.
+	planOrders = 2
 	// When seconds are asked for along with a budget, one block in so many is left for the lender's cushion.
 	keptEvery = 4
 )
@@ -91,7 +91,7 @@ func (m *Market) takesPlan(slot escrow.Slot) bool {
 			spare--
 		}
 	}
-	return spare >= 0
+	return m.Upload && spare >= 0
 }
 
 func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wants) {
@@ -100,7 +100,7 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 		lenders = Nations{}
 	}
 	p := m.timedPool(slot, lenders)
-	if !m.supply.ahead && !b.Sighted && b.Range.Len() <= narrowS {
+	if b.ForAMoment() {
 		p.moments++
 	}
 	for nation := range p.holders {
