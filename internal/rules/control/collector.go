@@ -41,14 +41,12 @@ func (c *collector) delivered(now time.Duration, e Delivered) {
 	}
 }
 
-// hasQuorum is a quick test of whether countersigned could return a deed.
-func (c *collector) hasQuorum(promised *escrow.Deed, quorum int) bool {
-	return slices.ContainsFunc(c.byBody[string(promised.Signed.Body)], func(some *collected) bool { return len(some.signatures) >= quorum })
-}
-
 // countersigned returns a promised deed with a quorum's countersignatures, or nil.
-func (c *collector) countersigned(promised *escrow.Deed) *escrow.Deed {
+func (c *collector) countersigned(promised *escrow.Deed, quorum int) *escrow.Deed {
 	for _, some := range c.byBody[string(promised.Signed.Body)] {
+		if len(some.signatures) < quorum { // each tick asks after every open promise
+			continue
+		}
 		if packed, enough := some.panel.Pack(some.signatures); enough {
 			d := *promised
 			d.Signed = &msg.Signed{Body: d.Signed.Body, Signature: d.Signed.Signature, Countersignatures: packed}
