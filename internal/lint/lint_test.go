@@ -35,8 +35,8 @@ var layers = [][]string{
 	{"wire", "platform/clock", "platform/logbook", "platform/store/disk"},
 	{"platform/spool", "platform/headroom", "platform/socket", "platform/bulk"},
 	{"rules/control"},
-	{"rules/lending", "rules/placement", "compat"},
-	{"rules/ledger", "rules/mirror", "rules/onboard"},
+	{"rules/lending", "compat"},
+	{"rules/ledger", "rules/placement", "rules/mirror", "rules/onboard"},
 	{"rules/ledger/access", "rules/ledger/witness", "rules/ledger/missiontime", "rules/ledger/flight", "rules/ledger/governance", "rules/ledger/allowance", "rules/ledger/skipindex", "rules/ledger/sovereign"}, // the ledger's parts, which can't import it
 	{"rules/ledger/keyspace", "rules/ledger/input"},
 	{"rules/roster", "rules/keeperset", "rules/campaign"},
