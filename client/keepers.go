@@ -12,6 +12,7 @@ type Keepers struct {
 	Changing bool            `json:"changing,omitzero" doc:"The keepers are being changed, and most of both the old and the new ones must answer"`
 	QuorumMs *int            `json:"quorum_ms,omitempty" doc:"The round trip to the quickest majority of the keepers. Left out while those that are level make none"`
 	CanLose  int             `json:"can_lose" doc:"How many more keepers may fail at once without stopping the nation"`
+	Logged   bool            `json:"logged" doc:"A majority of the keepers is level and has the log, so the ledger could be rebuilt from them"`
 }
 
 // A KeeperStation is one of the nation's stations, as a holder of its copy.
@@ -21,6 +22,7 @@ type KeeperStation struct {
 	Role        string `json:"role" enum:"keeper,spare" doc:"A spare is sent the copy too, but nothing waits for it"`
 	State       string `json:"state" enum:"level,behind,down,unknown" doc:"A spare that is level can take a keeper's place"`
 	RoundTripMs int    `json:"round_trip_ms" doc:"The shortest of the last minute, from the leader"`
+	HasLog      bool   `json:"has_log,omitzero" doc:"It holds a base of the ledger, and the log since"`
 	NoAntenna   bool   `json:"no_antenna,omitzero"`
 }
 

@@ -104,6 +104,14 @@ groups:
           summary: "Station {{ $labels.station }} is down or lacks the nation's newest records, so it can't be a keeper."
           runbook: docs/keepers.md#when-one-fails
 
+      - alert: BorealKeepersLackTheLog
+        expr: max by (job) (boreal_keepers_have_log) == 0 unless on (job) boreal_halted == 1
+        for: 3h
+        labels: {severity: warning}
+        annotations:
+          summary: "Most keepers lack the nation's log, so a loss of the replicas' disks would need the partners' vote."
+          runbook: docs/keepers.md#the-log
+
       - alert: BorealOwnStationUnreachable
         expr: min by (job) (boreal_unreachable_stations{whose="own"} unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 0
         for: 2m

@@ -213,3 +213,13 @@ Both programs were run, and each one's commands against the other's replicas. No
 | test | why | now |
 |---|---|---|
 | `TestAnIndexRulesOutOnlyWhatWasFoundTakenSinceASearchBegan` | The index [keeps vacant seconds](a-cheap-no.md), and no longer taken ones | `TestAnIndexTellsASearchNothingOlderThanItAsksFor`, which checks it against real ledgers |
+
+## A recovery from the keepers' log (not yet checked)
+
+| test | why | now |
+|---|---|---|
+| `TestACutOffNationGrantsAgainFromItsStationsCopy`, and bug 985's other two | They were expected to fail, and went by the copy and a new life. The way back is now the log | `TestACutOffNationGrantsAgainFromItsKeepersLog`, and the two under their own names, make the same checks of a ledger that has begun a new site. The rebuilding itself is in `internal/node/recovery_test.go` |
+| `TestTheSetOfALifeThatAcceptedALossOutranksTheOneThatItMissed` | It emptied two keepers of three, and told the replica by hand that it had heard a quorum. Emptied keepers now need a real one | It restarts those two instead. Its check is the same |
+| `TestALedgerThatMayBeOldReplacesNothingAtAKeeper` | The log now goes with the copy, so such a ledger may add pieces | The base must stay, and the first ledger must still be rebuilt to its last entry |
+| `TestAKeeperIsMadeWholeAgain`, an empty disk | A keeper's log now begins at the present, so that no order waits for old entries | It expects a new base, where it expected the last one |
+| the other tests of `logship` and `logstore` | The log has no call of its own any more | They drive `Tail` and `Append`, with the same checks |

@@ -57,7 +57,7 @@ func describeKeepers(k client.Keepers) string {
 	}
 	quorum := "too few are level"
 	if k.QuorumMs != nil {
-		quorum = fmt.Sprintf("a majority is %d ms away; %d more may fail at once", *k.QuorumMs, k.CanLose)
+		quorum = fmt.Sprintf("a majority is %d ms away; %d more may fail at once", *k.QuorumMs, k.CanLose) + wordIf(!k.Logged, "; too few have the log for a recovery")
 	}
 	return fmt.Sprintf("%s%s; %s; %d of %d spares are level", strings.Join(names, ", "), wordIf(k.Changing, " (changing)"), quorum, level, spares)
 }

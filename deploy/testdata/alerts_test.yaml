@@ -37,6 +37,16 @@ tests:
         exp_samples: [{labels: '{alertname="BorealKeeperOrSpareLags", station="Annex"}', value: 1}]
       - {eval_time: 50m, expr: 'ALERTS{alertname="BorealKeeperOrSpareLags"}', exp_samples: []}
 
+  - name: keepers may lack the log for as long as a base takes to cross
+    interval: 1m
+    input_series:
+      - {series: 'boreal_keepers_have_log{job="boreal", instance="a0"}', values: 1 0x205 1x3}
+    promql_expr_test:
+      - {eval_time: 2h, expr: 'ALERTS{alertname="BorealKeepersLackTheLog", alertstate="firing"}', exp_samples: []}
+      - eval_time: 200m
+        expr: count by (alertname) (ALERTS{alertname="BorealKeepersLackTheLog", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BorealKeepersLackTheLog"}', value: 1}]
+
   - name: missing stations are not blamed on the replicas, and hide no fault of theirs
     interval: 1m
     input_series:

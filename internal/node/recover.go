@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"accord.example/boreal/internal/node/logship"
 	"accord.example/boreal/internal/node/offsite"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/keeperset"
@@ -48,6 +49,9 @@ func (n *Node) newCopy() *offsite.Copy {
 		Halted: n.halted, ShowDeeds: n.showDeeds,
 		Keeping: func() keeperset.State { return *n.machine.keepers.Load() },
 		Gate:    &n.machine.gate, HearClock: func(station int, clockS int64) { n.time.hearStationClock(station, clockS) },
+		Follow: func(ctx context.Context, station int32, held *wire.LogHolding) (*logship.Tail, error) {
+			return n.shipper.Follow(ctx, station, held)
+		},
 		Line: func(station int) grpc.ClientConnInterface { return lineConn{n, station} },
 		Wants: func(keeper int32) bool {
 			wants := true // until there is a ledger to say

@@ -30,6 +30,10 @@ type virtualAccord struct {
 	stops   map[*Node]func()
 	// stationHosts are the stations' sides of the network.
 	stationHosts []*stationHost
+
+	under        *memnet.Network
+	stationDirs  []string
+	stopStations []func()
 }
 
 // A host is one replica's side of the network, which can silently lose all to and from one address.
@@ -86,12 +90,20 @@ func (c lossy) Write(p []byte) (int, error) {
 }
 
 func inVirtualTime(t *testing.T, nations, replicas int, test func(*virtualAccord)) {
+	inVirtualTimeWith(t, nations, replicas, nations, test)
+}
+
+// inVirtualTimeWith deals so many stations to the nations in turn.
+func inVirtualTimeWith(t *testing.T, nations, replicas, stations int, test func(*virtualAccord)) {
 	memnet.Test(t, func(t *testing.T) {
-		c, keys, err := charter.Reference(charter.Size{Nations: nations, Replicas: replicas, Stations: nations, Satellites: 2})
+		c, keys, err := charter.Reference(charter.Size{Nations: nations, Replicas: replicas, Stations: stations, Satellites: 2})
 		a, under := &virtualAccord{T: t, charter: c, nodes: make([][]*Node, nations), keys: keys, hosts: map[*Node]*host{}, stops: map[*Node]func(){}}, new(memnet.Network)
 		a.must(err)
+		a.under, a.stationDirs, a.stopStations = under, make([]string, stations), make([]func(), stations)
+		for i := range c.Stations {
+			c.Stations[i].Address = under.Address()
+		}
 		for nation := range c.Nations {
-			c.Stations[nation].Address = under.Address()
 			for i := range replicas {
 				c.Nations[nation].Replicas[i].Address = under.Address()
 			}
@@ -101,15 +113,11 @@ func inVirtualTime(t *testing.T, nations, replicas int, test func(*virtualAccord
 		a.must(err)
 		t.Cleanup(a.Close)
 		still, dir := clock.Fixed(clock.Setting{Mission: c.Start}), t.TempDir()
-		var running sync.WaitGroup
-		t.Cleanup(running.Wait)
+		for i := range c.Stations {
+			a.stationDirs[i], a.stationHosts = t.TempDir(), append(a.stationHosts, &stationHost{Network: under})
+			a.startStation(i)
+		}
 		for nation := range c.Nations {
-			a.stationHosts = append(a.stationHosts, &stationHost{Network: under})
-			s, err := station.Open(station.Config{Charter: c, Station: nation, Key: keys.Stations[nation], Clock: still, DataDir: dir, Network: a.stationHosts[nation]})
-			a.must(err)
-			listener, err := s.Listen("")
-			a.must(err)
-			running.Go(func() { _ = s.Run(t.Context(), listener) })
 			for i, key := range keys.Replicas[nation] {
 				host, dir := &host{Network: under}, filepath.Join(dir, fmt.Sprint(nation, "-", i))
 				a.must(replica.Found(dir))
@@ -123,6 +131,19 @@ func inVirtualTime(t *testing.T, nations, replicas int, test func(*virtualAccord
 		time.Sleep(8 * time.Second)
 		test(a)
 	})
+}
+
+func (a *virtualAccord) startStation(i int) {
+	still := clock.Fixed(clock.Setting{Mission: a.charter.Start})
+	s, err := station.Open(station.Config{Charter: a.charter, Station: i, Key: a.keys.Stations[i], Clock: still, DataDir: a.stationDirs[i], Network: a.stationHosts[i]})
+	a.must(err)
+	listener, err := s.Listen("")
+	a.must(err)
+	ctx, cancel := context.WithCancel(a.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = s.Run(ctx, listener) })
+	a.stopStations[i] = func() { cancel(); running.Wait() }
+	a.Cleanup(a.stopStations[i])
 }
 
 func (a *virtualAccord) run(on *host, config Config) *Node {

@@ -100,6 +100,7 @@ func Open(config Config) (*Station, error) {
 	s.keeper = wire.NewKeeper(endpoint, config.DataDir)
 	logDir := filepath.Join(config.DataDir, "copies", fmt.Sprint("log-at-", config.Station)) // stations may share a data folder
 	s.logStore = logstore.New(logDir, headroom.Of(logDir))
+	s.keeper.Log = s.logStore
 	for range config.Charter.Nations {
 		s.limits = append(s.limits, rate.NewLimiter(ownerBytesS, ownerBytesS))
 	}

@@ -45,6 +45,10 @@ func (s *server) viewKeepers() client.Keepers {
 	}
 	quorum := state.Set.Quorum(c, s.nation)
 	view := client.Keepers{Chosen: ints(state.Set.GetChoice().GetStations()), Changing: state.Set.Joint(), CanLose: quorum.CanLose(state.Survey)}
+	view.Logged = quorum.MetBy(func(station int32) bool {
+		site := state.Survey.Find(station)
+		return site.Rebuilds && site.State == keeperset.Site_LEVEL
+	})
 	if ms, ok := quorum.RoundTripMs(state.Survey); ok {
 		view.QuorumMs = new(int(ms))
 	}
@@ -55,7 +59,7 @@ func (s *server) viewKeepers() client.Keepers {
 		}
 		view.Stations = append(view.Stations, client.KeeperStation{
 			Station: int(number), Name: listed.Name, Role: role, State: strings.ToLower(site.State.String()),
-			RoundTripMs: int(site.RoundTripMs), NoAntenna: !listed.HasAntenna(),
+			RoundTripMs: int(site.RoundTripMs), HasLog: site.Rebuilds, NoAntenna: !listed.HasAntenna(),
 		})
 	}
 	return view

@@ -33,6 +33,12 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "awaits_stations", "Whether this replica has its majority, but is not ready for want of the nation's stations.", one[c.node.Status().AwaitsStations], nil)
 	emit(gauge, "halted", "Whether the nation has stopped granting.", one[status.Halted != ""], nil)
 	emit(gauge, "copy_lag_seconds", "Mission time since the first commit that most keepers' copies lack.", float64(status.Copy.LagS), nil)
+	if logged := 0.0; len(status.Keepers.Stations) > 0 {
+		if status.Keepers.Logged {
+			logged = 1
+		}
+		emit(gauge, "keepers_have_log", "1 if the ledger could be rebuilt from a majority of the keepers.", logged, nil)
+	}
 	emit(gauge, "keepers_can_lose", "How many more keepers may fail at once without stopping the nation.", float64(status.Keepers.CanLose), nil)
 	if ms := status.Keepers.QuorumMs; ms != nil {
 		emit(gauge, "quorum_round_trip_seconds", "From the leader to the quickest majority of the keepers.", float64(*ms)/1000, nil)

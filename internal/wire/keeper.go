@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +69,8 @@ type Keeper struct {
 	endpoint  *Endpoint
 	dir       string
 	roomBytes int
+	// Log, if set before the first call, holds the log of the one nation that a station keeps a copy for.
+	Log LogShelf
 
 	mu      sync.Mutex
 	shelves map[int]*shelf // by nation
@@ -82,7 +82,9 @@ type shelf struct {
 	limit      *rate.Limiter
 	complaints rate.Sometimes
 	mu         sync.Mutex
+	dir        string
 	spool      *spool.Spool // nil until it has been opened
+	claim      *msg.Signed
 }
 
 // NewKeeper keeps copies under a process's data folder.
@@ -90,8 +92,8 @@ func NewKeeper(endpoint *Endpoint, dataDir string) *Keeper {
 	return &Keeper{endpoint: endpoint, dir: filepath.Join(dataDir, "copies"), roomBytes: CopyRoomBytes, shelves: map[int]*shelf{}}
 }
 
-// with lends the caller's spool, once the caller may move some more bytes. A failure of the spool has the code DataLoss.
-func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool) error) (err error) {
+// with lends the caller's shelf, once the caller may move some more bytes. A failure of the spool has the code DataLoss.
+func (k *Keeper) with(ctx context.Context, costBytes int, use func(*shelf) error) (err error) {
 	const callBytes = 8 << 10
 	caller, ok := Caller(ctx)
 	c, self := k.endpoint.Charter(), k.endpoint.Self()
@@ -114,10 +116,13 @@ func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool)
 		if self.Role != Station { // another nation must not fill its disk, and to refuse would lose the newest pieces, since nobody waits for it
 			roomBytes, keep = roomBytes/4, 0
 		}
-		s.spool, err = spool.Open(filepath.Join(k.dir, fmt.Sprintf("nation-%d-at-%d", caller.Nation, self.Index)), roomBytes, keep)
+		s.dir = filepath.Join(k.dir, fmt.Sprintf("nation-%d-at-%d", caller.Nation, self.Index))
+		if err = s.loadClaim(); err == nil {
+			s.spool, err = spool.Open(s.dir, roomBytes, keep)
+		}
 	}
 	if err == nil {
-		err = use(s.spool)
+		err = use(s)
 	}
 	if err != nil {
 		s.complaints.Do(func() {
@@ -126,45 +131,6 @@ func (k *Keeper) with(ctx context.Context, costBytes int, use func(*spool.Spool)
 		return status.Error(codes.DataLoss, err.Error())
 	}
 	return nil
-}
-
-// Keep serves the method of that name, for any number of requests in turn and with one flush. The head that it answers with is on the disk.
-func (k *Keeper) Keep(ctx context.Context, requests ...*KeepRequest) (*Newest, error) {
-	last, beyond, costBytes := new(Piece), new(Piece), 0
-	for _, request := range requests {
-		costBytes += request.SizeVT()
-	}
-	err := k.with(ctx, costBytes, func(s *spool.Spool) error {
-		if err := errors.Join(last.UnmarshalVT(s.Last()), beyond.UnmarshalVT(s.Beyond())); err != nil {
-			return err
-		}
-		last.Refilling = last.Refilling || s.Torn() // it may have confirmed later pieces
-		var taken []*Piece
-		for _, request := range requests {
-			if !request.FollowsAny && !bytes.Equal(request.Follows, last.Head.GetSignature()) {
-				continue
-			}
-			refilling := request.Partial && (last.Head == nil || last.Refilling || beyond.Head != nil)
-			piece := request.Piece
-			if piece == nil && (refilling || !last.Refilling || last.Head == nil) {
-				continue
-			}
-			piece = cmp.Or(piece, last) // without a piece, the last is stored again only to clear Refilling
-			last = &Piece{Head: piece.Head, Key: piece.Key, Sealed: piece.Sealed, Refilling: refilling}
-			taken = append(taken, last)
-		}
-		if len(taken) == 0 {
-			return nil
-		}
-		last.Earlier = taken[:len(taken)-1]
-		return s.Append(msg.Encode(last))
-	})
-	return &Newest{Head: last.Head, BeyondDamage: beyond.Head, Refilling: last.Refilling}, err
-}
-
-// Whole reports whether the keeper still has all that it ever confirmed, as far as it can know.
-func (n *Newest) Whole() bool {
-	return (n.GetHead() != nil || n.GetBeyondDamage() != nil) && !n.Refilling
 }
 
 // Close must come after the last call has returned.

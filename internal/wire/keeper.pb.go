@@ -33,6 +33,7 @@ type Piece struct {
 	Refilling bool                   `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"` // set by the keeper, as in Newest
 	// Only on a keeper's disk: the pieces that it flushed together with this one. As one record, they are all there or none is.
 	Earlier       []*Piece `protobuf:"bytes,4,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	LogFollows    uint64   `protobuf:"fixed64,280,opt,name=log_follows,json=logFollows,proto3" json:"log_follows,omitempty"` // likewise: the last piece that its log had before this flush, if the flush added to that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,14 +103,24 @@ func (x *Piece) GetEarlier() []*Piece {
 	return nil
 }
 
+func (x *Piece) GetLogFollows() uint64 {
+	if x != nil {
+		return x.LogFollows
+	}
+	return 0
+}
+
 type KeepRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Piece    *Piece                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`        // none only asks for the newest head
 	Follows  []byte                 `protobuf:"bytes,2,opt,name=follows,proto3" json:"follows,omitempty"`    // the signature of the keeper's newest head; if that is another, the piece is not kept
 	Starting bool                   `protobuf:"varint,3,opt,name=starting,proto3" json:"starting,omitempty"` // the caller has just started, and wants Newest.published and Newest.deeds
 	// With a piece or follows: the keeper may still lack something that the nation has confirmed, since there is more to send or the caller's ledger may be old.
-	Partial       bool `protobuf:"varint,1320,opt,name=partial,proto3" json:"partial,omitempty"`
-	FollowsAny    bool `protobuf:"varint,1321,opt,name=follows_any,json=followsAny,proto3" json:"follows_any,omitempty"` // the piece's head claims no position, and a busy old site must not keep it out
+	Partial       bool        `protobuf:"varint,1320,opt,name=partial,proto3" json:"partial,omitempty"`
+	FollowsAny    bool        `protobuf:"varint,1321,opt,name=follows_any,json=followsAny,proto3" json:"follows_any,omitempty"` // the piece's head claims no position, and a busy old site must not keep it out
+	Log           *LogPiece   `protobuf:"bytes,280,opt,name=log,proto3" json:"log,omitempty"`                                   // is flushed with the piece, or alone. Neither is kept unless both follow what the keeper has
+	KnowsClaim    []byte      `protobuf:"bytes,281,opt,name=knows_claim,json=knowsClaim,proto3" json:"knows_claim,omitempty"`   // the signature of Newest.claim; if that is another, nothing is kept
+	Claim         *msg.Signed `protobuf:"bytes,282,opt,name=claim,proto3" json:"claim,omitempty"`                               // to be kept in the place of that one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +190,27 @@ func (x *KeepRequest) GetFollowsAny() bool {
 	return false
 }
 
+func (x *KeepRequest) GetLog() *LogPiece {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *KeepRequest) GetKnowsClaim() []byte {
+	if x != nil {
+		return x.KnowsClaim
+	}
+	return nil
+}
+
+func (x *KeepRequest) GetClaim() *msg.Signed {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 type Newest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Head         *msg.Signed            `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
@@ -186,10 +218,14 @@ type Newest struct {
 	Deeds        []*msg.Signed          `protobuf:"bytes,700,rep,name=deeds,proto3" json:"deeds,omitempty"`                                    // from a partner: the newest that it has of the nation's, under each mandate
 	BeyondDamage *msg.Signed            `protobuf:"bytes,1160,opt,name=beyond_damage,json=beyondDamage,proto3" json:"beyond_damage,omitempty"` // the newest head after a damaged piece; head is then the one before that, so that the piece is sent again
 	// The keeper's disk was empty or damaged, and every request since was partial. So it may lack what it once confirmed.
-	Refilling     bool   `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"`
-	ClockS        int64  `protobuf:"varint,1300,opt,name=clock_s,json=clockS,proto3" json:"clock_s,omitempty"` // from a station: its mission time, as in its heartbeats
-	Streams       bool   `protobuf:"varint,3,opt,name=streams,proto3" json:"streams,omitempty"`                // the keeper serves KeepAll, as stations do from wire 14 on
-	Answers       uint32 `protobuf:"varint,4,opt,name=answers,proto3" json:"answers,omitempty"`                // on such a stream: how many more requests this answers
+	Refilling     bool        `protobuf:"varint,1320,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	ClockS        int64       `protobuf:"varint,1300,opt,name=clock_s,json=clockS,proto3" json:"clock_s,omitempty"` // from a station: its mission time, as in its heartbeats
+	Streams       bool        `protobuf:"varint,3,opt,name=streams,proto3" json:"streams,omitempty"`                // the keeper serves KeepAll, as stations do from wire 14 on
+	Answers       uint32      `protobuf:"varint,4,opt,name=answers,proto3" json:"answers,omitempty"`                // on such a stream: how many more requests this answers
+	Claim         *msg.Signed `protobuf:"bytes,280,opt,name=claim,proto3" json:"claim,omitempty"`                   // the head with which a recovery last claimed the keeper
+	Torn          bool        `protobuf:"varint,281,opt,name=torn,proto3" json:"torn,omitempty"`                    // it is refilling only because its last write was cut short, or is damaged
+	Logged        *msg.Signed `protobuf:"bytes,283,opt,name=logged,proto3" json:"logged,omitempty"`                 // the head before its last flush, if that reached only the copy's file and not the log's
+	Log           *LogHolding `protobuf:"bytes,282,opt,name=log,proto3" json:"log,omitempty"`                       // absent if it keeps none. On a stream, the last piece has only its id, and the base is left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +314,34 @@ func (x *Newest) GetAnswers() uint32 {
 		return x.Answers
 	}
 	return 0
+}
+
+func (x *Newest) GetClaim() *msg.Signed {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Newest) GetTorn() bool {
+	if x != nil {
+		return x.Torn
+	}
+	return false
+}
+
+func (x *Newest) GetLogged() *msg.Signed {
+	if x != nil {
+		return x.Logged
+	}
+	return nil
+}
+
+func (x *Newest) GetLog() *LogHolding {
+	if x != nil {
+		return x.Log
+	}
+	return nil
 }
 
 type KeptRequest struct {
@@ -510,14 +574,16 @@ var File_internal_wire_keeper_proto protoreflect.FileDescriptor
 
 const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/keeper.proto\x12\vboreal.wire\x1a\"internal/world/msg/authority.proto\"\xa2\x01\n" +
+	"\x1ainternal/wire/keeper.proto\x12\vboreal.wire\x1a\x17internal/wire/log.proto\x1a\"internal/world/msg/authority.proto\"\xc4\x01\n" +
 	"\x05Piece\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\fR\x06sealed\x12\x1d\n" +
 	"\trefilling\x18\xa8\n" +
 	" \x01(\bR\trefilling\x12,\n" +
-	"\aearlier\x18\x04 \x03(\v2\x12.boreal.wire.PieceR\aearlier\"\xaa\x01\n" +
+	"\aearlier\x18\x04 \x03(\v2\x12.boreal.wire.PieceR\aearlier\x12 \n" +
+	"\vlog_follows\x18\x98\x02 \x01(\x06R\n" +
+	"logFollows\"\x9d\x02\n" +
 	"\vKeepRequest\x12(\n" +
 	"\x05piece\x18\x01 \x01(\v2\x12.boreal.wire.PieceR\x05piece\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\fR\afollows\x12\x1a\n" +
@@ -526,7 +592,11 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	" \x01(\bR\apartial\x12 \n" +
 	"\vfollows_any\x18\xa9\n" +
 	" \x01(\bR\n" +
-	"followsAny\"\xa4\x02\n" +
+	"followsAny\x12(\n" +
+	"\x03log\x18\x98\x02 \x01(\v2\x15.boreal.wire.LogPieceR\x03log\x12 \n" +
+	"\vknows_claim\x18\x99\x02 \x01(\fR\n" +
+	"knowsClaim\x12%\n" +
+	"\x05claim\x18\x9a\x02 \x01(\v2\x0e.boreal.SignedR\x05claim\"\xb5\x03\n" +
 	"\x06Newest\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.boreal.SignedR\x04head\x12,\n" +
 	"\tpublished\x18\x02 \x03(\v2\x0e.boreal.SignedR\tpublished\x12%\n" +
@@ -537,7 +607,11 @@ const file_internal_wire_keeper_proto_rawDesc = "" +
 	"\aclock_s\x18\x94\n" +
 	" \x01(\x03R\x06clockS\x12\x18\n" +
 	"\astreams\x18\x03 \x01(\bR\astreams\x12\x18\n" +
-	"\aanswers\x18\x04 \x01(\rR\aanswers\"}\n" +
+	"\aanswers\x18\x04 \x01(\rR\aanswers\x12%\n" +
+	"\x05claim\x18\x98\x02 \x01(\v2\x0e.boreal.SignedR\x05claim\x12\x13\n" +
+	"\x04torn\x18\x99\x02 \x01(\bR\x04torn\x12'\n" +
+	"\x06logged\x18\x9b\x02 \x01(\v2\x0e.boreal.SignedR\x06logged\x12*\n" +
+	"\x03log\x18\x9a\x02 \x01(\v2\x17.boreal.wire.LogHoldingR\x03log\"}\n" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\"\n" +
 	"\fenough_bytes\x18\x84\x02 \x01(\rR\venoughBytes\x122\n" +
@@ -576,23 +650,30 @@ var file_internal_wire_keeper_proto_goTypes = []any{
 	(*Landmark)(nil),    // 5: boreal.wire.Landmark
 	(*KeptBytes)(nil),   // 6: boreal.wire.KeptBytes
 	(*msg.Signed)(nil),  // 7: boreal.Signed
+	(*LogPiece)(nil),    // 8: boreal.wire.LogPiece
+	(*LogHolding)(nil),  // 9: boreal.wire.LogHolding
 }
 var file_internal_wire_keeper_proto_depIdxs = []int32{
 	7,  // 0: boreal.wire.Piece.head:type_name -> boreal.Signed
 	0,  // 1: boreal.wire.Piece.earlier:type_name -> boreal.wire.Piece
 	0,  // 2: boreal.wire.KeepRequest.piece:type_name -> boreal.wire.Piece
-	7,  // 3: boreal.wire.Newest.head:type_name -> boreal.Signed
-	7,  // 4: boreal.wire.Newest.published:type_name -> boreal.Signed
-	7,  // 5: boreal.wire.Newest.deeds:type_name -> boreal.Signed
-	7,  // 6: boreal.wire.Newest.beyond_damage:type_name -> boreal.Signed
-	5,  // 7: boreal.wire.KeptRequest.landmark:type_name -> boreal.wire.Landmark
-	0,  // 8: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
-	5,  // 9: boreal.wire.KeptPieces.landmark:type_name -> boreal.wire.Landmark
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 3: boreal.wire.KeepRequest.log:type_name -> boreal.wire.LogPiece
+	7,  // 4: boreal.wire.KeepRequest.claim:type_name -> boreal.Signed
+	7,  // 5: boreal.wire.Newest.head:type_name -> boreal.Signed
+	7,  // 6: boreal.wire.Newest.published:type_name -> boreal.Signed
+	7,  // 7: boreal.wire.Newest.deeds:type_name -> boreal.Signed
+	7,  // 8: boreal.wire.Newest.beyond_damage:type_name -> boreal.Signed
+	7,  // 9: boreal.wire.Newest.claim:type_name -> boreal.Signed
+	7,  // 10: boreal.wire.Newest.logged:type_name -> boreal.Signed
+	9,  // 11: boreal.wire.Newest.log:type_name -> boreal.wire.LogHolding
+	5,  // 12: boreal.wire.KeptRequest.landmark:type_name -> boreal.wire.Landmark
+	0,  // 13: boreal.wire.KeptPieces.pieces:type_name -> boreal.wire.Piece
+	5,  // 14: boreal.wire.KeptPieces.landmark:type_name -> boreal.wire.Landmark
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_keeper_proto_init() }
@@ -600,6 +681,7 @@ func file_internal_wire_keeper_proto_init() {
 	if File_internal_wire_keeper_proto != nil {
 		return
 	}
+	file_internal_wire_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -34,7 +34,9 @@ func (k *Keeper) ServeStream(stream Station_KeepAllServer, keep func(context.Con
 		}
 		newest, err := keep(ctx, requests...)
 		if err == nil {
-			newest.Answers = uint32(len(requests))
+			if newest.Answers = uint32(len(requests)); newest.Log != nil {
+				newest.Log = &LogHolding{Last: &LogPiece{Id: newest.Log.Last.GetId()}, Full: newest.Log.Full}
+			}
 			err = stream.Send(newest)
 		}
 		if err != nil {

@@ -22,7 +22,8 @@ import (
 // Kept serves the method of that name.
 func (k *Keeper) Kept(ctx context.Context, request *KeptRequest) (*KeptPieces, error) {
 	kept, enoughBytes, moved := new(KeptPieces), int(min(cmp.Or(request.EnoughBytes, keptBytes), keptBytes)), false
-	err := k.with(ctx, enoughBytes+int(min(request.Landmark.GetBytes(), spool.MaxRecordBytes)), func(s *spool.Spool) error {
+	err := k.with(ctx, enoughBytes+int(min(request.Landmark.GetBytes(), spool.MaxRecordBytes)), func(from *shelf) error {
+		s := from.spool
 		if want := request.Landmark; want != nil {
 			record, err := s.Before(request.Cursor, int(want.Bytes))
 			if moved = record == nil || !bytes.Equal(landmarkOf(record).Digest, want.Digest); moved {

@@ -129,15 +129,18 @@ func (x *LogRun) GetFrom() uint64 {
 
 // A LogPiece is some sealed LogEntries, or a part of them.
 type LogPiece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`           // random
-	Follows       uint64                 `protobuf:"fixed64,2,opt,name=follows,proto3" json:"follows,omitempty"` // the id of the keeper's last piece, or 0
-	Run           *LogRun                `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
-	End           *LogMark               `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`                            // of the last entries that are whole with this piece
-	RunBytes      uint64                 `protobuf:"varint,5,opt,name=run_bytes,json=runBytes,proto3" json:"run_bytes,omitempty"` // sealed so far
-	Sealed        []byte                 `protobuf:"bytes,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Continues     bool                   `protobuf:"varint,7,opt,name=continues,proto3" json:"continues,omitempty"` // the last piece's bytes
-	Unfinished    bool                   `protobuf:"varint,8,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`           // random
+	Follows    uint64                 `protobuf:"fixed64,2,opt,name=follows,proto3" json:"follows,omitempty"` // the id of the keeper's last piece, or 0
+	Run        *LogRun                `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	End        *LogMark               `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`                            // of the last entries that are whole with this piece
+	RunBytes   uint64                 `protobuf:"varint,5,opt,name=run_bytes,json=runBytes,proto3" json:"run_bytes,omitempty"` // sealed so far
+	Sealed     []byte                 `protobuf:"bytes,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Continues  bool                   `protobuf:"varint,7,opt,name=continues,proto3" json:"continues,omitempty"` // the last piece's bytes
+	Unfinished bool                   `protobuf:"varint,8,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Through    uint64                 `protobuf:"varint,9,opt,name=through,proto3" json:"through,omitempty"` // the index that its entries reach, once they are whole
+	// Only on a keeper's disk: the pieces that it flushed together with this one.
+	Earlier       []*LogPiece `protobuf:"bytes,10,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,20 @@ func (x *LogPiece) GetUnfinished() bool {
 		return x.Unfinished
 	}
 	return false
+}
+
+func (x *LogPiece) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *LogPiece) GetEarlier() []*LogPiece {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 type LogEntries struct {
@@ -390,7 +407,6 @@ func (x *Base) GetKey() []byte {
 
 type LogOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Piece         *LogPiece              `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
 	Base          *Base                  `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
 	Chunk         *BaseChunk             `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"` // of that base
 	unknownFields protoimpl.UnknownFields
@@ -427,13 +443,6 @@ func (*LogOffer) Descriptor() ([]byte, []int) {
 	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *LogOffer) GetPiece() *LogPiece {
-	if x != nil {
-		return x.Piece
-	}
-	return nil
-}
-
 func (x *LogOffer) GetBase() *Base {
 	if x != nil {
 		return x.Base
@@ -453,6 +462,7 @@ type LogHolding struct {
 	Last          *LogPiece              `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`          // without its bytes
 	Base          *Base                  `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`          // the newest that is whole
 	Received      uint64                 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"` // of the base that was offered
+	Full          bool                   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`         // it has lately failed to store a piece, and takes none for now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +516,13 @@ func (x *LogHolding) GetReceived() uint64 {
 		return x.Received
 	}
 	return 0
+}
+
+func (x *LogHolding) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 type BaseRange struct {
@@ -624,6 +641,7 @@ type LogCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	EnoughBytes   uint32                 `protobuf:"varint,2,opt,name=enough_bytes,json=enoughBytes,proto3" json:"enough_bytes,omitempty"`
+	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"` // pieces that reach no further than this index are left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,9 +690,16 @@ func (x *LogCursor) GetEnoughBytes() uint32 {
 	return 0
 }
 
+func (x *LogCursor) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 type LogPieces struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pieces        []*LogPiece            `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"` // none at the end
+	Pieces        []*LogPiece            `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"` // the cursor stays the same at the end
 	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -734,7 +759,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\",\n" +
 	"\x06LogRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\"\xf6\x01\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"\xc1\x02\n" +
 	"\bLogPiece\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\x06R\afollows\x12%\n" +
@@ -745,7 +770,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\tcontinues\x18\a \x01(\bR\tcontinues\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\b \x01(\bR\n" +
-	"unfinished\"\x8a\x01\n" +
+	"unfinished\x12\x18\n" +
+	"\athrough\x18\t \x01(\x04R\athrough\x12/\n" +
+	"\aearlier\x18\n" +
+	" \x03(\v2\x15.boreal.wire.LogPieceR\aearlier\"\x8a\x01\n" +
 	"\n" +
 	"LogEntries\x12*\n" +
 	"\x05after\x18\x01 \x01(\v2\x14.boreal.wire.LogMarkR\x05after\x12\x18\n" +
@@ -759,16 +787,16 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\v2\x13.boreal.wire.LogRunR\x03run\x12\x1b\n" +
 	"\trun_bytes\x18\x05 \x01(\x04R\brunBytes\x12\x16\n" +
 	"\x06ledger\x18\x06 \x01(\rR\x06ledger\x12\x10\n" +
-	"\x03key\x18\a \x01(\fR\x03key\"\x8c\x01\n" +
-	"\bLogOffer\x12+\n" +
-	"\x05piece\x18\x01 \x01(\v2\x15.boreal.wire.LogPieceR\x05piece\x12%\n" +
+	"\x03key\x18\a \x01(\fR\x03key\"e\n" +
+	"\bLogOffer\x12%\n" +
 	"\x04base\x18\x02 \x01(\v2\x11.boreal.wire.BaseR\x04base\x12,\n" +
-	"\x05chunk\x18\x03 \x01(\v2\x16.boreal.wire.BaseChunkR\x05chunk\"z\n" +
+	"\x05chunk\x18\x03 \x01(\v2\x16.boreal.wire.BaseChunkR\x05chunkJ\x04\b\x01\x10\x02\"\x8e\x01\n" +
 	"\n" +
 	"LogHolding\x12)\n" +
 	"\x04last\x18\x01 \x01(\v2\x15.boreal.wire.LogPieceR\x04last\x12%\n" +
 	"\x04base\x18\x02 \x01(\v2\x11.boreal.wire.BaseR\x04base\x12\x1a\n" +
-	"\breceived\x18\x03 \x01(\x04R\breceived\"V\n" +
+	"\breceived\x18\x03 \x01(\x04R\breceived\x12\x12\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\"V\n" +
 	"\tBaseRange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1d\n" +
@@ -776,10 +804,11 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"most_bytes\x18\x03 \x01(\rR\tmostBytes\"7\n" +
 	"\tBaseChunk\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"F\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\\\n" +
 	"\tLogCursor\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12!\n" +
-	"\fenough_bytes\x18\x02 \x01(\rR\venoughBytes\"R\n" +
+	"\fenough_bytes\x18\x02 \x01(\rR\venoughBytes\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"R\n" +
 	"\tLogPieces\x12-\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x15.boreal.wire.LogPieceR\x06pieces\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor2\xba\x01\n" +
@@ -817,10 +846,10 @@ var file_internal_wire_log_proto_goTypes = []any{
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: boreal.wire.LogPiece.run:type_name -> boreal.wire.LogRun
 	0,  // 1: boreal.wire.LogPiece.end:type_name -> boreal.wire.LogMark
-	0,  // 2: boreal.wire.LogEntries.after:type_name -> boreal.wire.LogMark
-	0,  // 3: boreal.wire.Base.at:type_name -> boreal.wire.LogMark
-	1,  // 4: boreal.wire.Base.run:type_name -> boreal.wire.LogRun
-	2,  // 5: boreal.wire.LogOffer.piece:type_name -> boreal.wire.LogPiece
+	2,  // 2: boreal.wire.LogPiece.earlier:type_name -> boreal.wire.LogPiece
+	0,  // 3: boreal.wire.LogEntries.after:type_name -> boreal.wire.LogMark
+	0,  // 4: boreal.wire.Base.at:type_name -> boreal.wire.LogMark
+	1,  // 5: boreal.wire.Base.run:type_name -> boreal.wire.LogRun
 	4,  // 6: boreal.wire.LogOffer.base:type_name -> boreal.wire.Base
 	8,  // 7: boreal.wire.LogOffer.chunk:type_name -> boreal.wire.BaseChunk
 	2,  // 8: boreal.wire.LogHolding.last:type_name -> boreal.wire.LogPiece

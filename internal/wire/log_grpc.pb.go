@@ -31,7 +31,7 @@ const (
 // LogKeeper is served by a station to the replicas of its own nation. It holds a base, which is the ledger at one entry of the
 // nation's log, and the log from there on. The station can read neither.
 type LogKeeperClient interface {
-	// Hold stores what it is given, if that follows what the keeper has, and says what it has then. An empty offer only asks.
+	// Hold stores the next chunk of a base, and says what the keeper has then. An empty offer only asks. The log comes with the copy, in a KeepRequest.
 	Hold(ctx context.Context, in *LogOffer, opts ...grpc.CallOption) (*LogHolding, error)
 	ReadBase(ctx context.Context, in *BaseRange, opts ...grpc.CallOption) (*BaseChunk, error)
 	ReadLog(ctx context.Context, in *LogCursor, opts ...grpc.CallOption) (*LogPieces, error)
@@ -82,7 +82,7 @@ func (c *logKeeperClient) ReadLog(ctx context.Context, in *LogCursor, opts ...gr
 // LogKeeper is served by a station to the replicas of its own nation. It holds a base, which is the ledger at one entry of the
 // nation's log, and the log from there on. The station can read neither.
 type LogKeeperServer interface {
-	// Hold stores what it is given, if that follows what the keeper has, and says what it has then. An empty offer only asks.
+	// Hold stores the next chunk of a base, and says what the keeper has then. An empty offer only asks. The log comes with the copy, in a KeepRequest.
 	Hold(context.Context, *LogOffer) (*LogHolding, error)
 	ReadBase(context.Context, *BaseRange) (*BaseChunk, error)
 	ReadLog(context.Context, *LogCursor) (*LogPieces, error)

@@ -35,7 +35,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [982](bug-982-late-sealing-in-a-flood.md) | In a flood, grants are sealed only for their last contacts |
 | [983](bug-983-away-for-over-a-week.md) | After a week away, partners' old orders never come, and deeds stay in transit |
 | [984](bug-984-two-crashes-before-a-pair.md) | A sound majority answers nothing after two crashes close together |
-| [985](bug-985-a-whole-copy-needs-partners.md) | A nation whose stations have its whole copy still needs its partners' vote |
 | [986](bug-986-own-quota-waits-for-a-loan.md) | An order that fits the nation's own quota waits for a loan |
 | [988](bug-988-a-full-keeper-drops-young-pieces.md) | A full keeper drops pieces that it has just confirmed |
 | [989](bug-989-four-round-trips.md) | On a slow link, a new connection takes longer than the 10 s |
@@ -324,6 +323,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1356](bug-1355-hearsay-of-forgotten-hours.md#bug-1356) | A forgery hid a true deed whose receiver was heard after the hour was forgotten |
 | [1375](bug-1375-two-more-seeds.md) | A log that lagged for ever kept an order in a blackout |
 | [1376](bug-1375-two-more-seeds.md) | One simulator seed had no order that could be granted |
+| [985](bug-985-a-whole-copy-needs-partners.md) | A nation whose stations have its whole copy still needs its partners' vote |
 
 ## Not a bug
 

@@ -11,3 +11,7 @@ A model that [went through the limits](../limits-row-by-row.md) found it listed 
 **Left to try.** No fix was tried. The copy needs the witness's records, the deeds and the state of each lane, and sealing the keepers must fence an old site with no new mandate. That is a change of protocol. A vote would remain for a nation that has lost its stations too.
 
 **Expected to fail.** `TestACutOffNationGrantsAgainFromItsStationsCopy`, `TestAnOrderForLaterRunsThoughItsNationLostItsDisks`, `TestPartnersTransferQuotaThoughTheirWitnessLostItsDisks`.
+
+## Fixed
+
+A nation now [goes on from its keepers' log](../a-recovery-needs-no-partner.md). A new life keeps the costs above, and is needed only if that log can't be had.

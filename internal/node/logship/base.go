@@ -46,7 +46,7 @@ func (s *Shipper) baseFrom(ctx context.Context, index uint64) (*openBase, error)
 	}
 	serves, err := s.fresh(s.base) && s.base.At.Index >= index, error(nil)
 	if serves {
-		serves, err = s.leadsHere(ctx, s.base.At)
+		serves, _, err = s.leadsHere(ctx, s.base.At)
 	}
 	if !serves && err == nil {
 		s.base, err = s.makeBase(ctx, path)

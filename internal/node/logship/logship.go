@@ -1,10 +1,10 @@
-// Package logship sends a nation's committed log to its keepers, with a base for the log to start from, and rebuilds the ledger from them.
+// Package logship gives a nation's keepers its committed log, with a base for the log to start from, and rebuilds the ledger from them.
 //
-// A base is a backup of the ledger at one entry. Keepers can neither read nor forge a base or the log. Nothing waits for either, and
-// a transfer takes only a part of a link, so that it holds up no order. One that breaks goes on from where the keeper has got to.
+// A base is a backup of the ledger at one entry. Keepers can neither read nor forge a base or the log. The log goes with the copy
+// (package offsite), and orders wait for it. Nothing waits for a base, which takes only a part of a link, and goes on from where it broke.
 //
-// send.go keeps one keeper level, base.go makes bases, seal.go encrypts, and pace.go sizes each message.
-// rebuild.go reads it all back, and verify.go compares the result with the replica's ledger.
+// tail.go cuts the log into pieces for one keeper, send.go sends it bases, base.go makes those, seal.go encrypts, and pace.go sizes
+// each message. rebuild.go reads it all back, and verify.go compares the result with the replica's ledger.
 package logship
 
 import (
@@ -14,19 +14,17 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"accord.example/boreal/internal/compat"
-	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/headroom"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/wire"
 )
 
-// sendEvery is how far a keeper may be behind an idle nation. Each piece costs the keeper a flush.
-const sendEvery = time.Second
+// lookEvery is how soon a keeper that needs a base is sent one, and the rest after a call that failed.
+const lookEvery = time.Second
 
 // fullFor is the rest after a disk has had no room, since a try can cost a whole backup.
 const fullFor = time.Minute
@@ -47,7 +45,7 @@ type Config struct {
 	View func(func(store.Reader))
 	// Current reports whether a quorum of the keepers shows, just now, that the ledger lacks nothing that was confirmed.
 	Current func(context.Context) bool
-	// Keepers returns the stations to send to.
+	// Keepers returns the stations that count.
 	Keepers func() []int32
 	Dial    func(station int32) (wire.LogKeeperClient, io.Closer, error)
 	Keys    Keys
@@ -72,32 +70,9 @@ type Shipper struct {
 	fullAt time.Time     // when the disk last had no room for one
 }
 
-// New does nothing until Lead is called.
+// New does nothing until Follow is called.
 func New(config Config) *Shipper {
 	return &Shipper{Config: config, leastLogBytes: 32 << 20, making: make(chan struct{}, 1)}
-}
-
-// Lead keeps each keeper level until the replica's term ends.
-func (s *Shipper) Lead(term context.Context) {
-	var senders sync.WaitGroup
-	defer senders.Wait()
-	stops := map[int32]context.CancelFunc{}
-	for more := true; more; more = clock.Pause(term, sendEvery) {
-		keepers := s.Keepers()
-		for station, stop := range stops {
-			if !slices.Contains(keepers, station) {
-				stop()
-				delete(stops, station)
-			}
-		}
-		for _, station := range keepers {
-			if stops[station] == nil {
-				ctx, stop := context.WithCancel(term)
-				stops[station] = stop
-				senders.Go(func() { s.keepLevel(ctx, station) })
-			}
-		}
-	}
 }
 
 var errClosed = errors.New("the ledger is not open")
@@ -114,23 +89,32 @@ func (s *Shipper) head() (head *wire.LogMark, err error) {
 	return head, nil
 }
 
-// leadsHere reports whether the replica's log goes on from a mark to its own state. So the mark is of this history, and in reach.
-func (s *Shipper) leadsHere(ctx context.Context, mark *wire.LogMark) (bool, error) {
+// leadsHere reports whether the replica's log goes on from a mark to its own state, and by how many bytes. So the mark is of this history, and in reach.
+func (s *Shipper) leadsHere(ctx context.Context, mark *wire.LogMark) (leads bool, behindBytes int, err error) {
+	if leads, behindBytes, err = s.leadsHereNow(ctx, mark); leads || err != nil || mark == nil {
+		return leads, behindBytes, err
+	}
 	// A leader that has been deposed would otherwise take its successor's entries for another history.
 	if err := s.Log.Barrier(ctx); err != nil {
-		return false, err
+		return false, 0, err
 	}
+	return s.leadsHereNow(ctx, mark)
+}
+
+func (s *Shipper) leadsHereNow(ctx context.Context, mark *wire.LogMark) (leads bool, behindBytes int, err error) {
 	head, err := s.head()
 	if err != nil || mark == nil {
-		return false, err
+		return false, 0, err
 	}
 	at, digest := mark.Index, mark.Digest
 	for at < head.Index && err == nil {
-		at, err = s.Log.Committed(at, head.Index, mostBytes, func(_ uint64, proposal []byte) { digest = compat.Extend(digest, proposal) })
+		at, err = s.Log.Committed(at, head.Index, mostBytes, func(_ uint64, proposal []byte) {
+			digest, behindBytes = compat.Extend(digest, proposal), behindBytes+len(proposal)
+		})
 		err = errors.Join(err, ctx.Err())
 	}
 	if errors.Is(err, replica.ErrCompacted) {
-		return false, nil
+		return false, 0, nil
 	}
-	return at == head.Index && slices.Equal(digest, head.Digest), err
+	return at == head.Index && slices.Equal(digest, head.Digest), behindBytes, err
 }

@@ -155,6 +155,7 @@ type centre struct {
 	*testing.T
 	*Shipper
 	replica *replica.Replica
+	to      *link
 	disk    sizedDisk
 	keys    []ed25519.PrivateKey // the newest last
 	resign  func()
@@ -165,7 +166,7 @@ func keyOf(seed byte) ed25519.PrivateKey {
 }
 
 func newCentre(t *testing.T, to *link, keepLogBytes int64) *centre {
-	c, machine, dir, quiet := &centre{T: t, keys: []ed25519.PrivateKey{keyOf(1)}, resign: func() {}}, new(notebook), t.TempDir(), slog.New(slog.DiscardHandler)
+	c, machine, dir, quiet := &centre{T: t, to: to, keys: []ed25519.PrivateKey{keyOf(1)}, resign: func() {}}, new(notebook), t.TempDir(), slog.New(slog.DiscardHandler)
 	must(t, replica.Found(dir))
 	var err error
 	c.replica, err = replica.Open(replica.Config{Dir: dir, Members: 1, Machine: machine, KeepLogBytes: keepLogBytes, ElectionTimeout: 5 * time.Second, Log: quiet})
@@ -207,7 +208,11 @@ func (c *centre) lead() {
 	c.base = nil
 	term, stop := context.WithCancel(context.Background())
 	var leading sync.WaitGroup
-	leading.Go(func() { c.Lead(term) })
+	leading.Go(func() {
+		for again := true; again; again = clock.Pause(term, lookEvery) {
+			c.stream(term)
+		}
+	})
 	c.resign = func() { stop(); leading.Wait() }
 }
 
@@ -288,7 +293,7 @@ func TestAKeeperIsMadeWholeAgain(t *testing.T) {
 		"a restart":       {func(_ *centre, l *link) { l.restart(func() {}) }, false},
 		"a new leader":    {func(c *centre, _ *link) { c.lead() }, false},
 		"a shortened log": {func(c *centre, l *link) { damage(c, l, "pieces/0*") }, false},
-		"an empty disk":   {func(c *centre, l *link) { l.restart(func() { must(c.T, os.RemoveAll(l.dir)) }) }, false},
+		"an empty disk":   {func(c *centre, l *link) { l.restart(func() { must(c.T, os.RemoveAll(l.dir)) }) }, true},
 		"a damaged base":  {func(c *centre, l *link) { damage(c, l, "*.base") }, false},
 		"a new key":       {func(c *centre, _ *link) { c.resign(); c.keys = []ed25519.PrivateKey{keyOf(2)}; c.lead() }, true},
 		"a cut that outlasts the replica's log": {func(c *centre, l *link) {

@@ -18,6 +18,8 @@ const (
 type pace struct {
 	size     int
 	quickest time.Duration
+	// greedy is for a link that has nothing else to carry. A message may then take seconds, and so the transfer takes most of the link.
+	greedy bool
 }
 
 func (p *pace) bytes() int { return max(p.size, leastBytes) }
@@ -32,10 +34,14 @@ func (p *pace) timed(ctx context.Context, call func(context.Context) (moved int,
 	if err == nil && (p.quickest == 0 || took < p.quickest) {
 		p.quickest = took
 	}
+	delay := max(p.quickest/2, leastDelay)
+	if p.greedy {
+		delay = callWithin / 4
+	}
 	switch {
 	case err != nil:
-		*p = pace{} // the link may come back as another
-	case took > p.quickest+max(p.quickest/2, leastDelay):
+		*p = pace{greedy: p.greedy} // the link may come back as another
+	case took > p.quickest+delay:
 		p.size = p.bytes() * 3 / 4
 	case moved >= p.bytes()/2:
 		p.size = min(p.bytes()*3/2, mostBytes)

@@ -35,7 +35,7 @@ func (r *reading) call(call func(context.Context) (moved int, _ error)) error {
 	}
 	for tries := 1; ; tries++ {
 		err := r.pace.timed(r.ctx, call)
-		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || tries == readTries || !clock.Pause(r.ctx, sendEvery) {
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || tries == readTries || !clock.Pause(r.ctx, lookEvery) {
 			return err
 		}
 	}
@@ -72,22 +72,24 @@ func (r *reading) openBase(base *wire.Base) (io.Reader, error) {
 	return r.keys.opener(&baseReader{reading: r, name: base.Name})
 }
 
-// replay gives apply the proposals that follow a mark, up to an index. It fails unless the keeper has every one of them.
+// errGap means that a keeper lacks an entry.
+var errGap = errors.New("its log has nothing that follows entry")
+
+// replay gives apply the proposals that follow a mark, up to an index, and moves the mark on. It fails unless the keeper has every one of them.
 // It passes over what can't be opened or doesn't follow: the keeper may still have pieces of an earlier run.
-func (r *reading) replay(from *wire.LogMark, through uint64, apply func(proposals [][]byte) error) error {
+func (r *reading) replay(at *wire.LogMark, through uint64, apply func(proposals [][]byte) error) error {
 	var sealed []byte
 	var passed error // why the last entries were passed over
-	at := &wire.LogMark{Index: from.Index, Digest: from.Digest}
 	for cursor := uint64(0); at.Index < through; {
 		var read *wire.LogPieces
 		err := r.call(func(ctx context.Context) (_ int, err error) {
-			read, err = r.keeper.ReadLog(ctx, &wire.LogCursor{Cursor: cursor, EnoughBytes: uint32(r.pace.bytes())})
+			read, err = r.keeper.ReadLog(ctx, &wire.LogCursor{Cursor: cursor, EnoughBytes: uint32(r.pace.bytes()), After: at.Index})
 			return read.SizeVT(), err
 		})
 		if err != nil {
 			return err
 		} else if read.Cursor == cursor {
-			return errors.Join(fmt.Errorf("its log has nothing that follows entry %d", at.Index), passed)
+			return errors.Join(fmt.Errorf("%w %d", errGap, at.Index), passed)
 		}
 		cursor = read.Cursor
 		for _, piece := range read.Pieces {

@@ -20,13 +20,23 @@ func TestALedgerThatMayBeOldReplacesNothingAtAKeeper(t *testing.T) {
 		first, second := newCentre(t, l, 0), newCentre(t, l, 0)
 		first.write('b', 10)
 		first.lead()
+		time.Sleep(3 * time.Second)
+		first.write('c', 10)
 		first.expectRebuilt("in the first history")
 		first.resign()
 		before := l.held()
 		var current atomic.Bool
 		second.Current = func(context.Context) bool { return current.Load() }
 		second.lead()
-		if time.Sleep(time.Minute); !proto.Equal(l.held(), before) {
+		time.Sleep(time.Minute)
+		rebuilt := false
+		own, _ := first.head()
+		must(t, Rebuild(t.Context(), t.TempDir(), first.Keys, Source{l, l.held()}, new(notebook), func(b *Rebuilt) (uint64, error) {
+			_, err := b.CatchUp(t.Context(), []Source{{l, before}})
+			rebuilt = proto.Equal(b.at, own)
+			return 1, err
+		}))
+		if !proto.Equal(l.held().Base, before.Base) || !rebuilt {
 			t.Errorf("the keeper had %v, and has %v", before, l.held())
 		}
 		current.Store(true)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,36 +12,39 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"accord.example/boreal/internal/compat"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/wire"
-	"accord.example/boreal/internal/world/msg"
 )
 
-var (
-	errOvertaken = errors.New("the keeper has taken another piece in this one's place")
-	errMayBeOld  = errors.New("the keeper has another log, which may be newer than this ledger")
-)
+// entryBytes is what an entry counts for beyond its size, since even a small one takes time to apply again.
+const entryBytes = 256
 
-// A sender keeps one keeper level.
+var errMayBeOld = errors.New("the keeper has another history's base, which may be newer than this ledger")
+
+// A sender sends one keeper a base.
 type sender struct {
 	*Shipper
 	keeper wire.LogKeeperClient
 	pace   pace
-	held   *wire.LogHolding // nil unless the keeper's log is known to lead to this replica's state
-	base   *openBase        // that is on its way, if any
+	held   *wire.LogHolding
+	base   *openBase // that is on its way, if any
 }
 
-func (s *Shipper) keepLevel(ctx context.Context, station int32) {
-	complaints := rate.Sometimes{Interval: 10 * time.Minute}
-	for more := true; more; more = clock.Pause(ctx, sendEvery) {
-		keeper, conn, err := s.Dial(station)
-		if err == nil {
-			err = errors.Join((&sender{Shipper: s, keeper: keeper}).run(ctx), conn.Close())
+// SendBases sends the keeper a base whenever it needs one and counts, until ctx ends.
+func (t *Tail) SendBases(ctx context.Context, counts func() bool) {
+	s, complaints := t.shipper, rate.Sometimes{Interval: 10 * time.Minute}
+	for clock.Pause(ctx, lookEvery) {
+		if !counts() || !s.needsBase(t.base.Load(), t.last.Load()) {
+			continue
 		}
-		// Others say that a station is down, and one of an earlier release has no such service.
-		if code := status.Code(err); ctx.Err() == nil && code != codes.Unavailable && code != codes.Unimplemented {
-			complaints.Do(func() { s.Logger.Warn("a keeper is not getting the log", "station", station, "error", err) })
+		keeper, conn, err := s.Dial(t.station)
+		if err == nil {
+			err = errors.Join((&sender{Shipper: s, keeper: keeper}).run(ctx, t, counts), conn.Close())
+		}
+		if err != nil && ctx.Err() == nil && status.Code(err) != codes.Unavailable { // others say that a station is down
+			complaints.Do(func() {
+				s.Logger.Warn("a keeper is not getting a base for the log", "station", t.station, "error", err)
+			})
 		}
 		if status.Code(err) == codes.ResourceExhausted {
 			clock.Pause(ctx, fullFor)
@@ -51,91 +53,34 @@ func (s *Shipper) keepLevel(ctx context.Context, station int32) {
 }
 
 // run returns at the first failure. The next run asks the keeper where to go on from.
-func (s *sender) run(ctx context.Context) error {
+func (s *sender) run(ctx context.Context, t *Tail, counts func() bool) error {
 	defer s.dropBase()
-	if err := s.meet(ctx); err != nil {
-		return err
-	}
-	for {
-		next := time.Now().Add(sendEvery)
-		head, err := s.head()
-		for err == nil && s.held.Last.End.Index < head.Index {
-			err = s.sendEntries(ctx, head.Index)
-		}
-		// The base has at least one message of each round, or a log that fills its part of the link would keep it out for ever.
-		for more := true; more && err == nil && s.needsBase(); more = time.Now().Before(next) {
-			err = s.sendBase(ctx)
-		}
-		if err != nil {
-			return err
-		} else if !clock.Pause(ctx, time.Until(next)) {
-			return ctx.Err()
-		}
-	}
-}
-
-func (s *sender) offer(ctx context.Context, offer *wire.LogOffer) error {
-	return s.pace.timed(ctx, func(ctx context.Context) (_ int, err error) {
-		last := s.held.GetLast().GetId()
-		if offer.Piece != nil {
-			offer.Piece.Id, offer.Piece.Follows = rand.Uint64()|1, last
-			last = offer.Piece.Id
-		}
-		held, err := s.keeper.Hold(ctx, offer)
-		if err == nil && s.held != nil && held.Last.GetId() != last {
-			err = errOvertaken
-		}
-		s.held = held
-		return offer.SizeVT(), err
-	})
-}
-
-// meet finds out what the keeper has. If that doesn't lead to this replica's state, it begins another run, at a base.
-func (s *sender) meet(ctx context.Context) error {
-	if err := s.offer(ctx, new(wire.LogOffer)); err != nil {
-		return err
-	}
-	follows, err := s.leadsHere(ctx, s.held.Last.GetEnd())
-	if err != nil || follows && s.held.Last.Run != nil {
-		return err
-	}
-	if (s.held.Last != nil || s.held.Base != nil) && !s.Current(ctx) {
+	err, run := s.offer(ctx, new(wire.LogOffer)), t.last.Load().Run
+	if err == nil && s.held.Base != nil && !proto.Equal(s.held.Base.Run, run) && !s.Current(ctx) {
 		return errMayBeOld
 	}
-	if s.base, err = s.baseFrom(ctx, 0); err != nil {
-		return err
-	}
-	return s.offer(ctx, &wire.LogOffer{Piece: &wire.LogPiece{Run: &wire.LogRun{Id: rand.Uint64(), From: s.base.At.Index}, End: s.base.At}})
-}
-
-// sendEntries sends the next entries up to an index, in as many pieces as the link needs.
-func (s *sender) sendEntries(ctx context.Context, through uint64) (err error) {
-	// Raft's log counts an entry as a kilobyte more than it is, and it shrinks when it is sealed.
-	const readTimes = 8
-	last := s.held.Last
-	entries, digest := &wire.LogEntries{After: last.End}, last.End.Digest
-	entries.Through, err = s.Log.Committed(last.End.Index, through, readTimes*s.pace.bytes(), func(index uint64, proposal []byte) {
-		entries.Indexes, entries.Proposals, digest = append(entries.Indexes, index), append(entries.Proposals, proposal), compat.Extend(digest, proposal)
-	})
-	var sealed bytes.Buffer
-	if err == nil {
-		_, err = s.Keys.sealer(&sealed).Write(msg.Encode(entries))
-	}
-	for continues := false; sealed.Len() > 0 && err == nil; continues = true {
-		piece := &wire.LogPiece{Run: last.Run, End: last.End, Sealed: sealed.Next(s.pace.bytes()), Continues: continues}
-		if piece.Unfinished = sealed.Len() > 0; !piece.Unfinished {
-			piece.End = &wire.LogMark{Index: entries.Through, Digest: digest}
+	for err == nil && counts() && proto.Equal(s.held.Last.GetRun(), run) {
+		if t.base.Store(s.held.Base); !s.needsBase(s.held.Base, s.held.Last) {
+			break
 		}
-		piece.RunBytes = s.held.Last.RunBytes + uint64(len(piece.Sealed))
-		err = s.offer(ctx, &wire.LogOffer{Piece: piece})
+		err = s.sendBase(ctx)
 	}
 	return err
 }
 
-// needsBase reports whether the keeper lacks a base that its log goes on from, or the log has outgrown that.
-func (s *sender) needsBase() bool {
-	base, last := s.held.Base, s.held.Last
-	return !proto.Equal(base.GetRun(), last.Run) || !s.fresh(base) || last.RunBytes > base.RunBytes+max(base.Bytes, s.leastLogBytes)
+func (s *sender) offer(ctx context.Context, offer *wire.LogOffer) error {
+	return s.pace.timed(ctx, func(ctx context.Context) (_ int, err error) {
+		s.held, err = s.keeper.Hold(ctx, offer)
+		return offer.SizeVT(), err
+	})
+}
+
+// needsBase reports whether a keeper lacks a base that its log goes on from, or the log has outgrown that.
+func (s *Shipper) needsBase(base *wire.Base, last *wire.LogPiece) bool {
+	if !proto.Equal(base.GetRun(), last.Run) || !s.fresh(base) {
+		return true
+	}
+	return last.RunBytes+entryBytes*last.End.GetIndex() > base.RunBytes+entryBytes*base.At.GetIndex()+max(base.Bytes, s.leastLogBytes)
 }
 
 // sendBase sends the next chunk of a base that is better than the keeper's.

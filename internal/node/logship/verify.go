@@ -75,9 +75,9 @@ func (s *Shipper) Verify(ctx context.Context, machine replica.Machine) (Verifica
 		if s.View(func(r store.Reader) { own = summarize(ctx, r) }); own.at == nil {
 			return Verification{}, errClosed
 		}
-		// The leader's next round takes the last entry to the keepers. One whose base is newer still needs a newer summary.
-		for range 4 {
-			if !clock.Pause(ctx, sendEvery/2) {
+		// The leader's next call takes the last entry to the keepers. One whose base is newer still needs a newer summary.
+		for range 8 {
+			if !clock.Pause(ctx, lookEvery/2) {
 				return Verification{}, ctx.Err()
 			}
 			keepers := s.Keepers()
@@ -98,7 +98,7 @@ func (s *Shipper) verifyAt(ctx context.Context, station int32, own summary, mach
 		return Verification{}, fmt.Errorf("%w: %w", ErrNoneLevel, err)
 	}
 	defer conn.Close()
-	asking, cancel := context.WithTimeout(ctx, 3*sendEvery)
+	asking, cancel := context.WithTimeout(ctx, 3*lookEvery)
 	defer cancel()
 	held, err := keeper.Hold(asking, new(wire.LogOffer))
 	if base := held.GetBase(); base == nil || !proto.Equal(base.Run, held.Last.GetRun()) || base.At.GetIndex() > own.at.Index || held.Last.End.GetIndex() < own.at.Index {
@@ -111,7 +111,12 @@ func (s *Shipper) verifyAt(ctx context.Context, station int32, own summary, mach
 	backup, err := r.openBase(held.Base)
 	if err = errors.Join(err, os.RemoveAll(dir)); err == nil { // a process that was killed leaves it behind
 		err = replica.Restore(dir, backup, func(db *pebble.DB) error {
-			if err := r.replayInto(machine, db, own.at.Index); err != nil {
+			rebuilt, err := load(machine, db)
+			if err != nil {
+				return err
+			}
+			err = r.replay(rebuilt.at, own.at.Index, rebuilt.Apply)
+			if machine.Unload(); err != nil {
 				return err
 			}
 			if !bytes.Equal(markOf(disk.Reader(db)).Digest, own.at.Digest) {
@@ -133,22 +138,8 @@ func (s *Shipper) verifyAt(ctx context.Context, station int32, own summary, mach
 
 // replaced reports whether a keeper says that it no longer has a base.
 func replaced(ctx context.Context, keeper wire.LogKeeperClient, base *wire.Base) bool {
-	ctx, cancel := context.WithTimeout(ctx, 3*sendEvery)
+	ctx, cancel := context.WithTimeout(ctx, 3*lookEvery)
 	defer cancel()
 	held, err := keeper.Hold(ctx, new(wire.LogOffer))
 	return err == nil && !proto.Equal(held.Base, base)
-}
-
-// replayInto takes the state in db on to an index.
-func (r *reading) replayInto(machine replica.Machine, db *pebble.DB, through uint64) error {
-	if err := machine.Load(db); err != nil {
-		return err
-	}
-	defer machine.Unload()
-	return r.replay(markOf(disk.Reader(db)), through, func(proposals [][]byte) error {
-		batch := db.NewIndexedBatch()
-		defer batch.Close()
-		_, err := machine.Apply(batch, proposals)
-		return err
-	})
 }

@@ -60,22 +60,23 @@ type answer struct {
 	heads   []*msg.Signed
 	deeds   []*msg.Signed
 	whole   bool // see wire.Newest.Whole
+	torn    bool // see wire.Newest
 	refused bool // the first call failed, so it is not within reach
 	absent  bool // the charter gives it no address, and so it keeps nothing
 }
 
 // A poll is how far a start has got.
 type poll struct {
-	keepers *keeperList
-	unheard map[*keeper]bool       // true if it has refused a call
-	whole   map[wire.Identity]bool // by those that are heard
-	absent  map[wire.Identity]bool
+	keepers      *keeperList
+	unheard      map[*keeper]bool       // true if it has refused a call
+	whole        map[wire.Identity]bool // by those that are heard
+	torn, absent map[wire.Identity]bool
 	// returning says that one has answered which had refused. The others that did may be about to, as when a site gets its power back.
 	returning bool
 }
 
 func newPoll(keepers *keeperList) *poll {
-	return &poll{keepers: keepers, unheard: map[*keeper]bool{}, whole: map[wire.Identity]bool{}, absent: map[wire.Identity]bool{}}
+	return &poll{keepers: keepers, unheard: map[*keeper]bool{}, whole: map[wire.Identity]bool{}, torn: map[wire.Identity]bool{}, absent: map[wire.Identity]bool{}}
 }
 
 func (p *poll) take(a answer) {
@@ -85,7 +86,7 @@ func (p *poll) take(a answer) {
 	}
 	p.returning = p.returning || p.unheard[a.from]
 	delete(p.unheard, a.from)
-	p.whole[a.from.Identity], p.absent[a.from.Identity] = a.whole, a.absent
+	p.whole[a.from.Identity], p.torn[a.from.Identity], p.absent[a.from.Identity] = a.whole, a.torn, a.absent
 }
 
 // A tally is what some answers come to.
@@ -112,7 +113,11 @@ func (c *Copy) identity(station int32) wire.Identity {
 // count is tally for a start. A nation that has no station goes by half of the partners that keep its copy, though no write waits for them.
 func (c *Copy) count(p *poll) tally {
 	if len(p.keepers.stations) > 0 {
-		return c.tally(p.whole)
+		// A power cut may tear every keeper's last write. If they all answer, that hides a confirmed one only if most were damaged instead.
+		t, keepers := c.tally(p.whole), c.quorum().Keepers()
+		lacks := func(station int32) bool { return !p.whole[c.identity(station)] && !p.torn[c.identity(station)] }
+		t.whole = t.whole || len(keepers) > 0 && !slices.ContainsFunc(keepers, lacks)
+		return t
 	}
 	heard, unheard := 0, 0
 	for _, k := range p.keepers.partners {
@@ -231,8 +236,8 @@ func (c *Copy) askHeads(ctx context.Context, k *keeper, answers chan<- answer) {
 			newest, err := askNewest(ctx, client, true, grpc.WaitForReady(!first))
 			if code := status.Code(err); err == nil || code == codes.Unimplemented || code == codes.PermissionDenied && !keeps || ctx.Err() != nil {
 				published := newest.GetPublished()
-				last = answer{from: k, heads: append(published[:min(len(published), publicLogs)], newest.GetHead(), newest.GetBeyondDamage()), deeds: newest.GetDeeds()}
-				last.whole = newest.Whole() || code == codes.Unimplemented
+				last = answer{from: k, heads: append(published[:min(len(published), publicLogs)], newest.Heads()...), deeds: newest.GetDeeds()}
+				last.whole, last.torn = newest.Whole() || code == codes.Unimplemented, newest.GetTorn() && !newest.Blank()
 				return
 			}
 			if first {

@@ -15,6 +15,7 @@ var ErrOvertaken = errors.New("the ledger has halted or been replaced before mos
 type Mark struct {
 	Position uint64
 	Hash     []byte
+	Index    uint64 // of Raft's log, which has all the entries that led there
 }
 
 // A Gate keeps a replica from telling anyone of a change until that is safe: a quorum of the nation's stations has flushed it.
@@ -25,6 +26,7 @@ type Gate struct {
 	stored uint64 // the position up to which readers of the store see the log
 	safe   uint64
 	wanted uint64 // the furthest that anyone has waited for
+	pushed uint64 // the index up to which Raft's log is to be sent at once, though nothing has changed
 	halted bool   // such a ledger sends no copy, and confirms no order
 	unkept bool   // the nation has no station
 	epoch  uint64 // counts halts, and replacements of the ledger
@@ -90,6 +92,22 @@ func (g *Gate) storedEnd() (position uint64, grown <-chan struct{}) {
 	return g.stored, g.grown.next()
 }
 
+// logEnd returns the index of Raft's last entry, which covers all that has been read, and that up to which the log is pushed.
+func (g *Gate) logEnd() (index, pushed uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.end.Index, g.pushed
+}
+
+// pushLog has all of Raft's log sent at once, and returns its end.
+func (g *Gate) pushLog() (index uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.pushed = g.end.Index
+	g.grown.give()
+	return g.pushed
+}
+
 // stuckFor returns for how long nothing has become safe, though something is unsafe.
 func (g *Gate) stuckFor() time.Duration {
 	g.mu.Lock()
@@ -114,7 +132,7 @@ func (g *Gate) wake(through uint64) {
 func (g *Gate) Forget() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.stored, g.safe, g.wanted = 0, 0, 0
+	g.stored, g.safe, g.wanted, g.pushed = 0, 0, 0, 0
 	g.epoch++
 	g.wake(math.MaxUint64)
 }

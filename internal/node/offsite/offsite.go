@@ -3,6 +3,7 @@
 // Keepers can neither read nor forge it: they can only withhold it. pieces.go cuts it into pieces, send.go sends those
 // over stream.go, and gate.go holds back all word of a change until a quorum has that. steward.go changes which stations make one. check.go
 // compares a ledger that has just started with it, and read.go gives a halted ledger, and then its new life, what that lacks.
+// log.go sends Raft's log along, from which a nation can go on with no new life, by package recovery.
 package offsite
 
 import (
@@ -16,6 +17,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"accord.example/boreal/internal/node/logship"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/keeperset"
@@ -66,7 +68,9 @@ type Config struct {
 	// Line, if set, is the connection over which a station is sent the copy. HearClock is given the clock in each of its answers.
 	Line      func(station int) grpc.ClientConnInterface
 	HearClock func(station int, clockS int64)
-	Log       *slog.Logger
+	// Follow, if set, is logship.Shipper's.
+	Follow func(ctx context.Context, station int32, held *wire.LogHolding) (*logship.Tail, error)
+	Log    *slog.Logger
 }
 
 // A Copy is one replica's dealings with its nation's keepers.
@@ -80,6 +84,7 @@ type Copy struct {
 	readSinceStart          atomic.Bool
 	rereads                 rereads
 	arrivals                arrivals
+	bulkTurn                chan struct{} // see Pace
 
 	mu      sync.Mutex // guards the rest
 	edition *charter.Charter
@@ -113,6 +118,9 @@ type keeper struct {
 	// awaitedSince is when it was first called since it last took the copy, or nil.
 	awaitedSince atomic.Pointer[time.Time]
 
+	tail     atomic.Pointer[logship.Tail] // nil unless it is being sent Raft's log
+	logIndex atomic.Uint64                // that it has flushed
+
 	refillPlanned atomic.Bool // and it has taken no piece since
 }
 
@@ -128,7 +136,7 @@ func (k *keeper) number() int32 {
 func New(config Config) *Copy {
 	nation := config.Endpoint.Self().Nation
 	checked := make(chan struct{})
-	return &Copy{Config: config, changes: ledger.ChangeLog(nation), checked: checked, endWait: sync.OnceFunc(func() { close(checked) })}
+	return &Copy{Config: config, changes: ledger.ChangeLog(nation), bulkTurn: make(chan struct{}, 1), checked: checked, endWait: sync.OnceFunc(func() { close(checked) })}
 }
 
 // keepers returns the same list until a roster adds or removes one of them.

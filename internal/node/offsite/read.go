@@ -17,6 +17,7 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -202,10 +203,13 @@ func (r *reading) follow(ctx context.Context, k *keeper, client wire.KeeperClien
 
 // sealAndRead gives a keeper a head that names a life, and then reads it to the end. An old site halts at that head, and so adds nothing after it.
 func (r *reading) sealAndRead(ctx context.Context, k *keeper, client wire.KeeperClient, mark *bookmark, mandate uint32) error {
-	isSealed := func(n *wire.Newest) bool { return r.changes.SignedSince(mandate, r.Charter, n.GetHead(), r.Voice()...) }
+	isSealed := func(n *wire.Newest) bool {
+		return chain.BallotOf(n.GetHead()).Life >= mandate && r.changes.Endorsed(r.Charter, n.GetHead(), r.Voice()...)
+	}
 	newest, err := askNewest(ctx, client, false)
 	for err == nil && !isSealed(newest) {
 		seal := r.sealAt(newest.Head, mandate)
+		seal.KnowsClaim = newest.Claim.GetSignature()
 		if isSealed(&wire.Newest{Head: seal.Piece.Head}) { // or else the replica has yet to be given the life's key
 			call, cancel := context.WithTimeout(ctx, pieceWithin)
 			newest, err = client.Keep(call, seal)

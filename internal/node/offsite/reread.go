@@ -12,7 +12,6 @@ import (
 
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/wire"
-	"accord.example/boreal/internal/world/msg"
 )
 
 // rereadEvery leaves most of a station's calls to the leader's pieces, however many desks ask.
@@ -106,10 +105,10 @@ func (c *Copy) rereadAt(ctx context.Context, k *keeper, client wire.KeeperClient
 			bell.Ring()
 			continue
 		}
-		if c.cannotJudge(newest.Head) || c.cannotJudge(newest.BeyondDamage) {
+		if slices.ContainsFunc(newest.Heads(), c.cannotJudge) {
 			continue
 		}
-		if c.compare(ctx, answer{heads: []*msg.Signed{newest.Head, newest.BeyondDamage}}); ctx.Err() != nil {
+		if c.compare(ctx, answer{heads: newest.Heads()}); ctx.Err() != nil {
 			return
 		}
 		whole := newest.Whole() || c.neverCopied() // such a ledger heard every station at its start, and has yet to fill them

@@ -32,6 +32,8 @@ const (
 	partnersRest = 10 * time.Second
 	// missingAfter is how long a station may fail to take the copy, before it counts as missing.
 	missingAfter = 3 * time.Second
+	// NoticedWithin is how soon a nation that has lost its keepers stops answering reads.
+	NoticedWithin = callEvery + missingAfter + 2*sendEvery
 )
 
 var errStartOver = errors.New("the keeper's newest head must be judged again")
@@ -128,11 +130,13 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 	if err != nil {
 		return err
 	}
-	if (c.cannotJudge(newest.Head) || c.cannotJudge(newest.BeyondDamage)) && !(c.HeardEnough() && c.Reread(ctx)) { // a piece would bury that head
+	if slices.ContainsFunc(newest.Heads(), c.cannotJudge) && !(c.HeardEnough() && c.Reread(ctx)) { // a piece would bury that head
 		return errStartOver
 	}
-	if _, lost, _ := c.judge(newest.BeyondDamage); lost {
-		return c.show(ctx, newest.BeyondDamage)
+	for _, other := range newest.Heads()[1:] {
+		if _, lost, _ := c.judge(other); lost {
+			return c.show(ctx, other)
+		}
 	}
 	head := newest.Head
 	position, lost, ok := c.judge(head)
@@ -141,13 +145,16 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 	} else if !ok {
 		return errStartOver
 	}
+	if newest.Logged != nil { // a recovery may go by that head, so the rest counts only once it has been sent again
+		position, _, _ = c.judge(newest.Logged)
+	}
 	if k.answers.Store(!k.diskFails.Load()); k.answers.Load() {
 		k.awaitedSince.Store(nil)
 	}
 	k.whole.Store(newest.Whole())
 	s.hearClock(k, newest)
-	if head == nil && newest.BeyondDamage == nil && k.Role == wire.Station { // one of ledger 42 ignores Partial, and would then vouch for an old ledger
-		persist(ctx, c.HeardEnough)
+	if newest.Blank() && k.Role == wire.Station { // it may have lost a recovery's claim. And one of ledger 42 ignores Partial
+		persist(ctx, func() bool { return c.HeardEnough() && (c.neverCopied() || c.Reread(ctx)) })
 	}
 	if err := s.planRefill(ctx, k, position); err != nil {
 		return err
@@ -159,7 +166,8 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 		clock.Pause(ctx, clock.UntilBeat(sendEvery, 0))
 	}
 	awaited := func() bool { return k.courted.Load() || c.quorum().Has(k.number()) }
-	to := openStream(ctx, client, newest, awaited, &k.awaitedSince, func(newest *wire.Newest, through uint64, took time.Duration) {
+	to := openStream(ctx, client, newest, awaited, &k.awaitedSince, func(newest *wire.Newest, through, logThrough uint64, took time.Duration) {
+		k.logIndex.Store(logThrough)
 		k.diskFails.Store(false)
 		k.whole.Store(newest.Whole())
 		k.trips.note(took)
@@ -169,14 +177,16 @@ func (s *sending) send(ctx context.Context, k *keeper, client wire.KeeperClient)
 		s.hearClock(k, newest)
 		s.flushed(k, through)
 	})
-	s.fill(to, position)
+	log := &logFeed{sending: s, keeper: k, to: to}
+	s.fill(to, log, position)
 	err = to.close()
+	log.close()
 	k.diskFails.Store(status.Code(err) == codes.DataLoss)
 	return err
 }
 
 // fill sends the log from a position on, until the stream ends or the ledger halts.
-func (s *sending) fill(to *stream, sent uint64) {
+func (s *sending) fill(to *stream, log *logFeed, sent uint64) {
 	for calledAt := time.Now(); ; {
 		roomBytes, open := to.awaitRoom()
 		stored, grown := s.Gate.storedEnd()
@@ -188,14 +198,21 @@ func (s *sending) fill(to *stream, sent uint64) {
 			pieces, stored = &s.onTheBeat, 0
 		}
 		next, more := pieces.after(sent, stored, roomBytes, awaited && to.pipelined())
+		logEnd, pushed := s.Gate.logEnd()
 		if s.Halted() || s.Gate.Hold() != s.hold {
 			return
 		}
-		sends := next.Piece != nil || time.Since(calledAt) >= callEvery
+		sends := next.Piece != nil || time.Since(calledAt) >= callEvery || awaited && log.lacks(pushed)
 		behind := next.full && next.through <= s.Gate.Safe()
 		if sends {
-			calledAt, sent = time.Now(), max(sent, next.through)
-			to.send(next.Piece, sent, more || !s.HeardEnough(), next.full)
+			var last *wire.LogPiece
+			if calledAt = time.Now(); awaited {
+				if last, open = log.sendAllButLast(logEnd, sent, roomBytes); !open {
+					return
+				}
+			}
+			sent = max(sent, next.through)
+			to.send(next.Piece, last, sent, more || !s.HeardEnough(), next.full || last.GetUnfinished())
 		}
 		switch {
 		case sends && !awaited, behind:
@@ -207,7 +224,7 @@ func (s *sending) fill(to *stream, sent uint64) {
 			}
 			select {
 			case <-grown:
-			case <-time.After(clock.UntilBeat(sendEvery, 0)):
+			case <-time.After(log.pause()):
 			case <-to.ctx.Done():
 			}
 		}

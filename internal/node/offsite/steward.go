@@ -67,7 +67,7 @@ func (st *steward) survey() *keeperset.Survey {
 	survey := new(keeperset.Survey)
 	for _, k := range st.to.stations {
 		trip, measured := k.trips.shortest()
-		site := &keeperset.Site{Station: k.number(), RoundTripMs: uint32(trip.Milliseconds())}
+		site := &keeperset.Site{Station: k.number(), RoundTripMs: uint32(trip.Milliseconds()), Rebuilds: k.rebuilds() && st.quorum().Has(k.number())}
 		switch {
 		case k.isMissing():
 			site.State = keeperset.Site_DOWN

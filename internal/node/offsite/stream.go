@@ -2,6 +2,7 @@ package offsite
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -17,7 +18,7 @@ import (
 const leastPieceBytes, mostPieceBytes = 8 << 10, 256 << 10
 
 var (
-	errOtherHead = errors.New("the keeper has taken another's piece, or has lost its disk")
+	errOtherHead = errors.New("the keeper has taken another's piece or claim, or has lost its disk")
 	errSilent    = errors.New("the keeper has not answered in time")
 )
 
@@ -33,8 +34,10 @@ type stream struct {
 	client  wire.KeeperClient
 	pipe    wire.Station_KeepAllClient // nil if the keeper serves none
 	awaited func() bool                // answers wait for this keeper
-	flushed func(newest *wire.Newest, through uint64, took time.Duration)
-	head    *msg.Signed // of the last piece that was sent
+	flushed func(newest *wire.Newest, through, logThrough uint64, took time.Duration)
+	met     *wire.Newest   // what the keeper showed at the start
+	head    *msg.Signed    // of the last piece that was sent
+	log     *wire.LogPiece // likewise
 
 	receiving sync.WaitGroup
 	answered  clock.Bell
@@ -49,7 +52,8 @@ type stream struct {
 
 // A flight is a request that has yet to be answered.
 type flight struct {
-	head          *msg.Signed // which the keeper must then show
+	head          *msg.Signed    // which the keeper must then show
+	log           *wire.LogPiece // likewise
 	through       uint64
 	sentAt        time.Time
 	bytes, window int
@@ -58,9 +62,9 @@ type flight struct {
 
 // openStream goes on from what a keeper has just shown. The caller must close the stream, and use it from one goroutine.
 func openStream(ctx context.Context, client wire.KeeperClient, newest *wire.Newest, awaited func() bool, awaitedSince *atomic.Pointer[time.Time],
-	flushed func(*wire.Newest, uint64, time.Duration)) *stream {
+	flushed func(*wire.Newest, uint64, uint64, time.Duration)) *stream {
 	s := &stream{
-		client: client, awaited: awaited, flushed: flushed, head: newest.Head, answered: clock.NewBell(),
+		client: client, awaited: awaited, flushed: flushed, met: newest, head: newest.Head, answered: clock.NewBell(),
 		size: pieceSize{bytes: leastPieceBytes}, awaitedSince: awaitedSince,
 	}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
@@ -123,13 +127,14 @@ func (s *stream) await(done func() bool) {
 }
 
 // send sends a piece that reaches a position. With none, it only asks whether the keeper still has the last one.
-// For partial, see wire.KeepRequest. full says that the piece had no room for all that there is.
-func (s *stream) send(piece *wire.Piece, through uint64, partial, full bool) {
-	request := &wire.KeepRequest{Piece: piece, Follows: s.head.GetSignature(), Partial: partial}
+// For log and partial, see wire.KeepRequest. full says that the request had no room for all that there is.
+func (s *stream) send(piece *wire.Piece, log *wire.LogPiece, through uint64, partial, full bool) {
+	request := &wire.KeepRequest{Piece: piece, Log: log, Follows: s.head.GetSignature(), KnowsClaim: s.met.Claim.GetSignature(), Partial: partial}
 	if piece != nil {
 		s.head = piece.Head
 	}
-	f := flight{head: s.head, through: through, sentAt: time.Now(), bytes: request.SizeVT()}
+	s.log = cmp.Or(log, s.log)
+	f := flight{head: s.head, log: s.log, through: through, sentAt: time.Now(), bytes: request.SizeVT()}
 	s.mu.Lock()
 	s.bytes += f.bytes
 	f.window, f.alone, f.full = s.size.bytes, len(s.inFlight) == 0, full || s.bytes >= s.size.bytes
@@ -157,10 +162,15 @@ func (s *stream) send(piece *wire.Piece, through uint64, partial, full bool) {
 func (s *stream) take(newest *wire.Newest, requests int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if requests < 1 || requests > len(s.inFlight) || !bytes.Equal(newest.Head.GetSignature(), s.inFlight[requests-1].head.GetSignature()) {
+	if requests < 1 || requests > len(s.inFlight) {
 		return errOtherHead
 	}
-	s.flushed(newest, s.inFlight[requests-1].through, time.Since(s.inFlight[requests-1].sentAt))
+	last := s.inFlight[requests-1]
+	if !bytes.Equal(newest.Head.GetSignature(), last.head.GetSignature()) || !bytes.Equal(newest.Claim.GetSignature(), s.met.Claim.GetSignature()) ||
+		newest.Log.Takes() != s.met.Log.Takes() || last.log != nil && newest.Log.GetLast().GetId() != last.log.Id {
+		return errOtherHead
+	}
+	s.flushed(newest, last.through, last.log.GetEnd().GetIndex(), time.Since(last.sentAt))
 	for _, f := range s.inFlight[:requests] {
 		if s.bytes -= f.bytes; f.window == s.size.bytes && (f.alone || f.full) { // the others' times say nothing of this size
 			s.size.note(time.Since(f.sentAt), f.full, s.awaited())

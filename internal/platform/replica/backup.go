@@ -42,24 +42,37 @@ func restore(files vfs.FS, dir string, r io.Reader, marks ...func(*pebble.DB) er
 	return restoreWith(files, dir, func(db *pebble.DB) (position, error) { return readState(db, r) }, marks)
 }
 
+// CheckNoDisk fails if Restore would refuse a folder for what it holds.
+func CheckNoDisk(dir string) error { return checkNoDisk(vfs.Default, dir) }
+
+func checkNoDisk(files vfs.FS, dir string) error {
+	existing := files.PathJoin(dir, diskFolder)
+	if _, err := files.Stat(existing); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s already holds a replica: move it away first", existing)
+	}
+	return nil
+}
+
 func restoreWith(files vfs.FS, dir string, fill func(*pebble.DB) (position, error), marks []func(*pebble.DB) error) error {
 	lock, err := lockDir(files, dir)
 	if err != nil {
 		return fmt.Errorf("restore into %s: %w", dir, err)
 	}
 	defer lock.Close()
-	existing := files.PathJoin(dir, diskFolder)
-	if _, err := files.Stat(existing); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s already holds a replica: move it away first", existing)
+	if err := checkNoDisk(files, dir); err != nil {
+		return err
 	}
 	return createDisk(files, dir, slog.Default(), func(db *pebble.DB) (position, error) {
-		at, err := fill(db)
+		_, err := fill(db)
 		for _, mark := range marks {
 			if err == nil {
 				err = mark(db)
 			}
 		}
-		return at, err
+		if err != nil {
+			return position{}, err
+		}
+		return readApplied(db) // which a mark may have moved
 	})
 }
 

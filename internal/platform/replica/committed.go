@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 
 	"accord.example/boreal/internal/platform/store"
@@ -21,6 +22,11 @@ func AppliedIn(r store.Reader) uint64 {
 		return binary.BigEndian.Uint64(value[8:])
 	}
 	return 0
+}
+
+// SetApplied is for a mark of Restore's that has applied more entries. It says where the restored replica's log is to begin.
+func SetApplied(db *pebble.DB, term, index uint64) error {
+	return db.Set(appliedKey, position{term, index}.encode(), pebble.NoSync)
 }
 
 // Committed visits the proposals after one index and up to another, which the machine must have applied. It takes at least

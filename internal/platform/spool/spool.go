@@ -52,6 +52,7 @@ type Spool struct {
 	numbers      []uint64   // of the files, oldest first
 	open         *os.File   // the last of them, or nil if the next record needs a new one
 	size         int        // of its sound records
+	previous     []byte     // see Previous
 	last, beyond []byte     // see Last and Beyond
 	torn         bool       // see Torn
 	idleSince    time.Time  // the last record, or Open, by the monotonic clock
@@ -93,7 +94,7 @@ func (s *Spool) load(number uint64, newest bool) error {
 		case damaged:
 			beyond, size = record, end
 		default:
-			s.last, size = record, end
+			s.previous, s.last, size = s.last, record, end
 		}
 		return true
 	})
@@ -132,6 +133,13 @@ func (s *Spool) Last() []byte {
 	return s.last
 }
 
+// Previous returns the record before Last, or nil if Open found none in the same file. The caller must not change it.
+func (s *Spool) Previous() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.previous
+}
+
 // Beyond returns the newest record that Open found after damage, or nil. The caller must not change it.
 func (s *Spool) Beyond() []byte { return s.beyond }
 
@@ -163,7 +171,7 @@ func (s *Spool) Append(record []byte) error {
 	if err != nil { // the kernel may now show bytes that it will never write, and that the next Open would believe
 		return errors.Join(err, s.open.Truncate(int64(s.withMark(s.size))))
 	}
-	s.last, s.size, s.torn, s.idleSince = record, s.size+len(framed), false, time.Now()
+	s.previous, s.last, s.size, s.torn, s.idleSince = s.last, record, s.size+len(framed), false, time.Now()
 	return nil
 }
 

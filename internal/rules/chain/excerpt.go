@@ -37,11 +37,28 @@ func (l Log) Reached(r store.Reader, c *charter.Charter, signed *msg.Signed) uin
 	return head.Position
 }
 
-// SignedSince reports whether a head has our voice, and was signed in some life of ours or a later one.
-func (l Log) SignedSince(life uint32, c *charter.Charter, signed *msg.Signed, voice ...ed25519.PublicKey) bool {
-	if claimed := new(msg.Head); claimed.UnmarshalVT(signed.GetBody()) != nil || claimed.Life < life { // which spares checking a signature
-		return false
+// A Ballot orders the ledgers that have signed heads of one log of changes.
+type Ballot struct {
+	Life uint32
+	Site uint64
+}
+
+// BallotOf returns what a head says of its signer, and checks no signature.
+func BallotOf(signed *msg.Signed) Ballot {
+	claimed := new(msg.Head)
+	if claimed.UnmarshalVT(signed.GetBody()) != nil {
+		return Ballot{}
 	}
+	return Ballot{claimed.Life, claimed.Site}
+}
+
+// Below reports whether another ballot is higher.
+func (b Ballot) Below(other Ballot) bool {
+	return b.Life < other.Life || b.Life == other.Life && b.Site < other.Site
+}
+
+// Endorsed reports whether a head is of this log, and has our voice.
+func (l Log) Endorsed(c *charter.Charter, signed *msg.Signed, voice ...ed25519.PublicKey) bool {
 	head, err := l.open(c, signed)
 	return err == nil && msg.Endorsed(head.Endorsements, voice)
 }

@@ -358,6 +358,7 @@ type Site struct {
 	Station       int32                  `protobuf:"varint,1,opt,name=station,proto3" json:"station,omitempty"`
 	State         Site_State             `protobuf:"varint,2,opt,name=state,proto3,enum=boreal.keeperset.Site_State" json:"state,omitempty"`
 	RoundTripMs   uint32                 `protobuf:"varint,3,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"` // the shortest of late
+	Rebuilds      bool                   `protobuf:"varint,280,opt,name=rebuilds,proto3" json:"rebuilds,omitempty"`                          // it holds a base and the log since, from which the ledger could be rebuilt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +412,13 @@ func (x *Site) GetRoundTripMs() uint32 {
 		return x.RoundTripMs
 	}
 	return 0
+}
+
+func (x *Site) GetRebuilds() bool {
+	if x != nil {
+		return x.Rebuilds
+	}
+	return false
 }
 
 // A Survey is the leader's last word on every station, for any replica's status.
@@ -710,11 +718,12 @@ const file_internal_rules_keeperset_keeperset_proto_rawDesc = "" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\">\n" +
 	"\x06Choice\x12\x1a\n" +
 	"\bstations\x18\x01 \x03(\x05R\bstations\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xaf\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcc\x01\n" +
 	"\x04Site\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x05R\astation\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.boreal.keeperset.Site.StateR\x05state\x12\"\n" +
-	"\rround_trip_ms\x18\x03 \x01(\rR\vroundTripMs\"5\n" +
+	"\rround_trip_ms\x18\x03 \x01(\rR\vroundTripMs\x12\x1b\n" +
+	"\brebuilds\x18\x98\x02 \x01(\bR\brebuilds\"5\n" +
 	"\x05State\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05LEVEL\x10\x01\x12\n" +

@@ -310,6 +310,18 @@ func (m *Site) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rebuilds {
+		i--
+		if m.Rebuilds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RoundTripMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMs))
 		i--
@@ -752,6 +764,9 @@ func (m *Site) SizeVT() (n int) {
 	}
 	if m.RoundTripMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripMs))
+	}
+	if m.Rebuilds {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1802,6 +1817,26 @@ func (m *Site) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rebuilds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rebuilds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

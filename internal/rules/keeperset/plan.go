@@ -112,6 +112,6 @@ func (q Quorum) CanLose(survey *Survey) (least int) {
 func (s *Survey) Differs(from *Survey) bool {
 	return !slices.EqualFunc(s.GetSites(), from.GetSites(), func(a, b *Site) bool {
 		shorter, longer := min(a.RoundTripMs, b.RoundTripMs), max(a.RoundTripMs, b.RoundTripMs)
-		return a.Station == b.Station && a.State == b.State && longer-shorter <= 2+shorter/8
+		return a.Station == b.Station && a.State == b.State && a.Rebuilds == b.Rebuilds && longer-shorter <= 2+shorter/8
 	})
 }

@@ -6,7 +6,6 @@ package ledger
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
@@ -15,7 +14,6 @@ import (
 	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/ledger/governance"
-	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -118,6 +116,9 @@ func (c *copier) noteProgress(s store.Store, said *CopyProgress) {
 	if next.Furthest = max(next.Position, c.progress.Position, c.progress.Furthest); next.Position == 0 {
 		next.Position = c.progress.Position
 	}
+	if len(next.Missing) > 0 && len(c.progress.Missing) == 0 {
+		c.changes() // which stops reads too, since the keepers may be serving another site
+	}
 	if next.Position != c.progress.Position || next.Reached != c.progress.Reached || next.Unread != c.progress.Unread || !slices.Equal(next.Missing, c.progress.Missing) {
 		c.progress = next
 		s.Set(key(copyPrefix), msg.Encode(next))
@@ -206,17 +207,10 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		return true
 	})
 	if head != nil {
-		head.Life, piece.Keepers = loadLife(a.Reader).Mandate, keeperset.SetIn(a.Reader)
+		life := loadLife(a.Reader)
+		head.Life, head.Site, piece.Keepers = life.Mandate, life.Site, keeperset.SetIn(a.Reader)
 	}
 	return piece, head
-}
-
-// LacksChanges reports whether a head of the nation's copy covers entries that this ledger lacks, or comes from a later life.
-// A new life sends the history that it shares with an old site again, so a head's position alone would not stop that site.
-func (a Archive) LacksChanges(c *charter.Charter, nation int, head *msg.Signed, voice []ed25519.PublicKey) bool {
-	log, life := ChangeLog(nation), loadLife(a.Reader)
-	return log.Lost(a.Reader, c, head, voice...) || log.SignedSince(life.Mandate+1, c, head, voice...) ||
-		life.FormerVoice != nil && log.Lost(a.Reader, c, head, life.FormerVoice.voice()...)
 }
 
 // CopiedThrough is the furthest position in the log of changes that a leader has said a majority of the stations had.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger/access"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -82,6 +83,10 @@ func (l *Ledger) checkOwnHead(head *msg.Signed) {
 		}
 	}
 	if l.archive().LacksChanges(l.charter, l.self, head, l.mandates.Voices().Of(l.self)) {
+		if own, shown := l.archive().Ballot(), chain.BallotOf(head); shown.Life == own.Life && shown.Site > own.Site {
+			l.halt("the nation has been recovered from its keepers since these disks were current")
+			l.totals.Restored = true // so it books nothing in the place of that site's segments
+		}
 		l.halt("a station or a partner holds records of this nation that its ledger lacks: it is an old copy, or its key is stolen")
 	}
 }

@@ -161,6 +161,8 @@ func (l *Ledger) recover(r *Recover, by string) error {
 	_, drained := r.GetStep().(*Recover_Drained)
 	readsOn := l.life.Mandate != 0 && (drained || r.GetRecords() != nil)
 	switch {
+	case r.GetSite() != 0:
+		return beginSite(l, r.GetSite())
 	case !l.halted() && !readsOn && !(r.GetAsk() != 0 && l.revokedEverywhere()):
 		return ErrNotHalted
 	case !l.timed:

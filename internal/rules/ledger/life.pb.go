@@ -514,6 +514,7 @@ type Recover struct {
 	//	*Recover_Ask
 	//	*Recover_Drained
 	//	*Recover_Sealed
+	//	*Recover_Site
 	Step          isRecover_Step `protobuf_oneof:"step"`
 	AcceptLoss    bool           `protobuf:"varint,1321,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`    // with ask: an administrator's word that the life may begin without that majority
 	LacksQuorum   bool           `protobuf:"varint,1323,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // with read_from: too few stations are among those
@@ -604,6 +605,15 @@ func (x *Recover) GetSealed() uint64 {
 	return 0
 }
 
+func (x *Recover) GetSite() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*Recover_Site); ok {
+			return x.Site
+		}
+	}
+	return 0
+}
+
 func (x *Recover) GetAcceptLoss() bool {
 	if x != nil {
 		return x.AcceptLoss
@@ -649,6 +659,10 @@ type Recover_Sealed struct {
 	Sealed uint64 `protobuf:"fixed64,1320,opt,name=sealed,proto3,oneof"` // the life that was asked for, once a majority of the stations has been sealed for it and then read to the end
 }
 
+type Recover_Site struct {
+	Site uint64 `protobuf:"fixed64,280,opt,name=site,proto3,oneof"` // no step to a life: the ledger has been rebuilt from its keepers' log, and goes on under this ballot
+}
+
 func (*Recover_Records) isRecover_Step() {}
 
 func (*Recover_ReadFrom) isRecover_Step() {}
@@ -658,6 +672,8 @@ func (*Recover_Ask) isRecover_Step() {}
 func (*Recover_Drained) isRecover_Step() {}
 
 func (*Recover_Sealed) isRecover_Step() {}
+
+func (*Recover_Site) isRecover_Step() {}
 
 // LifeState says which of the nation's lives a ledger is, and how far it is towards the next.
 type LifeState struct {
@@ -684,6 +700,7 @@ type LifeState struct {
 	LossBefore      uint32       `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"`               // the mandate of the latest life that is known to have begun without the whole copy
 	Removed         []int32      `protobuf:"varint,1761,rep,packed,name=removed,proto3" json:"removed,omitempty"`                                // the nation's stations of whose removal the ledger has heard since it halted
 	Spared          []int32      `protobuf:"varint,1760,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                  // those that are known to have been removed by a ledger which had all that was confirmed
+	Site            uint64       `protobuf:"fixed64,280,opt,name=site,proto3" json:"site,omitempty"`                                             // as in Head
 	Displaced       uint64       `protobuf:"varint,580,opt,name=displaced,proto3" json:"displaced,omitempty"`                                    // how many spare numbers all its lives have given to orders whose serials were taken
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -857,6 +874,13 @@ func (x *LifeState) GetSpared() []int32 {
 		return x.Spared
 	}
 	return nil
+}
+
+func (x *LifeState) GetSite() uint64 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
 }
 
 func (x *LifeState) GetDisplaced() uint64 {
@@ -1088,14 +1112,15 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
 	"\x06unread\x18\x88\t \x01(\bR\x06unread\x12\x19\n" +
 	"\amissing\x18\x94\n" +
-	" \x03(\x05R\amissing\"\x8c\x02\n" +
+	" \x03(\x05R\amissing\"\xa3\x02\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
 	"\x03ask\x18\x03 \x01(\x06H\x00R\x03ask\x12\x1a\n" +
 	"\adrained\x18\x04 \x01(\x11H\x00R\adrained\x12\x19\n" +
 	"\x06sealed\x18\xa8\n" +
-	" \x01(\x06H\x00R\x06sealed\x12 \n" +
+	" \x01(\x06H\x00R\x06sealed\x12\x15\n" +
+	"\x04site\x18\x98\x02 \x01(\x06H\x00R\x04site\x12 \n" +
 	"\vaccept_loss\x18\xa9\n" +
 	" \x01(\bR\n" +
 	"acceptLoss\x12\"\n" +
@@ -1103,7 +1128,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\vlacksQuorum\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\x8f\x06\n" +
+	"\x04step\"\xa4\x06\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -1132,7 +1157,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\vloss_before\x18\xfc\f \x01(\rR\n" +
 	"lossBefore\x12\x19\n" +
 	"\aremoved\x18\xe1\r \x03(\x05R\aremoved\x12\x17\n" +
-	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x12\x1d\n" +
+	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x12\x13\n" +
+	"\x04site\x18\x98\x02 \x01(\x06R\x04site\x12\x1d\n" +
 	"\tdisplaced\x18\xc4\x04 \x01(\x04R\tdisplaced\"!\n" +
 	"\vFormerVoice\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"6\n" +
@@ -1229,6 +1255,7 @@ func file_internal_rules_ledger_life_proto_init() {
 		(*Recover_Ask)(nil),
 		(*Recover_Drained)(nil),
 		(*Recover_Sealed)(nil),
+		(*Recover_Site)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -726,6 +726,24 @@ func (m *Recover_Drained) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x20
 	return len(dAtA) - i, nil
 }
+func (m *Recover_Site) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Recover_Site) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Site))
+	i--
+	dAtA[i] = 0x11
+	i--
+	dAtA[i] = 0xc1
+	return len(dAtA) - i, nil
+}
 func (m *Recover_Sealed) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -916,6 +934,14 @@ func (m *LifeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x24
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Site != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Site))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.Drained) > 0 {
 		end := i
@@ -1407,6 +1433,15 @@ func (m *Recover_Drained) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfZigzag(uint64(m.Drained))
 	return n
 }
+func (m *Recover_Site) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *Recover_Sealed) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1450,6 +1485,9 @@ func (m *LifeState) SizeVT() (n int) {
 			l += protohelpers.SizeOfZigzag(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Site != 0 {
+		n += 10
 	}
 	if m.Displaced != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Displaced))
@@ -3389,6 +3427,17 @@ func (m *Recover) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
 			m.Step = &Recover_Drained{Drained: v}
+		case 280:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Step = &Recover_Site{Site: v}
 		case 1320:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
@@ -3760,6 +3809,16 @@ func (m *LifeState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Drained", wireType)
 			}
+		case 280:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			m.Site = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Site = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 580:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)

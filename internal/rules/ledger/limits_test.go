@@ -87,66 +87,6 @@ func TestADeedToANationThatWasLongAwayEndsItsTransit(t *testing.T) {
 	}
 }
 
-// loseDisksAndReadCopy leaves nation 0 only its stations' copy, which is whole.
-func (w *world) loseDisksAndReadCopy() {
-	elsewhere := w.copyOf(0)
-	w.restore(0, store.NewMemory())
-	w.readBack(0, elsewhere)
-}
-
-func TestACutOffNationGrantsAgainFromItsStationsCopy(t *testing.T) {
-	if knownbug.Open(t, 985, `with its whole copy read, an order on its own quota got`) {
-		return
-	}
-	w := newWorld(t)
-	w.order(0, w.inHour(1, 1))
-	w.loseDisksAndReadCopy()
-	w.askForLife(0, lifeNumber) // which reaches no partner
-	w.wait(w.now + hourS)
-	r := w.inHour(5, 1)
-	r.Id = "next"
-	if got := w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: r}}}); got.Order.GetStart() == 0 {
-		t.Errorf("with its whole copy read, an order on its own quota got %v", got.Err)
-	}
-}
-
-func TestAnOrderForLaterRunsThoughItsNationLostItsDisks(t *testing.T) {
-	if knownbug.Open(t, 985, `it is expired superseded`) {
-		return
-	}
-	w := newWorld(t)
-	o := w.order(0, w.inHour(10, 1))
-	w.loseDisksAndReadCopy()
-	w.newLife(0)
-	for w.now < o.Start+hourS {
-		w.passes(0)
-		w.wait(w.now + hourS)
-	}
-	w.passes(0)
-	if o = w.orders(0)[0]; o.State != msg.State_EXECUTED {
-		t.Errorf("the nation was back ten hours before its window, and it is %s %s", o.State.Word(), o.Reason.Word())
-	}
-}
-
-func TestPartnersTransferQuotaThoughTheirWitnessLostItsDisks(t *testing.T) {
-	if knownbug.Open(t, 985, `lost: true; the deed brought 0 J`) {
-		return
-	}
-	for _, lost := range []bool{false, true} {
-		w := newWorld(t)
-		if w.order(0, w.inHour(1, 1)); lost {
-			w.loseDisksAndReadCopy()
-			w.newLife(0)
-		}
-		hour := w.start/hourS + 10
-		w.must(w.give(1, &ledger.Give{Id: "gift", Receiver: 2, Hour: hour, EnergyJ: 1}).Err)
-		w.must(w.hear(2, 1, false))
-		if gainedJ := w.nations[2].Book().Balance(0, hour, 2).EnergyJ - w.charter.Share(0, 2).EnergyJ; gainedJ != 1 {
-			t.Fatalf("lost: %t; the deed brought %d J", lost, gainedJ)
-		}
-	}
-}
-
 // A halted nation confirms no setting of the time, so the newer disks lack nothing that was confirmed.
 func TestATimeThatWasSetInAHaltDoesNotHaltTheNewerDisks(t *testing.T) {
 	for _, set := range []bool{false, true} {

@@ -46,6 +46,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	// never helps the satellite out of safe mode.
 	if report.Boot != ln.Boot && ln.Generation < report.Generation && report.Generation < math.MaxInt64 {
 		ln.Generation = report.Generation + 1
+		l.copier.changes()
 		l.saveLane(ln)
 		l.touch(ln)
 	}
@@ -96,6 +97,7 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 		ln.EarlyTo = max(ln.EarlyTo, ln.lastSetBack())
 	}
 	ln.Generation++
+	l.copier.changes() // replicas that a recovery has fenced must send this boot nothing
 	l.forgetAboard(ln)
 	onBoard := func(b booking) bool { return b.state == msg.State_ON_BOARD }
 	for _, serial := range ln.serials(escrow.Run{End: ln.sealedTo}, math.MaxInt, onBoard) {

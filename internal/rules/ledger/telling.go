@@ -19,6 +19,7 @@ func (l *Ledger) publish(notice *msg.Notice) {
 // Sending it at once would cost every partner a commit of its own.
 func (l *Ledger) mention(notice *msg.Notice) {
 	logOf(l.self, msg.Log_AUTHORITY).Append(l.store, msg.Encode(notice))
+	l.copier.changes() // a partner will hold the nation's signature on it
 }
 
 // note adds to the audit trail. Orders need no entry: each has its own history.

@@ -1,6 +1,6 @@
 // Package logstore is a keeper's end of a nation's log: one whole base, and the pieces of the log that follow it.
 //
-// What Hold has answered for is on the disk. A base is replaced only by one that has been read back from the disk, whole, and
+// What it has answered for is on the disk. A base is replaced only by one that has been read back from the disk, whole, and
 // no piece is dropped that the base still needs. The store can read none of it, and believes what its nation's replicas say.
 // But answers wait for the nation's copy, which shares the disk. So the store stops short of filling that, and empties itself if the copy needs the room.
 //
@@ -49,26 +49,35 @@ type Store struct {
 	free       headroom.Gauge
 	spoolBytes int // sets the size of the spool's files, which is how finely the log is dropped
 
-	mu     sync.Mutex
-	pieces *spool.Spool // nil until it has been opened
-	last   *wire.LogPiece
-	base   *wire.Base
+	// files is held to use a base's files, which takes long. Orders wait only for mu, which is taken after it.
+	files sync.Mutex
+
+	mu       sync.Mutex
+	pieces   *spool.Spool // nil until it has been opened
+	last     *wire.LogPiece
+	base     *wire.Base
+	failedAt time.Time // when a piece could last not be stored
 }
+
+// restAfterFailure is how long the store then takes no piece.
+const restAfterFailure = time.Minute
 
 // New returns the store in a folder, which need not exist.
 func New(dir string, free headroom.Gauge) *Store {
 	return &Store{dir: dir, free: free, spoolBytes: 64 << 20}
 }
 
-// GiveWay empties the store whenever its disk runs short, until ctx ends. A former keeper is called no more, so Hold can't do that.
+// GiveWay empties the store whenever its disk runs short, until ctx ends. A former keeper is called no more, so Append can't do that.
 func (s *Store) GiveWay(ctx context.Context) {
 	const lookEvery = 10 * time.Second // in which the copy can grow by 80 MiB at most
 	clock.Every(ctx, lookEvery, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
 		if _, err := os.Stat(s.dir); err != nil || !s.free.Short() {
 			return
 		}
+		s.files.Lock()
+		defer s.files.Unlock()
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		err := errors.Join(s.Close(), os.RemoveAll(s.dir))
 		s.pieces, s.last, s.base = nil, nil, nil
 		slog.Warn("the disk is nearly full, so the station has deleted its nation's log and base, and keeps the copy", "error", err)
@@ -90,7 +99,7 @@ func (s *Store) lock() error {
 	}
 	s.pieces = pieces
 	if last := new(wire.LogPiece); pieces.Last() != nil && last.UnmarshalVT(pieces.Last()) == nil {
-		last.Sealed, s.last = nil, last
+		last.Sealed, last.Earlier, s.last = nil, nil, last
 	}
 	if record, err := os.ReadFile(s.path("base")); err == nil {
 		if base := new(wire.Base); base.UnmarshalVT(record) == nil && s.whole(base, s.path("%x.base", base.Name)) {
@@ -112,33 +121,67 @@ func (s *Store) whole(base *wire.Base, path string) bool {
 	return err == nil && bytes.Equal(sum.Sum(nil), base.Name)
 }
 
-// Hold serves the method of that name, for one of the nation's replicas.
-func (s *Store) Hold(replica int, offer *wire.LogOffer) (_ *wire.LogHolding, err error) {
+// state opens the store if need be, and returns what it has just now.
+func (s *Store) state() (*wire.LogHolding, *spool.Spool, error) {
 	defer s.mu.Unlock()
-	if err := s.lock(); err != nil {
-		return nil, err
-	}
-	if piece := offer.Piece; piece != nil && piece.Follows == s.last.GetId() {
-		if err := s.free.Admit(uint64(piece.SizeVT())); err != nil {
-			return nil, err
-		} else if err := s.pieces.Append(msg.Encode(piece)); err != nil {
-			return nil, err
-		}
-		s.last = proto.CloneOf(piece)
-		s.last.Sealed = nil
-	}
-	var received uint64
-	if base := offer.Base; base != nil && s.takes(base) {
-		received, err = s.receive(replica, base, offer.Chunk)
-	}
-	return &wire.LogHolding{Last: s.last, Base: s.base, Received: received}, err
+	err := s.lock()
+	return &wire.LogHolding{Last: s.last, Base: s.base}, s.pieces, err
 }
 
-// takes reports whether a base would be a better one than the store has. So a deposed leader can't bring back an older.
-func (s *Store) takes(base *wire.Base) bool {
-	run := s.last.GetRun()
+// Holding serves wire.LogShelf.
+func (s *Store) Holding() *wire.LogHolding {
+	held, _, err := s.state()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if held.Full = time.Since(s.failedAt) < restAfterFailure; err != nil {
+		return nil
+	}
+	return held
+}
+
+// Append serves wire.LogShelf.
+func (s *Store) Append(pieces []*wire.LogPiece) {
+	defer s.mu.Unlock()
+	err := s.lock()
+	if err == nil && pieces[0].Follows != s.last.GetId() { // it has just given way
+		return
+	}
+	last := pieces[len(pieces)-1]
+	last.Earlier = pieces[:len(pieces)-1]
+	record := msg.Encode(last)
+	if last.Sealed, last.Earlier = nil, nil; err == nil {
+		err = s.free.Admit(uint64(len(record)))
+	}
+	if err == nil {
+		err = s.pieces.Append(record)
+	}
+	if err != nil {
+		s.failedAt = time.Now()
+		slog.Warn("the station can't keep its nation's log, and keeps only the copy", "error", err)
+		return
+	}
+	s.last = last
+}
+
+// Hold serves the method of that name, for one of the nation's replicas.
+func (s *Store) Hold(replica int, offer *wire.LogOffer) (*wire.LogHolding, error) {
+	s.files.Lock()
+	defer s.files.Unlock()
+	held, _, err := s.state()
+	if err != nil || offer.Base == nil || !takes(held, offer.Base) {
+		return held, err
+	}
+	received, failure := s.receive(replica, offer.Base, offer.Chunk)
+	held, _, err = s.state()
+	held.Received = received
+	return held, errors.Join(failure, err)
+}
+
+// takes reports whether a base would be a better one than the store holds. So a deposed leader can't bring back an older.
+func takes(held *wire.LogHolding, base *wire.Base) bool {
+	run := held.Last.GetRun()
 	return len(base.Name) == sha256.Size && run != nil && proto.Equal(base.Run, run) && base.At.GetIndex() >= run.From &&
-		(!proto.Equal(s.base.GetRun(), run) || base.At.GetIndex() >= s.base.At.GetIndex() && !bytes.Equal(base.Name, s.base.Name))
+		(!proto.Equal(held.Base.GetRun(), run) || base.At.GetIndex() >= held.Base.At.GetIndex() && !bytes.Equal(base.Name, held.Base.Name))
 }
 
 // receive adds a chunk to a base, if it is the next. Each replica has a file of its own, so its transfer outlasts another's term.
@@ -162,8 +205,10 @@ func (s *Store) receive(replica int, base *wire.Base, chunk *wire.BaseChunk) (re
 		} else if _, err := file.Write(chunk.Data); err != nil {
 			return 0, err
 		}
-		if received += uint64(len(chunk.Data)); received >= base.Bytes {
-			err = durable.Sync(file) // only now, since a part that a power cut has spoiled fails its reading back
+		// A part that a power cut has spoiled fails its reading back. But one flush of all of it would hold up those that orders wait for.
+		const flushEvery = 4 << 20
+		if received += uint64(len(chunk.Data)); received >= base.Bytes || received/flushEvery != chunk.Offset/flushEvery {
+			err = durable.Sync(file)
 		}
 	}
 	if err != nil || received < base.Bytes {
@@ -177,8 +222,12 @@ func (s *Store) receive(replica int, base *wire.Base, chunk *wire.BaseChunk) (re
 
 // adopt makes a base the store's, and drops what it makes needless.
 func (s *Store) adopt(base *wire.Base, part string) error {
+	held, pieces, err := s.state()
+	if err != nil || !takes(held, base) { // another run may have begun meanwhile
+		return err
+	}
 	base = proto.CloneOf(base)
-	base.RunBytes = s.last.RunBytes
+	base.RunBytes = held.Last.RunBytes
 	path := s.path("%x.base", base.Name)
 	if err := durable.Rename(part, path); err != nil {
 		return err
@@ -186,8 +235,10 @@ func (s *Store) adopt(base *wire.Base, part string) error {
 	if err := durable.Replace(s.path("base"), msg.Encode(base), 0o600); err != nil {
 		return err
 	}
+	s.mu.Lock()
 	s.base = base
-	return errors.Join(s.removeAll("*.base", path), s.removeAll("*.part", ""), s.dropPieces())
+	s.mu.Unlock()
+	return errors.Join(s.removeAll("*.base", path), s.removeAll("*.part", ""), dropPieces(pieces, base))
 }
 
 func (s *Store) removeAll(pattern, but string) error {
@@ -200,62 +251,25 @@ func (s *Store) removeAll(pattern, but string) error {
 	return err
 }
 
-// dropPieces drops the log as far as the last whole piece that ends at or before the base.
-func (s *Store) dropPieces() error {
+// dropPieces drops the log as far as the last whole piece that ends at or before a base.
+func dropPieces(from *spool.Spool, base *wire.Base) error {
 	var needless spool.Cursor
-	for cursor := needless; ; {
-		pieces, next, err := s.read(cursor, MostBytes)
+	for cursor, reached := needless, false; ; {
+		pieces, next, err := read(from, cursor, MostBytes)
 		if err != nil || next == cursor {
-			return errors.Join(err, s.pieces.Drop(needless))
+			return errors.Join(err, from.Drop(needless))
 		}
 		if cursor = next; len(pieces) == 0 {
 			continue
 		}
-		if last := pieces[len(pieces)-1]; proto.Equal(last.Run, s.base.Run) && last.End.GetIndex() > s.base.At.GetIndex() {
-			return s.pieces.Drop(needless)
+		last := pieces[len(pieces)-1]
+		ofRun := proto.Equal(last.Run, base.Run)
+		if reached = reached || ofRun; reached && (!ofRun || last.End.GetIndex() > base.At.GetIndex()) {
+			return from.Drop(needless)
 		} else if !last.Unfinished {
 			needless = next
 		}
 	}
-}
-
-// read leaves out what is damaged. Whoever rebuilds a ledger finds the gap by the digests.
-func (s *Store) read(cursor spool.Cursor, enoughBytes int) (pieces []*wire.LogPiece, next spool.Cursor, err error) {
-	records, next, err := s.pieces.Read(cursor, min(max(enoughBytes, 1), MostBytes))
-	for _, record := range records {
-		if piece := new(wire.LogPiece); record != nil && piece.UnmarshalVT(record) == nil {
-			pieces = append(pieces, piece)
-		}
-	}
-	return pieces, next, err
-}
-
-// ReadLog serves the method of that name.
-func (s *Store) ReadLog(from *wire.LogCursor) (*wire.LogPieces, error) {
-	defer s.mu.Unlock()
-	if err := s.lock(); err != nil {
-		return nil, err
-	}
-	pieces, next, err := s.read(from.Cursor, int(from.EnoughBytes))
-	return &wire.LogPieces{Pieces: pieces, Cursor: next}, err
-}
-
-// ReadBase serves the method of that name. At the base's end the chunk is empty.
-func (s *Store) ReadBase(wanted *wire.BaseRange) (*wire.BaseChunk, error) {
-	defer s.mu.Unlock()
-	if err := s.lock(); err != nil {
-		return nil, err
-	}
-	if s.base == nil || !bytes.Equal(wanted.Name, s.base.Name) {
-		return nil, ErrReplaced
-	}
-	file, err := os.Open(s.path("%x.base", s.base.Name))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.NewSectionReader(file, int64(min(wanted.Offset, s.base.Bytes)), int64(min(wanted.MostBytes, MostBytes))))
-	return &wire.BaseChunk{Offset: wanted.Offset, Data: data}, err
 }
 
 // Close must come after the last call has returned.

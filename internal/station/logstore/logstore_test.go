@@ -21,7 +21,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{T: t, Store: &Store{dir: t.TempDir(), free: func() (uint64, error) { return 1 << 40, nil }, spoolBytes: 16 * 3500}}
 	t.Cleanup(func() { r.Close() })
 	for index := range uint64(100) {
-		r.offer(0, &wire.LogOffer{Piece: &wire.LogPiece{Id: index + 1, Follows: index, Run: run, End: &wire.LogMark{Index: index + 1}, Sealed: make([]byte, 1000)}})
+		r.Append([]*wire.LogPiece{{Id: index + 1, Follows: index, Run: run, End: &wire.LogMark{Index: index + 1}, Sealed: make([]byte, 1000)}})
 	}
 	return r
 }
@@ -80,7 +80,7 @@ func TestABaseGivesWayOnlyToANewerOneThatIsWhole(t *testing.T) {
 
 func TestAPieceMustFollowTheLast(t *testing.T) {
 	r := newRig(t)
-	if r.offer(1, &wire.LogOffer{Piece: &wire.LogPiece{Id: 500, Follows: 99, Run: run}}); r.held.Last.Id != 100 {
-		t.Errorf("the last piece is %v", r.held.Last)
+	if r.Append([]*wire.LogPiece{{Id: 500, Follows: 99, Run: run}}); r.Holding().Last.Id != 100 {
+		t.Errorf("the last piece is %v", r.Holding().Last)
 	}
 }

@@ -2306,6 +2306,7 @@ type Head struct {
 	LagMs         uint32         `protobuf:"varint,7,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	Endorsements  []*Endorsement `protobuf:"bytes,15,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
 	Life          uint32         `protobuf:"varint,1320,opt,name=life,proto3" json:"life,omitempty"` // only in the log of changes: the mandate with which the signer's life began, or 0 for the first
+	Site          uint64         `protobuf:"fixed64,280,opt,name=site,proto3" json:"site,omitempty"` // likewise: the ballot of the recovery that made the signer's disks, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2399,6 +2400,13 @@ func (x *Head) GetEndorsements() []*Endorsement {
 func (x *Head) GetLife() uint32 {
 	if x != nil {
 		return x.Life
+	}
+	return 0
+}
+
+func (x *Head) GetSite() uint64 {
+	if x != nil {
+		return x.Site
 	}
 	return 0
 }
@@ -2973,7 +2981,7 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	" \x01(\bR\bstranded\x12\x15\n" +
 	"\x05added\x18\x80\x05 \x01(\bR\x05added\"/\n" +
 	"\x06Claims\x12%\n" +
-	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\x8a\x02\n" +
+	"\x06claims\x18\x01 \x03(\v2\r.boreal.ClaimR\x06claims\"\x9f\x02\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x1d\n" +
 	"\x03log\x18\x02 \x01(\x0e2\v.boreal.LogR\x03log\x12\x1a\n" +
@@ -2985,7 +2993,8 @@ const file_internal_world_msg_authority_proto_rawDesc = "" +
 	"\x06lag_ms\x18\a \x01(\rR\x05lagMs\x127\n" +
 	"\fendorsements\x18\x0f \x03(\v2\x13.boreal.EndorsementR\fendorsements\x12\x13\n" +
 	"\x04life\x18\xa8\n" +
-	" \x01(\rR\x04life\"\xa1\x01\n" +
+	" \x01(\rR\x04life\x12\x13\n" +
+	"\x04site\x18\x98\x02 \x01(\x06R\x04site\"\xa1\x01\n" +
 	"\x05Pulse\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1a\n" +

@@ -2083,6 +2083,14 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Site != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Site))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc1
+	}
 	if len(m.Endorsements) > 0 {
 		for iNdEx := len(m.Endorsements) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Endorsements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3438,6 +3446,9 @@ func (m *Head) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Site != 0 {
+		n += 10
 	}
 	if m.Life != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Life))
@@ -8671,6 +8682,16 @@ func (m *Head) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 280:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			m.Site = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Site = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 1320:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
