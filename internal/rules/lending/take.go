@@ -114,8 +114,9 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 			if h.floor == nil { // or the margin might use up what the floor allows
 				want.Margin = m.supply.openTo(b.Routine, slot, h.time.Within(m.withMargin(slot, b))).Minus(h.asked.Time)
 			}
-			if from := (Source{nation, slot}); len(want.Time)+len(want.Margin) > 0 {
-				wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time, want.Margin)
+			from := Source{nation, slot}
+			if wants[from], h.asked.Time = wants[from].Plus(want), union(h.asked.Time, want.Time); m.supply.ahead {
+				h.asked.Time = union(h.asked.Time, want.Margin)
 			}
 		}
 		if !h.ownsTime {
