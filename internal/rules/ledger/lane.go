@@ -22,6 +22,7 @@ type lane struct {
 	commandBytes int // what a command is allowed on the uplink
 
 	bookings  *btree.BTreeG[booking]  // by start
+	lastPut   btree.PathHint          // which is where the next mostly goes
 	end       int64                   // of the last acknowledged booking
 	ranTo     int64                   // the end of the last of those that may have run, which no order can pass
 	uses      map[int64]*use          // by hour
@@ -157,7 +158,7 @@ func (ln *lane) put(o *Order) {
 		b.aimed, b.lonDeg, b.latDeg = true, aim.LonDeg, aim.LatDeg
 		b.minSunDeg, b.maxOffNadirDeg = float32(aim.MinSunDeg), float32(aim.MaxOffNadirDeg)
 	}
-	was, existed := ln.bookings.Set(b)
+	was, existed := ln.bookings.SetHint(b, &ln.lastPut)
 	switch {
 	case !existed:
 		ln.charge(b)
