@@ -58,8 +58,8 @@ const (
 	dayPrefix         = 'y' // day, serial: a glance at an ended order that touches the day
 )
 
-// IDPrefix begins the keys of orders' ids. Each new order looks one up, in vain.
-const IDPrefix = idPrefix
+// IDKeys begins the keys of orders' ids. Each new order looks one up, in vain.
+const IDKeys = idPrefix
 
 var totalsKey = []byte{'T'}
 
