@@ -18,12 +18,30 @@ type generated interface {
 	UnmarshalVT([]byte) error
 }
 
+type sized interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+const mostPooledBytes = 256 << 10
+
+// outgoing has the buffers of large messages, since a leader sends each piece of its copy to every station.
+// gRPC's own pool would clear a whole megabyte for each that is over 32 KiB.
+var outgoing = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, mostPooledBytes)
+
 func (codec) Name() string { return proto.Name }
 
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	message, ok := v.(generated)
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Marshal(v)
+	}
+	if sized, ok := v.(sized); ok {
+		if size := sized.SizeVT(); !mem.IsBelowBufferPoolingThreshold(size) && size <= mostPooledBytes {
+			data := outgoing.Get(size)
+			_, err := sized.MarshalToSizedBufferVT(*data)
+			return mem.BufferSlice{mem.NewBuffer(data, outgoing)}, err
+		}
 	}
 	data, err := message.MarshalVT()
 	return mem.BufferSlice{mem.SliceBuffer(data)}, err
