@@ -28,7 +28,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [683](bug-683-two-branches-lose-settings.md) | After an unnoticed rollback, the first branch's blackout and policy were dropped |
 | [710](bug-710-a-restored-nation-holds-safe-mode.md) | A restored nation keeps a satellite in safe mode |
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
-| [885](bug-885-a-former-stand-in-closes.md) | A former stand-in that lies can close a satellite |
 | [933](bug-933-newer-disks-take-an-ending-back.md) | The newer disks take back an ending that a halted nation has shown |
 | [981](bug-981-no-time-after-256-deeds.md) | A lender that has made 256 deeds for an hour lends no more of it |
 | [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
@@ -324,6 +323,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1375](bug-1375-two-more-seeds.md) | A log that lagged for ever kept an order in a blackout |
 | [1376](bug-1375-two-more-seeds.md) | One simulator seed had no order that could be granted |
 | [985](bug-985-a-whole-copy-needs-partners.md) | A nation whose stations have its whole copy still needs its partners' vote |
+| [885](bug-885-a-former-stand-in-closes.md) | A former stand-in that lies can close a satellite |
 
 ## Not a bug
 

@@ -105,7 +105,7 @@ func (l *Ledger) close(c *flight.Close, by string) error {
 	}
 	standing = append(standing, added)
 	slices.SortStableFunc(standing, func(a, b *msg.Closure) int { return cmp.Compare(a.Start, b.Start) })
-	l.changeClosures(k, standing)
+	l.changeClosures(k, standing, l.closures.List(k).GetHandover())
 	until := "it is opened"
 	if c.End != 0 {
 		until = stamp(c.End)
@@ -128,19 +128,19 @@ func (l *Ledger) reopen(r *flight.Reopen, by string) error {
 		return named && (r.At == 0 || c.Start <= r.At && r.At < c.End)
 	})
 	if len(left) < len(had) {
-		l.changeClosures(k, left)
+		l.changeClosures(k, left, l.closures.List(k).GetHandover())
 		l.note(by, closureWords[k.Kind], "lifted %d of the %d on %s", len(had)-len(left), len(had), k.Name(l.charter))
 	}
 	return nil
 }
 
 // changeClosures replaces one of the nation's own lists. It keeps a former life's, for restoreClosures.
-func (l *Ledger) changeClosures(k flight.ListKey, to []*msg.Closure) {
+func (l *Ledger) changeClosures(k flight.ListKey, to []*msg.Closure, handover *msg.Handover) {
 	if had := l.closures.List(k); had != nil && had.Life < l.life.Mandate {
 		l.store.Set(formerKey(had), msg.Encode(had))
 	}
 	list := l.changedList(k, to)
-	list.Lasting = k.Kind == msg.Closures_BLACKOUTS && l.counts(k)
+	list.Lasting, list.Handover = k.Kind == msg.Closures_BLACKOUTS && l.counts(k), handover
 	l.announceClosures(list)
 }
 
@@ -175,8 +175,13 @@ func (l *Ledger) takeClosures(nation int, list *msg.Closures) error {
 		return err
 	}
 	kept := flight.Bare(list)
-	if lifted := l.unliftedAboard(l.closures.List(flight.KeyOf(nation, list)), kept); lifted != nil && l.lanes[list.Subject].mayLack(nation, kept) {
-		kept.Lifted = lifted
+	kept.Handover = pilot.BareHandover(list.Handover, len(l.charter.Nations))
+	had := l.closures.List(flight.KeyOf(nation, list))
+	if had.GetLifted() != nil && had.Version <= kept.Version && len(pilot.Seconds(had.Closures).Minus(pilot.Seconds(kept.Closures))) == 0 {
+		kept.LiftedIn = cmp.Or(had.LiftedIn, had.Version)
+	}
+	if kept.Lifted = l.unliftedAboard(had, kept); kept.Lifted == nil || !l.lanes[list.Subject].mayLack(nation, kept) {
+		kept.Lifted, kept.LiftedIn = nil, 0
 	}
 	l.setClosures(nation, kept)
 	return nil
@@ -222,7 +227,7 @@ func (l *Ledger) ownBlackouts(satellite int) *msg.Closures {
 	if own == nil {
 		return nil
 	}
-	brief := &msg.Closures{Version: own.Version, Lasting: own.Lasting}
+	brief := &msg.Closures{Version: own.Version, Lasting: own.Lasting, Handover: own.Handover}
 	for _, c := range own.Closures {
 		brief.Closures = append(brief.Closures, &msg.Closure{Start: c.Start, End: c.End})
 	}

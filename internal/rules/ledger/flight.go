@@ -52,7 +52,7 @@ func (l *Ledger) republishFlight() {
 		return // they may have changed in entries that are lost
 	}
 	for _, k := range l.closures.InUse() {
-		if k.Nation == l.self && len(l.closures.After(k, l.Settled())) > 0 {
+		if k.Nation == l.self && (len(l.closures.After(k, l.Settled())) > 0 || l.closures.List(k).Handover != nil) {
 			l.announceClosures(l.closures.List(k))
 		}
 	}

@@ -5,6 +5,7 @@ package ledger
 // it if it came from that version, and has otherwise never had it. Only the ledger and its copy have these numbers.
 
 import (
+	"cmp"
 	"slices"
 
 	"accord.example/boreal/internal/rules/ledger/flight"
@@ -63,6 +64,6 @@ func (l *Ledger) joinBranches(a, b *msg.Closures) *msg.Closures {
 	})
 	joined := l.successor(a, b)
 	joined.Closures = mergeClosures(base, a.Closures, b.Closures)
-	joined.Lasting = a.Lasting || b.Lasting
+	joined.Lasting, joined.Handover = a.Lasting || b.Lasting, cmp.Or(a.Handover, b.Handover)
 	return joined
 }

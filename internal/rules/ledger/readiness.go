@@ -34,16 +34,6 @@ func (l *Ledger) unliftedAboard(had, next *msg.Closures) []*msg.Closure {
 	return pilot.Spans(lifted)
 }
 
-// listOf returns a nation's among some lists, or nil.
-func listOf(nation int, lists []*msg.BlackoutsAboard) *msg.BlackoutsAboard {
-	for _, list := range lists {
-		if int(list.Nation) == nation {
-			return list
-		}
-	}
-	return nil
-}
-
 // noteBlackoutsAboard takes in the newest report of a lane's boot.
 func (l *Ledger) noteBlackoutsAboard(ln *lane, lists []*msg.BlackoutsAboard) {
 	if len(lists) > 0 && slices.EqualFunc(lists, ln.BlackoutsAboard, func(a, b *msg.BlackoutsAboard) bool { return bytes.Equal(msg.Encode(a), msg.Encode(b)) }) {
@@ -51,7 +41,7 @@ func (l *Ledger) noteBlackoutsAboard(ln *lane, lists []*msg.BlackoutsAboard) {
 	}
 	ln.BlackoutsAboard = lists
 	for _, aboard := range lists {
-		had := listOf(int(aboard.Nation), ln.NewestAboard)
+		had := pilot.ListOf(int(aboard.Nation), ln.NewestAboard)
 		if cmp.Or(cmp.Compare(aboard.Mandate, had.GetMandate()), cmp.Compare(aboard.Version, had.GetVersion())) > 0 {
 			ln.NewestAboard = append(slices.DeleteFunc(ln.NewestAboard, func(list *msg.BlackoutsAboard) bool { return list == had }), aboard)
 		}
@@ -64,17 +54,17 @@ func (l *Ledger) noteBlackoutsAboard(ln *lane, lists []*msg.BlackoutsAboard) {
 	l.heedBlackouts(ln)
 }
 
-// mayLack reports whether a satellite has yet to confirm a nation's list of blackouts. One of wire 12 never would, and is not awaited.
+// mayLack reports whether a satellite has yet to confirm the lifts in a nation's list of blackouts. One of wire 12 never would, and is not awaited.
 func (ln *lane) mayLack(nation int, list *msg.Closures) bool {
 	if len(ln.BlackoutsAboard) == 0 {
 		return ln.ReportedBy == 0
 	}
-	return listOf(nation, ln.BlackoutsAboard).GetVersion() < list.Version
+	return pilot.ListOf(nation, ln.BlackoutsAboard).GetVersion() < cmp.Or(list.LiftedIn, list.Version)
 }
 
 // newerAboard returns a partner's blackouts as its satellite has reported them, if that list is later than the one in the partner's log.
 func (l *Ledger) newerAboard(k flight.ListKey) *msg.BlackoutsAboard {
-	list, newest := l.closures.List(k), listOf(k.Nation, l.lanes[k.Subject].NewestAboard)
+	list, newest := l.closures.List(k), pilot.ListOf(k.Nation, l.lanes[k.Subject].NewestAboard)
 	mandate, _ := l.mandates.Current(k.Nation, k.Subject)
 	dated := list == nil || list.Version > 0 // ledger 42 neither published nor kept the version
 	disowned := newest.GetMandate() < mandate && newest.GetMandate() <= l.mandates.RevokedThrough(k.Nation, k.Subject)
@@ -94,9 +84,9 @@ func (l *Ledger) inForce(k flight.ListKey) []*msg.Closure {
 		return listed
 	}
 	if newer := l.newerAboard(k); newer != nil {
-		return pilot.Clip(listed, pilot.Seconds(newer.Closures))
+		listed = pilot.Clip(listed, pilot.Seconds(newer.Closures))
 	}
-	return listed
+	return withinHandover(l, k, listed)
 }
 
 // blackoutsOf returns those of a lane in three sets, each of which includes the one before: what is in the logs, what is known
@@ -107,10 +97,10 @@ func (l *Ledger) blackoutsOf(ln *lane) (announced, known, heeded []*msg.Closure)
 		if announced = append(announced, l.inForce(k)...); nation == l.self {
 			continue
 		}
-		known = append(known, l.newerAboard(k).GetClosures()...)
+		known = append(known, withinHandover(l, k, l.newerAboard(k).GetClosures())...)
 		list := l.closures.List(k)
-		if heeded = append(heeded, listOf(nation, ln.BlackoutsAboard).GetClosures()...); list != nil && l.counts(k) && ln.mayLack(nation, list) {
-			heeded = append(heeded, list.Lifted...)
+		if heeded = append(heeded, pilot.ListOf(nation, ln.BlackoutsAboard).GetClosures()...); list != nil && l.counts(k) && ln.mayLack(nation, list) {
+			heeded = append(heeded, withinHandover(l, k, list.Lifted)...)
 		}
 	}
 	return announced, slices.Concat(announced, known), slices.Concat(announced, known, heeded)

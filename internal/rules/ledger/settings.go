@@ -154,7 +154,7 @@ func (l *Ledger) restoreClosures(read *msg.Closures) {
 	}
 	if l.crosses(had, read) && setLater(read, base) {
 		l.store.Set(formerKey(read), msg.Encode(read))
-		l.changeClosures(flight.KeyOf(l.self, read), mergeClosures(base.Closures, had.Closures, read.Closures))
+		l.changeClosures(flight.KeyOf(l.self, read), mergeClosures(base.Closures, had.Closures, read.Closures), cmp.Or(had.Handover, read.Handover))
 	}
 }
 

@@ -20,7 +20,7 @@ func (l *Ledger) markAsStandIn() {
 			continue
 		}
 		if standing := l.closures.After(k, l.Settled()); len(standing) > 0 && l.mayPublishFlight() == nil {
-			l.changeClosures(k, standing)
+			l.changeClosures(k, standing, l.closures.List(k).Handover)
 		}
 	}
 }

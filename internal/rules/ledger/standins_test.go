@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
@@ -44,9 +43,6 @@ func (w *world) heededAboard() escrow.Runs {
 
 // Two days after the pilot's return, the stand-in closes the satellite for good, in its log and on board.
 func TestAFormerStandInAddsNoBlackout(t *testing.T) {
-	if knownbug.Open(t, 885, `a former stand-in has closed it`) {
-		return
-	}
 	w := closedByStandIn(t, 3)
 	w.reinstatePilot()
 	w.wait(w.start + 2*dayS)

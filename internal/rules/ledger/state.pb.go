@@ -541,8 +541,11 @@ type LaneState struct {
 	SafeModeDue      int64                  `protobuf:"varint,1363,opt,name=safe_mode_due,json=safeModeDue,proto3" json:"safe_mode_due,omitempty"`                  // when enough partners will have had a contact to end it
 	SafeModeUnsureTo int64                  `protobuf:"varint,1530,opt,name=safe_mode_unsure_to,json=safeModeUnsureTo,proto3" json:"safe_mode_unsure_to,omitempty"` // after a restart in safe mode, only a contact that starts later can tell of its end
 	Streak           *Streak                `protobuf:"bytes,170,opt,name=streak,proto3" json:"streak,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When the nation began to await its stand-ins, and after the revocation of which mandate. See handover.go.
+	HandoverFrom  int64  `protobuf:"varint,250,opt,name=handover_from,json=handoverFrom,proto3" json:"handover_from,omitempty"`
+	HandoverAfter uint32 `protobuf:"varint,251,opt,name=handover_after,json=handoverAfter,proto3" json:"handover_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
@@ -771,6 +774,20 @@ func (x *LaneState) GetStreak() *Streak {
 	return nil
 }
 
+func (x *LaneState) GetHandoverFrom() int64 {
+	if x != nil {
+		return x.HandoverFrom
+	}
+	return 0
+}
+
+func (x *LaneState) GetHandoverAfter() uint32 {
+	if x != nil {
+		return x.HandoverAfter
+	}
+	return 0
+}
+
 // A Streak is a spell in which one lane has had far more than its part of the nation's grants. See streak.go.
 type Streak struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -899,7 +916,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\rBeforeSetting\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x19\n" +
 	"\bboots_to\x18\x02 \x01(\x03R\abootsTo\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x80\b\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xce\b\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -940,7 +957,9 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\rsafe_mode_due\x18\xd3\n" +
 	" \x01(\x03R\vsafeModeDue\x12.\n" +
 	"\x13safe_mode_unsure_to\x18\xfa\v \x01(\x03R\x10safeModeUnsureTo\x12.\n" +
-	"\x06streak\x18\xaa\x01 \x01(\v2\x15.boreal.ledger.StreakR\x06streakJ\x04\b3\x104J\x04\b4\x105\"]\n" +
+	"\x06streak\x18\xaa\x01 \x01(\v2\x15.boreal.ledger.StreakR\x06streak\x12$\n" +
+	"\rhandover_from\x18\xfa\x01 \x01(\x03R\fhandoverFrom\x12&\n" +
+	"\x0ehandover_after\x18\xfb\x01 \x01(\rR\rhandoverAfterJ\x04\b3\x104J\x04\b4\x105\"]\n" +
 	"\x06Streak\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12%\n" +
 	"\x0egranted_before\x18\x02 \x01(\x04R\rgrantedBefore\x12\x16\n" +

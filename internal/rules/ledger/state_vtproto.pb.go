@@ -577,6 +577,20 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.HandoverAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverAfter))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.HandoverFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverFrom))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Streak != nil {
 		size, err := m.Streak.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1059,6 +1073,12 @@ func (m *LaneState) SizeVT() (n int) {
 	if m.Streak != nil {
 		l = m.Streak.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HandoverFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandoverFrom))
+	}
+	if m.HandoverAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandoverAfter))
 	}
 	if m.FittedBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FittedBy))
@@ -3288,6 +3308,44 @@ func (m *LaneState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverFrom", wireType)
+			}
+			m.HandoverFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverAfter", wireType)
+			}
+			m.HandoverAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverAfter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 620:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FittedBy", wireType)

@@ -64,6 +64,9 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		return false
 	}
 	l.markAsStandIn()
+	for i := range l.lanes {
+		tendHandover(l, &l.lanes[i])
+	}
 	moreSpoiled := l.tendSpoilage()
 	l.tendQueue()
 	work, pressing, first, basis := tickOrders, pressingOrders, int(l.totals.NextLane), l.restBasis()

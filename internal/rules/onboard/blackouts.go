@@ -13,23 +13,27 @@ import (
 
 // blackouts are the seconds for which one nation has closed the satellite. They count while that nation is among pilot.Closers.
 type blackouts struct {
-	Nation  int
-	Mandate uint32
-	Version uint64
-	Closed  escrow.Runs
-	Lasting bool `json:",omitempty"` // see msg.Closures
+	Nation   int
+	Mandate  uint32
+	Version  uint64
+	Closed   escrow.Runs
+	Lasting  bool          `json:",omitempty"` // see msg.Closures
+	Handover *msg.Handover `json:",omitempty"`
 }
 
 // takeBlackouts takes those of a segment under a live mandate, unless it is a replay. A later mandate's replace all
-// earlier ones, whatever version a thief of the old key gave them. Wire 12 didn't keep that a list lasts, so a repeat may bring that.
+// earlier ones, whatever version a thief of the old key gave them. Earlier releases kept less of a list, so a repeat may bring the rest.
 func (c *Computer) takeBlackouts(s *msg.Segment) {
 	had := &c.owners[s.Nation].blackouts
 	order := cmp.Or(cmp.Compare(s.Mandate, had.Mandate), cmp.Compare(s.Blackouts.GetVersion(), had.Version))
-	newer := order > 0 || order == 0 && s.Blackouts.GetLasting() && !had.Lasting
+	newer := order > 0 || order == 0 && (s.Blackouts.GetLasting() && !had.Lasting || s.Blackouts.GetHandover() != nil && had.Handover == nil)
 	if !newer || s.Blackouts == nil && had.Mandate == 0 || pilot.Check(s.Blackouts.GetClosures()...) != nil {
 		return
 	}
-	fresh := blackouts{int(s.Nation), s.Mandate, s.Blackouts.GetVersion(), pilot.Seconds(s.Blackouts.GetClosures()), s.Blackouts.GetLasting()}
+	fresh := blackouts{
+		int(s.Nation), s.Mandate, s.Blackouts.GetVersion(), pilot.Seconds(s.Blackouts.GetClosures()), s.Blackouts.GetLasting(),
+		pilot.BareHandover(s.Blackouts.GetHandover(), len(c.owners)),
+	}
 	if !slices.Equal(fresh.Closed, had.Closed) {
 		entry := Entry{Event: BlackoutsSet, Nation: fresh.Nation, Mandate: fresh.Mandate}
 		for _, run := range fresh.Closed {
@@ -47,10 +51,19 @@ func (c *Computer) closers() []int {
 	return slices.DeleteFunc(nations, func(nation int) bool { return nation != present && !c.owners[nation].blackouts.Lasting })
 }
 
+// closedBy returns the seconds that one of the closers has closed, and was free to.
+func (c *Computer) closedBy(nation int) escrow.Runs {
+	closed, present := c.owners[nation].blackouts.Closed, pilot.Of(c.config.Charter, c.mandates, c.config.Satellite)
+	if nation == present {
+		return closed
+	}
+	return closed.Intersect(pilot.Allowed(c.owners[present].blackouts.Handover, c.mandates.RevokedThrough(present, c.config.Satellite), nation))
+}
+
 func (c *Computer) reportedBlackouts() (lists []*msg.BlackoutsAboard) {
 	for _, nation := range c.closers() {
 		heeded := c.owners[nation].blackouts
-		lists = append(lists, &msg.BlackoutsAboard{Nation: int32(nation), Mandate: heeded.Mandate, Version: heeded.Version, Closures: pilot.Spans(heeded.Closed)})
+		lists = append(lists, &msg.BlackoutsAboard{Nation: int32(nation), Mandate: heeded.Mandate, Version: heeded.Version, Closures: pilot.Spans(c.closedBy(nation))})
 	}
 	return lists
 }
@@ -86,7 +99,7 @@ func (c *Computer) stopsAt() (at int64, ok bool) {
 func (c *Computer) firstClosed(from, to int64) (at int64, ok bool) {
 	at = to
 	for _, nation := range c.closers() {
-		for _, run := range c.owners[nation].blackouts.Closed {
+		for _, run := range c.closedBy(nation) {
 			if start := max(from, run.Start); start < min(at, run.End) {
 				at = start
 			}

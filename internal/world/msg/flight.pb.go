@@ -74,12 +74,14 @@ type Closures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Closures_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=boreal.Closures_Kind" json:"kind,omitempty"`
 	Subject       int32                  `protobuf:"varint,2,opt,name=subject,proto3" json:"subject,omitempty"`
-	Version       uint64                 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"`           // of the nation's ledger, when they last changed
-	Closures      []*Closure             `protobuf:"bytes,4,rep,name=closures,proto3" json:"closures,omitempty"`           // by start
-	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`               // the mandate of the nation's life, when they last changed
-	Earlier       []uint64               `protobuf:"fixed64,1240,rep,packed,name=earlier,proto3" json:"earlier,omitempty"` // the last versions of that life's that they came from, rising. It is not published
-	Lifted        []*Closure             `protobuf:"bytes,1360,rep,name=lifted,proto3" json:"lifted,omitempty"`            // only in a partner's ledger: what earlier versions closed, until the satellite has this one
-	Lasting       bool                   `protobuf:"varint,1400,opt,name=lasting,proto3" json:"lasting,omitempty"`         // a stand-in's still count once the pilot is reinstated. Those of ledger 42 don't
+	Version       uint64                 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"`                     // of the nation's ledger, when they last changed
+	Closures      []*Closure             `protobuf:"bytes,4,rep,name=closures,proto3" json:"closures,omitempty"`                     // by start
+	Life          uint32                 `protobuf:"varint,1160,opt,name=life,proto3" json:"life,omitempty"`                         // the mandate of the nation's life, when they last changed
+	Earlier       []uint64               `protobuf:"fixed64,1240,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`           // the last versions of that life's that they came from, rising. It is not published
+	Lifted        []*Closure             `protobuf:"bytes,1360,rep,name=lifted,proto3" json:"lifted,omitempty"`                      // only in a partner's ledger: what earlier versions closed, until the satellite has this one
+	LiftedIn      uint64                 `protobuf:"fixed64,251,opt,name=lifted_in,json=liftedIn,proto3" json:"lifted_in,omitempty"` // or this earlier one, if none since has lifted more
+	Lasting       bool                   `protobuf:"varint,1400,opt,name=lasting,proto3" json:"lasting,omitempty"`                   // a stand-in's still count once the pilot is reinstated. Those of ledger 42 don't
+	Handover      *Handover              `protobuf:"bytes,250,opt,name=handover,proto3" json:"handover,omitempty"`                   // only in a reinstated pilot's blackouts. Wire 13 ignores it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,11 +165,78 @@ func (x *Closures) GetLifted() []*Closure {
 	return nil
 }
 
+func (x *Closures) GetLiftedIn() uint64 {
+	if x != nil {
+		return x.LiftedIn
+	}
+	return 0
+}
+
 func (x *Closures) GetLasting() bool {
 	if x != nil {
 		return x.Lasting
 	}
 	return false
+}
+
+func (x *Closures) GetHandover() *Handover {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+// A Handover is a reinstated pilot's word on the blackouts of those who stood in for it. Theirs count only within these.
+type Handover struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RevokedThrough uint32                 `protobuf:"varint,1,opt,name=revoked_through,json=revokedThrough,proto3" json:"revoked_through,omitempty"` // the pilot's last mandate that had been revoked. A later revocation voids it
+	Left           []*BlackoutsAboard     `protobuf:"bytes,2,rep,name=left,proto3" json:"left,omitempty"`                                            // each has the version that the pilot first saw, and no mandate
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_internal_world_msg_flight_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_flight_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Handover) GetRevokedThrough() uint32 {
+	if x != nil {
+		return x.RevokedThrough
+	}
+	return 0
+}
+
+func (x *Handover) GetLeft() []*BlackoutsAboard {
+	if x != nil {
+		return x.Left
+	}
+	return nil
 }
 
 // BlackoutsAboard are those of one nation's that a satellite heeds, without their reasons.
@@ -183,7 +252,7 @@ type BlackoutsAboard struct {
 
 func (x *BlackoutsAboard) Reset() {
 	*x = BlackoutsAboard{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[1]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +264,7 @@ func (x *BlackoutsAboard) String() string {
 func (*BlackoutsAboard) ProtoMessage() {}
 
 func (x *BlackoutsAboard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[1]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +277,7 @@ func (x *BlackoutsAboard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlackoutsAboard.ProtoReflect.Descriptor instead.
 func (*BlackoutsAboard) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{1}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BlackoutsAboard) GetNation() int32 {
@@ -253,7 +322,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[2]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +334,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[2]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +347,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{2}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Closure) GetStart() int64 {
@@ -326,7 +395,7 @@ type Orbits struct {
 
 func (x *Orbits) Reset() {
 	*x = Orbits{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +407,7 @@ func (x *Orbits) String() string {
 func (*Orbits) ProtoMessage() {}
 
 func (x *Orbits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +420,7 @@ func (x *Orbits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orbits.ProtoReflect.Descriptor instead.
 func (*Orbits) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{3}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Orbits) GetOrbits() []*Orbit {
@@ -372,7 +441,7 @@ type Orbit struct {
 
 func (x *Orbit) Reset() {
 	*x = Orbit{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +453,7 @@ func (x *Orbit) String() string {
 func (*Orbit) ProtoMessage() {}
 
 func (x *Orbit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +466,7 @@ func (x *Orbit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orbit.ProtoReflect.Descriptor instead.
 func (*Orbit) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{4}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Orbit) GetSatellite() int32 {
@@ -438,7 +507,7 @@ type Elements struct {
 
 func (x *Elements) Reset() {
 	*x = Elements{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +519,7 @@ func (x *Elements) String() string {
 func (*Elements) ProtoMessage() {}
 
 func (x *Elements) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +532,7 @@ func (x *Elements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Elements.ProtoReflect.Descriptor instead.
 func (*Elements) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{5}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Elements) GetEpochUs() int64 {
@@ -526,7 +595,7 @@ var File_internal_world_msg_flight_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_flight_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\xaf\x02\n" +
+	"\x1finternal/world/msg/flight.proto\x12\x06boreal\"\xfc\x02\n" +
 	"\bClosures\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.boreal.Closures.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x05R\asubject\x12\x18\n" +
@@ -535,12 +604,17 @@ const file_internal_world_msg_flight_proto_rawDesc = "" +
 	"\x04life\x18\x88\t \x01(\rR\x04life\x12\x19\n" +
 	"\aearlier\x18\xd8\t \x03(\x06R\aearlier\x12(\n" +
 	"\x06lifted\x18\xd0\n" +
-	" \x03(\v2\x0f.boreal.ClosureR\x06lifted\x12\x19\n" +
+	" \x03(\v2\x0f.boreal.ClosureR\x06lifted\x12\x1c\n" +
+	"\tlifted_in\x18\xfb\x01 \x01(\x06R\bliftedIn\x12\x19\n" +
 	"\alasting\x18\xf8\n" +
-	" \x01(\bR\alasting\"\"\n" +
+	" \x01(\bR\alasting\x12-\n" +
+	"\bhandover\x18\xfa\x01 \x01(\v2\x10.boreal.HandoverR\bhandover\"\"\n" +
 	"\x04Kind\x12\r\n" +
 	"\tBLACKOUTS\x10\x00\x12\v\n" +
-	"\aOUTAGES\x10\x01\"\x8a\x01\n" +
+	"\aOUTAGES\x10\x01\"`\n" +
+	"\bHandover\x12'\n" +
+	"\x0frevoked_through\x18\x01 \x01(\rR\x0erevokedThrough\x12+\n" +
+	"\x04left\x18\x02 \x03(\v2\x17.boreal.BlackoutsAboardR\x04left\"\x8a\x01\n" +
 	"\x0fBlackoutsAboard\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x18\n" +
@@ -583,28 +657,31 @@ func file_internal_world_msg_flight_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_world_msg_flight_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_world_msg_flight_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_world_msg_flight_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_world_msg_flight_proto_goTypes = []any{
 	(Closures_Kind)(0),      // 0: boreal.Closures.Kind
 	(*Closures)(nil),        // 1: boreal.Closures
-	(*BlackoutsAboard)(nil), // 2: boreal.BlackoutsAboard
-	(*Closure)(nil),         // 3: boreal.Closure
-	(*Orbits)(nil),          // 4: boreal.Orbits
-	(*Orbit)(nil),           // 5: boreal.Orbit
-	(*Elements)(nil),        // 6: boreal.Elements
+	(*Handover)(nil),        // 2: boreal.Handover
+	(*BlackoutsAboard)(nil), // 3: boreal.BlackoutsAboard
+	(*Closure)(nil),         // 4: boreal.Closure
+	(*Orbits)(nil),          // 5: boreal.Orbits
+	(*Orbit)(nil),           // 6: boreal.Orbit
+	(*Elements)(nil),        // 7: boreal.Elements
 }
 var file_internal_world_msg_flight_proto_depIdxs = []int32{
 	0, // 0: boreal.Closures.kind:type_name -> boreal.Closures.Kind
-	3, // 1: boreal.Closures.closures:type_name -> boreal.Closure
-	3, // 2: boreal.Closures.lifted:type_name -> boreal.Closure
-	3, // 3: boreal.BlackoutsAboard.closures:type_name -> boreal.Closure
-	5, // 4: boreal.Orbits.orbits:type_name -> boreal.Orbit
-	6, // 5: boreal.Orbit.elements:type_name -> boreal.Elements
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 1: boreal.Closures.closures:type_name -> boreal.Closure
+	4, // 2: boreal.Closures.lifted:type_name -> boreal.Closure
+	2, // 3: boreal.Closures.handover:type_name -> boreal.Handover
+	3, // 4: boreal.Handover.left:type_name -> boreal.BlackoutsAboard
+	4, // 5: boreal.BlackoutsAboard.closures:type_name -> boreal.Closure
+	6, // 6: boreal.Orbits.orbits:type_name -> boreal.Orbit
+	7, // 7: boreal.Orbit.elements:type_name -> boreal.Elements
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_flight_proto_init() }
@@ -618,7 +695,7 @@ func file_internal_world_msg_flight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_flight_proto_rawDesc), len(file_internal_world_msg_flight_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -101,9 +101,9 @@ func (all *Closures) TakeNewOutages() (some bool) {
 	return some
 }
 
-// InUse returns the keys of the lists that are not empty, in order.
+// InUse returns the keys of the lists that have closures or a handover, in order.
 func (all *Closures) InUse() []ListKey {
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(all.lists)), func(k ListKey) bool { return len(all.lists[k].Closures) == 0 })
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(all.lists)), func(k ListKey) bool { return len(all.lists[k].Closures) == 0 && all.lists[k].Handover == nil })
 	slices.SortFunc(keys, func(a, b ListKey) int { return cmp.Or(int(a.Kind-b.Kind), a.Subject-b.Subject, a.Nation-b.Nation) })
 	return keys
 }
@@ -125,7 +125,7 @@ func (c *Close) Matches(was *msg.Closure, now int64) bool {
 
 // Bare returns as much of a list as partners use.
 func Bare(list *msg.Closures) *msg.Closures {
-	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Lasting: list.Lasting}
+	bare := &msg.Closures{Kind: list.Kind, Subject: list.Subject, Version: list.Version, Lasting: list.Lasting, Handover: list.Handover}
 	for _, c := range list.Closures {
 		bare.Closures = append(bare.Closures, &msg.Closure{Start: c.Start, End: c.End, Reason: c.Reason, SparesBefore: c.SparesBefore})
 	}
