@@ -17,6 +17,7 @@ func (c *Computer) advance(m Moment) {
 	m = c.steered(m)
 	if forwardS := m.SetS - c.watch.setS; forwardS > roundingS {
 		c.redateRuns(forwardS)
+		c.suspectFreeze(ceiling{m.Now, c.watch.uptimeAt(m.Now, m)})
 	}
 	stopAt, stops := c.stopsAt() // since the last moment, so that a late one overlooks no blackout
 	c.watch.read(m)

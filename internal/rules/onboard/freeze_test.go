@@ -10,9 +10,6 @@ import (
 // The satellite is frozen for two minutes, which its uptime lacks. Its clock is set right, and later set back by as much.
 // The owner's next segment has the true time of a report, and has waited at a station for longer than the freeze lasted.
 func TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack(t *testing.T) {
-	if knownbug.Open(t, 1124, `it started 120 s late`) {
-		return
-	}
 	const boot, frozenS = 1, 120
 	g := newGround(t)
 	c, _ := g.boot(t, boot, g.start, nil)

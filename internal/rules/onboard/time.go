@@ -135,12 +135,31 @@ func (c *Computer) takeCeiling(l *lane, s *msg.Segment) {
 	if s.ReportedDoubtS > 0 && c.hasKeptPace(l, ceiling{s.ReportedBy - s.ReportedDoubtS, s.ReportedWatchS}) {
 		reported.time = min(s.ReportedBy-s.ReportedDoubtS, lastTime)
 	}
+	if l.ifFrozen.time != 0 && reported.time > 0 && reported.uptimeS > l.ifFrozen.uptimeS {
+		if l.ifFrozen.at(uptimeS) > c.latest(l) {
+			l.ceiling = l.ifFrozen
+		}
+		l.ifFrozen = ceiling{}
+	}
 	if reported.time > 0 && reported.at(uptimeS) < c.latest(l) {
 		l.ceiling, l.lowCeiling = reported, false
 	}
 	if latest := c.latest(l); s.Written > latest || latest == lastTime {
 		l.ceiling = ceiling{min(max(s.Written, 0), lastTime), uptimeS}
 		l.lowCeiling = l.lowCeiling || s.Written > latest+roundingS || latest == lastTime // rounding alone leaves it a true one
+	}
+}
+
+// suspectFreeze follows a step forward of the clock. That may make up for a freeze, which the uptime lacks, and which has left
+// every ceiling too low. So each rises to this clock once its owner answers a later report, unless that answer shows it to be ahead.
+func (c *Computer) suspectFreeze(clock ceiling) {
+	for i := range c.owners {
+		for _, l := range c.owners[i].lanes {
+			if l.ifFrozen.time == 0 {
+				l.ifFrozen = clock
+			}
+			l.ifFrozen = ceiling{max(clock.time, l.ifFrozen.at(clock.uptimeS)), clock.uptimeS}
+		}
 	}
 }
 
