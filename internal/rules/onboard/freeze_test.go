@@ -3,7 +3,6 @@ package onboard
 import (
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -29,9 +28,6 @@ func TestASatelliteThatWasOnceFrozenRunsNothingLateWhenItsClockIsSetBack(t *test
 
 // As above, but no contact comes between the freeze and the order.
 func TestASatelliteThatWasFrozenSinceItsLastContactRunsNothingLateWhenItsClockIsSetBack(t *testing.T) {
-	if knownbug.Open(t, 1240, `it started 120 s late`) {
-		return
-	}
 	const boot, frozenS = 1, 120
 	g := newGround(t)
 	c, _ := g.boot(t, boot, g.start, nil)

@@ -137,7 +137,7 @@ func (c *Computer) takeCeiling(l *lane, s *msg.Segment) {
 	}
 	if l.ifFrozen.time != 0 && reported.time > 0 && reported.uptimeS > l.ifFrozen.uptimeS {
 		if l.ifFrozen.at(uptimeS) > c.latest(l) {
-			l.ceiling = l.ifFrozen
+			l.ceiling = l.ifFrozen // which the report's then lowers, as far as it shows that there was no freeze
 		}
 		l.ifFrozen = ceiling{}
 	}
@@ -151,7 +151,7 @@ func (c *Computer) takeCeiling(l *lane, s *msg.Segment) {
 }
 
 // suspectFreeze follows a step forward of the clock. That may make up for a freeze, which the uptime lacks, and which has left
-// every ceiling too low. So each rises to this clock once its owner answers a later report, unless that answer shows it to be ahead.
+// every ceiling too low. So it counts as the time, even if the clock goes back, until the owner has answered a later report.
 func (c *Computer) suspectFreeze(clock ceiling) {
 	for i := range c.owners {
 		for _, l := range c.owners[i].lanes {
@@ -161,6 +161,14 @@ func (c *Computer) suspectFreeze(clock ceiling) {
 			l.ifFrozen = ceiling{max(clock.time, l.ifFrozen.at(clock.uptimeS)), clock.uptimeS}
 		}
 	}
+}
+
+// latestIfFrozen is latest, or what it would be if the clock's last steps forward were right.
+func (c *Computer) latestIfFrozen(l *lane) int64 {
+	if l.ifFrozen.time == 0 {
+		return c.latest(l)
+	}
+	return max(c.latest(l), l.ifFrozen.at(c.watch.uptimeS))
 }
 
 // hasKeptPace reports whether an owner's time has gone on from its last ceiling as fast as this boot's
@@ -176,7 +184,7 @@ func (c *Computer) vouchedFor(o *order) bool { return c.vouches(c.timeLane(o), o
 
 func (c *Computer) vouches(l *lane, o *order) bool {
 	leewayS := msg.LeastLeewayS + l.leewayS
-	return max(c.latest(l), c.watch.clockS)-leewayS <= o.Start && o.Start <= c.reached(l)+leewayS
+	return max(c.latestIfFrozen(l), c.watch.clockS)-leewayS <= o.Start && o.Start <= c.reached(l)+leewayS
 }
 
 // wantsTime reports whether to ask an owner for a fresh segment. It does so once our clock is
@@ -185,7 +193,7 @@ func (c *Computer) vouches(l *lane, o *order) bool {
 func (c *Computer) wantsTime(nation int) bool {
 	l := c.currentLane(nation)
 	halfS := (msg.LeastLeewayS + l.leewayS) / 2
-	return c.watch.clockS > c.reached(l)+halfS || c.watch.clockS < c.latest(l)-halfS || c.lead(nation).seconds > halfS ||
+	return c.watch.clockS > c.reached(l)+halfS || c.watch.clockS < c.latestIfFrozen(l)-halfS || c.lead(nation).seconds > halfS ||
 		l.leewayS > 0 && c.watch.clockS >= c.floor(l)+l.leewayS
 }
 
