@@ -202,6 +202,7 @@ Both programs were run, and each one's commands against the other's replicas. No
 | test | why | now |
 |---|---|---|
 | `TestAnOrderInABlackoutEndsWithThatReasonInSeed71002420` | [Bug 1375](bugs/bug-1375-two-more-seeds.md) is fixed | The seed is in `TestSeedsThatShowedBugs`, and `TestALogThatLagsForEverKeepsNoOrderInItsBlackout` needs none |
+| `TestNoRefusalForABlackoutIsFinalJustAfterAShortStop` | It wanted a final refusal in the commit that admits the order, which was [bug 931](bugs/bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | It wants the order to wait, and the same refusal once the leader decides it |
 | `TestSomeOrderIsGrantedInSeed71008666`, and the simulator's desks | No order of that run could be granted. **The workload changed after a failure:** a run with no grant gets a few small orders in the end | The seed is pinned. The auditor is unchanged, and such a run also fails for any needless refusal |
 
 ## A nearly best angle (not yet checked)

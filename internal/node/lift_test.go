@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/links"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/flight"
@@ -15,9 +14,6 @@ import (
 
 // Virtual time can't stop a process, so a cut keeps the news away, as a pause does.
 func TestNoRefusalIsFinalForABlackoutThatWasLiftedASecondAgo(t *testing.T) {
-	if knownbug.Open(t, 931, `after the lift, the refusal is final`) {
-		return
-	}
 	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
 		desk, pilot, hour := a.nodes[0][0], a.nodes[1][0], escrow.Hour(a.charter.Start.Unix()/escrow.HourS+12)
 		isFinal := func() bool {
@@ -36,6 +32,31 @@ func TestNoRefusalIsFinalForABlackoutThatWasLiftedASecondAgo(t *testing.T) {
 		a.must(err)
 		if time.Sleep(time.Second); isFinal() {
 			a.Error("a second after the lift, the refusal is final")
+		}
+	})
+}
+
+// The link is sound, and the order comes within its round trip of the lift.
+func TestNoRefusalIsFinalForABlackoutWhoseLiftIsOnItsWay(t *testing.T) {
+	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
+		desk, pilot, hour := a.nodes[0][0], a.nodes[1][0], escrow.Hour(a.charter.Start.Unix()/escrow.HourS+12)
+		order := func(id string) *ledger.Order {
+			began := time.Now()
+			o, err := desk.Submit(a.Context(), &ledger.Request{Id: id, Satellite: 1, DurationS: 1, NotBefore: hour.Start, NotAfter: hour.End}, "")
+			a.must(err)
+			a.Logf("%s: %v %v after %v", id, o.State, o.Reason, time.Since(began))
+			return o
+		}
+		_, err := pilot.Do(a.Context(), &ledger.Command{Does: &ledger.Command_Close{Close: &flight.Close{Subject: 1}}})
+		a.must(err)
+		time.Sleep(2 * time.Second)
+		if o := order("before"); o.Reason != msg.Reason_BLACKOUT || o.Retryable() {
+			a.Fatalf("in the blackout the order is %v", o)
+		}
+		_, err = pilot.Do(a.Context(), &ledger.Command{Does: &ledger.Command_Reopen{Reopen: &flight.Reopen{Subject: 1}}})
+		a.must(err)
+		if o := order("after"); o.Start == 0 && !o.Retryable() {
+			a.Errorf("after the lift the order is %v", o)
 		}
 	})
 }

@@ -17,6 +17,9 @@ func (n *Node) Partners() []health.Partner {
 		for _, nation := range n.feed.Behind() {
 			partners[nation].Unread = true
 		}
+		for _, nation := range n.feed.AllPartners() {
+			partners[nation].NewsAge = n.feed.AuthorityAge(int(nation), partners[nation].RoundTrip)
+		}
 	}
 	return partners
 }

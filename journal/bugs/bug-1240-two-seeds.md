@@ -1,6 +1,6 @@
-# Bugs 1240 and 1241: two seeds of 20,000 (open)
+# Bugs 1240 and 1241: two seeds of 20,000 (1241 is open)
 
-The rules of `e99a9b08` were played on 18,000 ordinary seeds from 60000000 on, and 2,000 treacherous ones from 1000060000400 on. Two failed. No fix was tried.
+The rules of `e99a9b08` were played on 18,000 ordinary seeds from 60000000 on, and 2,000 treacherous ones from 1000060000400 on. Two failed.
 These seeds mix in the desk's features, so ledger 44 can't play them. Whether it has either fault is not known.
 
 Since earmarks were deleted and searches look at the sky less often, both seeds play other runs, and pass. **That is no fix.** Both still fail at `5fe0ea4c`:
@@ -16,9 +16,9 @@ go run ./cmd/boreal simulate --story --seed 60007665   # 1241
 `runs_once` broke: order 22 of nation 2 ran 126 s late on satellite 0, and so did another beside it.
 
 The story says that the satellite's clock was wrong twice, by -80 s and by -103 s. The first of those was a freeze. At t=5021 the clock showed 4918 and the uptime 4941, so the owner's ceiling stood at 4948, within the leeway of the start at 4895.
-The owner had no contact between the freeze and the run. So this is the first case of [bug 1124](bug-1124-an-old-freeze-hides-a-slow-clock.md), for which no rule is known.
+The owner had no contact between the freeze and the run. So this is the first case of [bug 1124](bug-1124-an-old-freeze-hides-a-slow-clock.md), which has the fix.
 
-**Expected to fail.** `TestASatelliteThatWasFrozenSinceItsLastContactRunsNothingLateWhenItsClockIsSetBack`.
+**Test.** `TestASatelliteThatWasFrozenSinceItsLastContactRunsNothingLateWhenItsClockIsSetBack`.
 
 ## Bug 1241: the only undisturbed grant did not run
 

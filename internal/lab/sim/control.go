@@ -69,9 +69,9 @@ func (n *nation) partners() []health.Partner {
 		if n.saysHalted[i] {
 			state = health.Down
 		}
-		partners[i] = health.Partner{State: state, RoundTrip: n.detector.RoundTrip(i), Mirror: state}
+		partners[i] = health.Partner{State: state, RoundTrip: n.detector.RoundTrip(i), Mirror: state, NewsAge: n.now - n.wholeAt[i]}
 	}
-	partners[n.index].State = health.Up
+	partners[n.index].State, partners[n.index].NewsAge = health.Up, 0
 	return partners
 }
 

@@ -52,7 +52,8 @@ type nation struct {
 	tracker    tracking.Tracker
 	tracking   int // its commands that have yet to be committed
 	fetched    map[feed]fetch
-	atNextWork func() // a crash that waits for a batch with more than a tick in it
+	wholeAt    map[int]time.Duration // when it last had all of each partner's authority log, and could know that
+	atNextWork func()                // a crash that waits for a batch with more than a tick in it
 
 	ballotTimer  sequence.Timer
 	rulingsSeen  map[msg.Digest]bool
@@ -94,7 +95,7 @@ func (n *nation) start() {
 	n.lacked, n.sceptic, n.believed = map[ledger.Lack]bool{}, ledger.Sceptic{}, map[string]time.Duration{}
 	n.lines = n.newLines()
 	n.tracker, n.tracking = tracking.Tracker{}, 0
-	n.fetched = map[feed]fetch{}
+	n.fetched, n.wholeAt = map[feed]fetch{}, map[int]time.Duration{}
 	n.startReplicas()
 }
 
@@ -196,6 +197,8 @@ func (n *nation) tick() {
 	for i, partner := range n.nations {
 		if partner != n && (partner.down || !n.connected(n.index, i)) {
 			tick.Behind = append(tick.Behind, int32(i))
+		} else if log := (feed{i, msg.Log_AUTHORITY}); n.position(log) >= partner.position(log) {
+			n.wholeAt[i] = n.now
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(n.keys)) {

@@ -37,6 +37,14 @@ func (t *track) recent(now time.Time) bool {
 	return now.Before(t.lateness.writtenAt.Add(silence + detourAfter + t.lateness.rest))
 }
 
+// AuthorityAge is how long ago a partner's authority log last had nothing that the leader lacks, given the round trip to that partner.
+func (f *Feed) AuthorityAge(nation int, roundTrip time.Duration) time.Duration {
+	t := &f.tracks[nation][msg.Log_AUTHORITY]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return min(time.Since(t.wholeAt.Add(-roundTrip)), time.Hour)
+}
+
 // onTime is recent for a partner's claims, and allows for a link that has only become longer. Looking that up takes a while, so it comes last.
 func (f *Feed) onTime(nation int, now time.Time) bool {
 	claims := &f.tracks[nation][msg.Log_CLAIMS]

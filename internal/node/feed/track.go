@@ -27,6 +27,7 @@ type track struct {
 	wallMs, aheadMs int64
 	asOf            time.Time // up to when it vouches for the log
 	sureOf          time.Time // the same by our own clock, which takes the owner's own line or a Pulse
+	wholeAt         time.Time // likewise, but with the difference of the clocks taken out, and one crossing later
 	lateness        lateness  // of the heartbeats on the owner's own line
 	via             int
 	// The next chunk is due from the owner itself by directUntil, and from any source by until.
@@ -114,14 +115,14 @@ func (t *track) heard(now time.Time, e *chain.Extension, via int, direct, level 
 		lease, t.directUntil, t.until = silence+rest, now.Add(silence+rest), now.Add(silence+rest)
 		t.caughtUpUntil, t.sureOf = t.directUntil, t.asOf
 		t.lateness.heard(now, time.UnixMilli(e.Head.WallMs))
-		t.lateness.rest = rest
+		t.lateness.rest, t.wholeAt = rest, t.lateness.writtenAt.Add(-time.Duration(e.Head.LagMs)*time.Millisecond)
 	case direct && (e.Grows() || e.Repeats):
 		lease, t.directUntil, t.until = backlogSilence, now.Add(backlogSilence), now.Add(backlogSilence)
 		t.stamp = nil // it may be from before a cut, and would be passed on as news
 	case stamped && now.Sub(written) < maxRelayLag:
 		// The relay gets time to turn to another replica. The owner, though, was
 		// last alive when it wrote this, however late it reaches us.
-		lease, t.until = unreachableAfter, written.Add(silence)
+		lease, t.until, t.wholeAt = unreachableAfter, written.Add(silence), t.asOf
 	default:
 		return 0
 	}
@@ -187,7 +188,7 @@ func (t *track) unhear() {
 	defer t.mu.Unlock()
 	t.position.Store(0)
 	t.stamp, t.wallMs, t.aheadMs, t.asOf, t.sureOf = nil, 0, 0, time.Time{}, time.Time{}
-	t.directUntil, t.until, t.caughtUpUntil = time.Time{}, time.Time{}, time.Time{}
+	t.directUntil, t.until, t.caughtUpUntil, t.wholeAt = time.Time{}, time.Time{}, time.Time{}, time.Time{}
 }
 
 func (t *track) begin(now time.Time) {

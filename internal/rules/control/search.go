@@ -180,7 +180,7 @@ func (ss *searches) begin(p *pass) {
 func (ss *searches) finish(p *pass, s *search) {
 	w := s.waiter
 	w.sightings, w.prospect, w.surveyed = append(s.passed, s.picked...), max(s.best, hopeless), false
-	w.ranked, w.passedInSearch, w.pickedIn = nil, s.passedOver, p.broker.reading
+	w.ranked, w.passedInSearch, w.pickedIn, w.metBlackout = nil, s.passedOver, p.broker.reading, s.blackedOut != nil
 	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {
 		w.sightings = append(w.sightings, s.doubtful...)
 	}

@@ -103,8 +103,11 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 	default:
 		if missing := p.perhapsReinstated(chances); missing != nil {
 			p.refuse(w, missing, msg.Reason_NO_REASON)
+		} else if unheard, waits := p.mayBeLifted(w); waits {
+			w.prospect = unsearched
+			p.park(w, nil, ForNews)
 		} else {
-			p.refuse(w, nil, p.lack(w, hoped, chances))
+			p.refuse(w, unheard, p.lack(w, hoped, chances))
 		}
 	}
 }

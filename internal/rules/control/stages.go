@@ -22,7 +22,7 @@ const (
 	ForLender
 	ForSilentLender // to be Up or Down
 	ForWitnesses
-	ForNews // of the nation's stations and their timetables
+	ForNews // of the nation's stations and their timetables, or of whether a partner has lifted what bars the order
 	ForCommit
 )
 

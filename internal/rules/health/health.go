@@ -34,6 +34,8 @@ type Partner struct {
 	Unwitnessed bool
 	// Unread says that its authority log may have terms or deeds that the ledger lacks. Only a leader knows.
 	Unread bool
+	// NewsAge is how long ago that log last had nothing that the ledger lacks, as far as is sure. Only a leader knows.
+	NewsAge time.Duration
 }
 
 // A Detector judges some peers, which are numbered from 0, by how long they have been silent.

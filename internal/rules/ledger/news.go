@@ -2,6 +2,7 @@ package ledger
 
 // A blackout, an outage or a revocation may have been lifted in entries that the nation has yet to read. So while it is
 // behind with a partner's log, no refusal for one is final, and while a backlog is coming in, none spoils an order.
+// Even current news is a moment old, so such a refusal waits until the leader has news from after its order came.
 
 import (
 	"slices"
@@ -15,7 +16,37 @@ import (
 // and a partner's news is promised within ten.
 const backlogNotices = 10
 
-func (l *Ledger) behind(partner int) bool { return slices.Contains(l.totals.Behind, int32(partner)) }
+func (l *Ledger) behind(partner int) bool {
+	return slices.Contains(l.totals.Behind, int32(partner)) || slices.Contains(l.unheard, int32(partner))
+}
+
+// UnlessHeard returns what a request's final refusal would be missing, if the news of some partners were not current.
+// It is nil if that refusal rests on nothing that they may have lifted, or is not final.
+func UnlessHeard(l *Ledger, r *Request, sightings []*Sighting, partners []int32) *Missing {
+	mayBeBarred := l.closures.AnyOutages()
+	for ln := range l.candidates(r, sightings) {
+		_, live := l.mandates.Current(l.self, ln.satellite)
+		mayBeBarred = mayBeBarred || !live || len(ln.announced) > 0
+	}
+	if !mayBeBarred || len(partners) == 0 {
+		return nil
+	}
+	view := *l
+	view.unheard = partners
+	if missing := view.MissingFor(r, sightings); missing.GetUnheard() != nil && l.MissingFor(r, sightings) == nil {
+		return missing
+	}
+	return nil
+}
+
+func partnersOf(l *Ledger) (partners []int32) {
+	for nation := range l.charter.Nations {
+		if nation != l.self {
+			partners = append(partners, int32(nation))
+		}
+	}
+	return partners
+}
 
 // followGap takes the time since the last batch. Partners' news ages sooner than the stations', since to doubt it
 // costs no grant.
@@ -30,14 +61,7 @@ func (l *Ledger) followGap(gapS, freshS int64) {
 }
 
 // fallBehind follows a time without a leader.
-func (l *Ledger) fallBehind() {
-	l.totals.Behind = nil
-	for nation := range l.charter.Nations {
-		if nation != l.self {
-			l.totals.Behind = append(l.totals.Behind, int32(nation))
-		}
-	}
-}
+func (l *Ledger) fallBehind() { l.totals.Behind = partnersOf(l) }
 
 func (l *Ledger) noteEntries(partner int) {
 	if l.totals.LogHeardAt == nil {
@@ -68,10 +92,10 @@ func (l *Ledger) GrantMayBeUnheard(to int, isCurrent func(partner int) bool) boo
 
 // unheardReinstatement names the partners whose news may lift the nation's revocations. It is nil if none may.
 func (l *Ledger) unheardReinstatement() *Missing {
-	if len(l.totals.Behind) == 0 || !l.GrantMayBeUnheard(l.self, func(partner int) bool { return !l.behind(partner) }) {
+	if len(l.totals.Behind)+len(l.unheard) == 0 || !l.GrantMayBeUnheard(l.self, func(partner int) bool { return !l.behind(partner) }) {
 		return nil
 	}
-	return &Missing{Unheard: l.totals.Behind, BarredFor: msg.Reason_REVOKED}
+	return &Missing{Unheard: union(l.totals.Behind, l.unheard), BarredFor: msg.Reason_REVOKED}
 }
 
 // calledOff reports whether a search must pass over a contact because of an outage.

@@ -70,6 +70,10 @@ func TestNoRefusalIsFinalForWhatMayHaveBeenLiftedUnheard(t *testing.T) {
 		if o := try(true); o.State != msg.State_REFUSED || o.Reason != reason || o.Retryable() {
 			t.Errorf("with current news of %v, the order is %v", reason, o)
 		}
+		request := &ledger.Request{Id: "waits", NotAfter: w.start + 25*60, DurationS: 1}
+		if unheard := ledger.UnlessHeard(w.nations[2].Ledger, request, nil, []int32{0, 1}); unheard.Reason() != reason {
+			t.Errorf("a refusal for %v would wait for %v", reason, unheard)
+		}
 		w.fallBehind(2, 0, 1)
 		w.expectRetryable(try(false), reason)
 		queued := try(true)
@@ -153,15 +157,20 @@ func TestNoRefusalForABlackoutIsFinalJustAfterAShortStop(t *testing.T) {
 	w := acquainted(t)
 	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 	w.spreadNews()
-	admitAfter := func(id string, gapS int64) *ledger.Order {
+	admitAfter := func(id string, gapS int64) ledger.Result {
 		w.now += gapS
 		admit := &ledger.Admit{Request: &ledger.Request{Id: id, NotAfter: w.start + 25*60, DurationS: 1}}
-		return w.commit(2, &ledger.Batch{Now: w.now, FreshS: 3, Commands: []*ledger.Command{{Does: &ledger.Command_Admit{Admit: admit}}}})[0].Order
+		return w.commit(2, &ledger.Batch{Now: w.now, FreshS: 3, Commands: []*ledger.Command{{Does: &ledger.Command_Admit{Admit: admit}}}})[0]
 	}
-	if o := admitAfter("running", 1); o.Reason != msg.Reason_BLACKOUT || o.Retryable() {
+	decide := &ledger.Decide{Turn: admitAfter("running", 1).Waits} // as the leader does once it has heard the pilot again
+	if decide.Turn == 0 {
+		t.Fatal("with no stop, the order waits for no news")
+	}
+	w.do(2, &ledger.Command{Does: &ledger.Command_Decide{Decide: decide}})
+	if o := w.findOrder(2, "running"); o.Reason != msg.Reason_BLACKOUT || o.Retryable() {
 		t.Errorf("with no stop, the order is %v", o)
 	}
-	w.expectRetryable(admitAfter("stopped", 2), msg.Reason_BLACKOUT)
+	w.expectRetryable(admitAfter("stopped", 2).Order, msg.Reason_BLACKOUT)
 }
 
 // Bug 1375. The pilot's entries keep coming, and nation 2 never reads its log to the end. The pilot has no contact.

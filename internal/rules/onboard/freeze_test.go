@@ -40,3 +40,23 @@ func TestASatelliteThatWasFrozenSinceItsLastContactRunsNothingLateWhenItsClockIs
 		t.Errorf("it started %d s late", frozenS)
 	}
 }
+
+// There was no freeze: the clock was wrongly set forward, and then right.
+func TestAContactEndsTheDoubtOfAClockThatWentForwardAndBack(t *testing.T) {
+	const boot, aheadS = 1, 120
+	g := newGround(t)
+	c, _ := g.boot(t, boot, g.start, nil)
+	for nation := range int32(2) {
+		c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: nation, Boot: boot, Written: g.start, ReportedBy: g.start}))
+	}
+	c.Advance(Moment{Now: g.start + 10 + aheadS, SetS: aheadS})
+	if c.Advance(Moment{Now: g.start + 20}); !c.wantsTime(0) {
+		t.Error("it doesn't ask for the time")
+	}
+	command, now := g.command(1), g.start+20
+	command.Start += 600
+	c.Receive(Moment{Now: now}, g.sign(&msg.Segment{Boot: boot, Written: now, ReportedWatchS: 20, ReportedBy: now, Commands: []*msg.Command{command}}))
+	if !started(c.Advance(Moment{Now: command.Start})) {
+		t.Error("the order did not start")
+	}
+}

@@ -95,6 +95,11 @@ func (all *Closures) List(k ListKey) *msg.Closures { return all.lists[k] }
 // Any reports whether there is any list, even an empty one.
 func (all *Closures) Any() bool { return len(all.lists) > 0 }
 
+// AnyOutages reports whether any station's list has one, even one that is over.
+func (all *Closures) AnyOutages() bool {
+	return slices.ContainsFunc(all.outages, func(list []*msg.Closure) bool { return len(list) > 0 })
+}
+
 // TakeNewOutages reports whether a list of outages has been set since it was last called.
 func (all *Closures) TakeNewOutages() (some bool) {
 	some, all.newOutages = all.newOutages, false
