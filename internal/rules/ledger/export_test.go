@@ -41,3 +41,14 @@ func PutVersion(s store.Store, version uint32) {
 	totals.Version = version
 	s.Set(totalsKey, msg.Encode(totals))
 }
+
+// StripMemos leaves a store as if its satellites were of wire 13 or earlier, which sign none.
+func StripMemos(s *store.Memory) {
+	for k, value := range scan(s.Clone(), lanePrefix) {
+		state := decode(value, new(LaneState))
+		for _, list := range append(state.BlackoutsAboard, state.NewestAboard...) {
+			list.Memo = nil
+		}
+		s.Set(k, msg.Encode(state))
+	}
+}

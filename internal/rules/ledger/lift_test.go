@@ -90,6 +90,7 @@ func TestNoWindowIsGrantedInABlackoutThatAnOldDiskBringsBack(t *testing.T) {
 	old := maps.Clone(w.disk)
 	w.liftBlackouts()
 	w.passes(0, 2)
+	w.keepNoMemos() // or nation 2 would hand the lift back
 	w.reboot(old)
 	w.passes(1, 2)
 	w.expectRetryable(w.tryHour(2, 2, false), msg.Reason_BLACKOUT)

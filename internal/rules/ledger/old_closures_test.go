@@ -14,7 +14,15 @@ func (w *world) keepClosuresAsLedger42(n int) {
 	w.restore(n, w.nations[n].store)
 }
 
+func (w *world) keepNoMemos() {
+	for n := range w.nations {
+		ledger.StripMemos(w.nations[n].store)
+		w.restore(n, w.nations[n].store)
+	}
+}
+
 func (w *world) keepBlackoutsAsWire12() {
+	w.keepNoMemos()
 	for name, saved := range w.disk {
 		w.disk[name] = bytes.ReplaceAll(saved, []byte(`,"Lasting":true`), nil)
 	}

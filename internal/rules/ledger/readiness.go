@@ -4,7 +4,7 @@ package ledger
 // so an order that lacks nothing else may be tried again.
 //
 // A satellite's blackouts can differ from those in its pilot's log. A lift reaches partners at once, and the satellite only
-// at the pilot's next contact. An old disk can bring a lifted blackout back. And a nation that is cut off from the
+// at the pilot's next contact. An old disk can bring a lifted blackout back, until an owner hands it the memo of the lift. And a nation that is cut off from the
 // pilot hears of a new one only from the satellite.
 
 import (
@@ -42,7 +42,7 @@ func (l *Ledger) noteBlackoutsAboard(ln *lane, lists []*msg.BlackoutsAboard) {
 	ln.BlackoutsAboard = lists
 	for _, aboard := range lists {
 		had := pilot.ListOf(int(aboard.Nation), ln.NewestAboard)
-		if cmp.Or(cmp.Compare(aboard.Mandate, had.GetMandate()), cmp.Compare(aboard.Version, had.GetVersion())) > 0 {
+		if order := compareLists(aboard, had); order > 0 || order == 0 && len(aboard.Memo) > len(had.GetMemo()) {
 			ln.NewestAboard = append(slices.DeleteFunc(ln.NewestAboard, func(list *msg.BlackoutsAboard) bool { return list == had }), aboard)
 		}
 	}
@@ -52,6 +52,35 @@ func (l *Ledger) noteBlackoutsAboard(ln *lane, lists []*msg.BlackoutsAboard) {
 		}
 	}
 	l.heedBlackouts(ln)
+}
+
+// compareLists orders two of one nation's by age. Either may be nil.
+func compareLists(a, b *msg.BlackoutsAboard) int {
+	return cmp.Or(cmp.Compare(a.GetMandate(), b.GetMandate()), cmp.Compare(a.GetVersion(), b.GetVersion()))
+}
+
+// lostBlackouts returns the memos of the partners' lists that a lane's boot has lost, if that matters to any second to come.
+// It leaves out one with a blackout that the partner's log has lifted since.
+func lostBlackouts(l *Ledger, ln *lane) (memos [][]byte) {
+	matters := false
+	for _, newest := range ln.NewestAboard {
+		nation, aboard := int(newest.Nation), pilot.ListOf(int(newest.Nation), ln.BlackoutsAboard)
+		if compareLists(newest, aboard) <= 0 || newest.Memo == nil || nation == l.self ||
+			!slices.Contains(l.closers(ln.satellite), nation) || pilot.Disowned(l.mandates, ln.satellite, nation, newest.Mandate) {
+			continue
+		}
+		toCome := func(closures []*msg.Closure) escrow.Runs {
+			return pilot.Seconds(closures).Within(escrow.Run{Start: l.Now(), End: maxTime})
+		}
+		closed, logged := toCome(newest.Closures), l.closures.List(flight.BlackoutsKey(ln.satellite, nation))
+		if logged.GetVersion() <= newest.Version || len(closed.Minus(toCome(logged.Closures))) == 0 {
+			memos, matters = append(memos, newest.Memo), matters || !slices.Equal(closed, toCome(aboard.GetClosures()))
+		}
+	}
+	if !matters {
+		return nil
+	}
+	return memos
 }
 
 // mayLack reports whether a satellite has yet to confirm the lifts in a nation's list of blackouts. One of wire 12 never would, and is not awaited.
@@ -65,9 +94,8 @@ func (ln *lane) mayLack(nation int, list *msg.Closures) bool {
 // newerAboard returns a partner's blackouts as its satellite has reported them, if that list is later than the one in the partner's log.
 func (l *Ledger) newerAboard(k flight.ListKey) *msg.BlackoutsAboard {
 	list, newest := l.closures.List(k), pilot.ListOf(k.Nation, l.lanes[k.Subject].NewestAboard)
-	mandate, _ := l.mandates.Current(k.Nation, k.Subject)
 	dated := list == nil || list.Version > 0 // ledger 42 neither published nor kept the version
-	disowned := newest.GetMandate() < mandate && newest.GetMandate() <= l.mandates.RevokedThrough(k.Nation, k.Subject)
+	disowned := pilot.Disowned(l.mandates, k.Subject, k.Nation, newest.GetMandate())
 	if k.Nation == l.self || !dated || disowned || newest.GetVersion() <= list.GetVersion() {
 		return nil
 	}

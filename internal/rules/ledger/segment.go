@@ -182,7 +182,7 @@ func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
 		Written: l.Now(), Era: l.Era(), Gap: l.totals.Gap, LeewayS: l.leewayS(ln), EarlierBootsTo: l.earlierBootsTo(ln),
 		Certificates: l.certificates(ln, certificatesHeld), OpenVotes: l.votesToEnd(ln), Partial: mandate > escrow.FirstMandate,
 		Blackouts: l.ownBlackouts(ln.satellite), BlackoutsSeen: pilot.Edition(ln.BlackoutsAboard), SafeModeSeen: ln.SafeModeTo != 0,
-		WitnessesAwaited: l.unheardWitnesses(ln),
+		WitnessesAwaited: l.unheardWitnesses(ln), BlackoutsMemos: lostBlackouts(l, ln),
 	}
 	// A time that no majority has borne out may have been ahead, and be right now only because of a freeze.
 	if ln.ReportedDoubtS > msg.LeastLeewayS && !l.totals.AloneSinceGap {

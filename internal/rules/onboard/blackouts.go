@@ -2,6 +2,7 @@ package onboard
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -19,20 +20,22 @@ type blackouts struct {
 	Closed   escrow.Runs
 	Lasting  bool          `json:",omitempty"` // see msg.Closures
 	Handover *msg.Handover `json:",omitempty"`
+
+	memo []byte // once it has been signed
 }
 
 // takeBlackouts takes those of a segment under a live mandate, unless it is a replay. A later mandate's replace all
 // earlier ones, whatever version a thief of the old key gave them. Earlier releases kept less of a list, so a repeat may bring the rest.
-func (c *Computer) takeBlackouts(s *msg.Segment) {
-	had := &c.owners[s.Nation].blackouts
-	order := cmp.Or(cmp.Compare(s.Mandate, had.Mandate), cmp.Compare(s.Blackouts.GetVersion(), had.Version))
-	newer := order > 0 || order == 0 && (s.Blackouts.GetLasting() && !had.Lasting || s.Blackouts.GetHandover() != nil && had.Handover == nil)
-	if !newer || s.Blackouts == nil && had.Mandate == 0 || pilot.Check(s.Blackouts.GetClosures()...) != nil {
+func (c *Computer) takeBlackouts(nation int, mandate uint32, list *msg.Closures) {
+	had := &c.owners[nation].blackouts
+	order := cmp.Or(cmp.Compare(mandate, had.Mandate), cmp.Compare(list.GetVersion(), had.Version))
+	newer := order > 0 || order == 0 && (list.GetLasting() && !had.Lasting || list.GetHandover() != nil && had.Handover == nil)
+	if !newer || list == nil && had.Mandate == 0 || pilot.Check(list.GetClosures()...) != nil {
 		return
 	}
 	fresh := blackouts{
-		int(s.Nation), s.Mandate, s.Blackouts.GetVersion(), pilot.Seconds(s.Blackouts.GetClosures()), s.Blackouts.GetLasting(),
-		pilot.BareHandover(s.Blackouts.GetHandover(), len(c.owners)),
+		Nation: nation, Mandate: mandate, Version: list.GetVersion(), Closed: pilot.Seconds(list.GetClosures()), Lasting: list.GetLasting(),
+		Handover: pilot.BareHandover(list.GetHandover(), len(c.owners)),
 	}
 	if !slices.Equal(fresh.Closed, had.Closed) {
 		entry := Entry{Event: BlackoutsSet, Nation: fresh.Nation, Mandate: fresh.Mandate}
@@ -43,6 +46,29 @@ func (c *Computer) takeBlackouts(s *msg.Segment) {
 	}
 	*had = fresh
 	c.saveJSON(fmt.Sprint(blackoutsPrefix, fresh.Nation), fresh)
+}
+
+// memoOf returns a nation's list, signed by this satellite. Every owner keeps that, so that a blackout outlives a lost or an old disk.
+func (c *Computer) memoOf(nation int) []byte {
+	b := &c.owners[nation].blackouts
+	if b.memo == nil && b.Mandate != 0 {
+		list := &msg.Closures{Version: b.Version, Closures: pilot.Spans(b.Closed), Lasting: b.Lasting, Handover: b.Handover}
+		signed := c.accord.Sign(c.config.Key, &msg.BlackoutsMemo{Nation: int32(nation), Mandate: b.Mandate, List: list})
+		b.memo = slices.Concat(signed.Signature, signed.Body)
+	}
+	return b.memo
+}
+
+// takeMemos takes back the lists that earlier boots had. The newest counts, so an honest owner's undoes a liar's replay.
+func (c *Computer) takeMemos(memos [][]byte) {
+	own := func() (ed25519.PublicKey, error) { return c.config.Key.Public().(ed25519.PublicKey), nil }
+	for _, sealed := range memos[:min(len(memos), len(c.owners))] {
+		memo, at := new(msg.BlackoutsMemo), min(len(sealed), ed25519.SignatureSize)
+		if c.accord.Open(&msg.Signed{Signature: sealed[:at], Body: sealed[at:]}, memo, own) == nil &&
+			!pilot.Disowned(c.mandates, c.config.Satellite, int(memo.Nation), memo.Mandate) {
+			c.takeBlackouts(int(memo.Nation), memo.Mandate, memo.List)
+		}
+	}
 }
 
 func (c *Computer) closers() []int {
@@ -63,7 +89,7 @@ func (c *Computer) closedBy(nation int) escrow.Runs {
 func (c *Computer) reportedBlackouts() (lists []*msg.BlackoutsAboard) {
 	for _, nation := range c.closers() {
 		heeded := c.owners[nation].blackouts
-		lists = append(lists, &msg.BlackoutsAboard{Nation: int32(nation), Mandate: heeded.Mandate, Version: heeded.Version, Closures: pilot.Spans(c.closedBy(nation))})
+		lists = append(lists, &msg.BlackoutsAboard{Nation: int32(nation), Mandate: heeded.Mandate, Version: heeded.Version, Closures: pilot.Spans(c.closedBy(nation)), Memo: c.memoOf(nation)})
 	}
 	return lists
 }

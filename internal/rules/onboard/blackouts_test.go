@@ -1,9 +1,9 @@
 package onboard
 
 import (
+	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -50,10 +50,8 @@ func TestARunningOrderStopsAsABlackoutBegins(t *testing.T) {
 }
 
 // The pilot closes the satellite and is cut off. The satellite loses its disk, and then hears the two other nations.
-func TestABlackoutOutlivesTheSatellitesDisk(t *testing.T) {
-	if knownbug.Open(t, 520, `ran in the blackout`) {
-		return
-	}
+// They know of no blackout, so it sees just what it would had there been none, and must run their orders.
+func TestABlackoutThatOnlyItsPilotKnowsOfIsLostWithTheDisk(t *testing.T) {
 	g := newGround(t)
 	c, _ := g.checkedOut(t, g.start)
 	c.Receive(Moment{Now: g.start}, g.closing(1, 0, 7200))
@@ -64,11 +62,29 @@ func TestABlackoutOutlivesTheSatellitesDisk(t *testing.T) {
 		c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: 1, Boot: boot, Commands: []*msg.Command{{Order: 1, Mandate: 1, Start: block.End - 1, DurationS: 1}}}))
 		break
 	}
-	runUntil(c, g.start+3600, func(out Output) {
-		for _, e := range out.Log {
-			if e.Event == Executed {
-				t.Error("a partner's order ran in the blackout")
-			}
+	ran := false
+	runUntil(c, g.start+1800, func(out Output) { ran = ran || started(out) })
+	if !ran {
+		t.Error("a partner's order did not run, though the pilot might never have closed the satellite")
+	}
+	c.Receive(Moment{Now: g.start + 1800}, g.closing(1, 0, 7200))
+	if _, closed := c.firstClosed(g.start+1800, g.start+7200); !closed {
+		t.Error("the pilot's next contact does not close it again")
+	}
+}
+
+func TestOnlyASatellitesOwnMemoRestoresABlackout(t *testing.T) {
+	g := newGround(t)
+	c, _ := g.checkedOut(t, g.start)
+	c.Receive(Moment{Now: g.start}, g.closing(1, 0, 7200))
+	genuine := c.memoOf(0)
+	altered := slices.Clone(genuine)
+	altered[len(altered)-1] ^= 1
+	c, _ = g.boot(t, 1, g.start, nil)
+	for _, memo := range [][]byte{nil, genuine[:10], genuine[:64], altered, genuine} {
+		c.Receive(Moment{Now: g.start}, g.sign(&msg.Segment{Nation: 1, Boot: 1, BlackoutsMemos: [][]byte{memo}}))
+		if _, closed := c.firstClosed(g.start, g.start+7200); closed != slices.Equal(memo, genuine) {
+			t.Errorf("after the memo %x, closed is %v", memo, closed)
 		}
-	})
+	}
 }

@@ -126,7 +126,8 @@ func (c *Computer) listen(s *msg.Segment) {
 	c.keepTime()
 	owner.knowsRulings = live && !superseded
 	if owner.knowsRulings {
-		c.takeBlackouts(s)
+		c.takeBlackouts(nation, s.Mandate, s.Blackouts)
+		c.takeMemos(s.BlackoutsMemos)
 		c.takeTestimonies(s)
 		c.awaitWitnesses(nation, s.WitnessesAwaited)
 		owner.blackoutsSeen, owner.safeModeSeen = s.BlackoutsSeen, s.SafeModeSeen

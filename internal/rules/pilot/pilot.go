@@ -56,6 +56,12 @@ func Closers(c *charter.Charter, mandates *escrow.Mandates, satellite int) (nati
 	return nations
 }
 
+// Disowned reports whether a list of blackouts may be a thief's: its mandate has been revoked, and the nation has a later one.
+func Disowned(mandates *escrow.Mandates, satellite, nation int, mandate uint32) bool {
+	current, _ := mandates.Current(nation, satellite)
+	return mandate < current && mandate <= mandates.RevokedThrough(nation, satellite)
+}
+
 // Check says what is wrong with the form of some closures, if anything.
 func Check(closures ...*msg.Closure) error {
 	if len(closures) > MaxClosures {

@@ -246,6 +246,7 @@ type BlackoutsAboard struct {
 	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"` // under which they came, or 0 if none have
 	Version       uint64                 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"`
 	Closures      []*Closure             `protobuf:"bytes,4,rep,name=closures,proto3" json:"closures,omitempty"`
+	Memo          []byte                 `protobuf:"bytes,250,opt,name=memo,proto3" json:"memo,omitempty"` // in a report of wire 14, if any have come: the satellite's signature, and then a BlackoutsMemo
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +309,74 @@ func (x *BlackoutsAboard) GetClosures() []*Closure {
 	return nil
 }
 
+func (x *BlackoutsAboard) GetMemo() []byte {
+	if x != nil {
+		return x.Memo
+	}
+	return nil
+}
+
+// A BlackoutsMemo is a list that a satellite has taken, signed by that satellite. Any owner may hand it back to a later boot.
+type BlackoutsMemo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nation        int32                  `protobuf:"varint,1,opt,name=nation,proto3" json:"nation,omitempty"`
+	Mandate       uint32                 `protobuf:"varint,2,opt,name=mandate,proto3" json:"mandate,omitempty"`
+	List          *Closures              `protobuf:"bytes,3,opt,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlackoutsMemo) Reset() {
+	*x = BlackoutsMemo{}
+	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlackoutsMemo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlackoutsMemo) ProtoMessage() {}
+
+func (x *BlackoutsMemo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlackoutsMemo.ProtoReflect.Descriptor instead.
+func (*BlackoutsMemo) Descriptor() ([]byte, []int) {
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BlackoutsMemo) GetNation() int32 {
+	if x != nil {
+		return x.Nation
+	}
+	return 0
+}
+
+func (x *BlackoutsMemo) GetMandate() uint32 {
+	if x != nil {
+		return x.Mandate
+	}
+	return 0
+}
+
+func (x *BlackoutsMemo) GetList() *Closures {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
 // A Closure lasts from start up to, but without, end.
 type Closure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -322,7 +391,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +403,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[3]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +416,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{3}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Closure) GetStart() int64 {
@@ -395,7 +464,7 @@ type Orbits struct {
 
 func (x *Orbits) Reset() {
 	*x = Orbits{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +476,7 @@ func (x *Orbits) String() string {
 func (*Orbits) ProtoMessage() {}
 
 func (x *Orbits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[4]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +489,7 @@ func (x *Orbits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orbits.ProtoReflect.Descriptor instead.
 func (*Orbits) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{4}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Orbits) GetOrbits() []*Orbit {
@@ -441,7 +510,7 @@ type Orbit struct {
 
 func (x *Orbit) Reset() {
 	*x = Orbit{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +522,7 @@ func (x *Orbit) String() string {
 func (*Orbit) ProtoMessage() {}
 
 func (x *Orbit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[5]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +535,7 @@ func (x *Orbit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orbit.ProtoReflect.Descriptor instead.
 func (*Orbit) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{5}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Orbit) GetSatellite() int32 {
@@ -507,7 +576,7 @@ type Elements struct {
 
 func (x *Elements) Reset() {
 	*x = Elements{}
-	mi := &file_internal_world_msg_flight_proto_msgTypes[6]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +588,7 @@ func (x *Elements) String() string {
 func (*Elements) ProtoMessage() {}
 
 func (x *Elements) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_world_msg_flight_proto_msgTypes[6]
+	mi := &file_internal_world_msg_flight_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +601,7 @@ func (x *Elements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Elements.ProtoReflect.Descriptor instead.
 func (*Elements) Descriptor() ([]byte, []int) {
-	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{6}
+	return file_internal_world_msg_flight_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Elements) GetEpochUs() int64 {
@@ -614,12 +683,17 @@ const file_internal_world_msg_flight_proto_rawDesc = "" +
 	"\aOUTAGES\x10\x01\"`\n" +
 	"\bHandover\x12'\n" +
 	"\x0frevoked_through\x18\x01 \x01(\rR\x0erevokedThrough\x12+\n" +
-	"\x04left\x18\x02 \x03(\v2\x17.boreal.BlackoutsAboardR\x04left\"\x8a\x01\n" +
+	"\x04left\x18\x02 \x03(\v2\x17.boreal.BlackoutsAboardR\x04left\"\x9f\x01\n" +
 	"\x0fBlackoutsAboard\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x06R\aversion\x12+\n" +
-	"\bclosures\x18\x04 \x03(\v2\x0f.boreal.ClosureR\bclosures\"\x8a\x01\n" +
+	"\bclosures\x18\x04 \x03(\v2\x0f.boreal.ClosureR\bclosures\x12\x13\n" +
+	"\x04memo\x18\xfa\x01 \x01(\fR\x04memo\"g\n" +
+	"\rBlackoutsMemo\x12\x16\n" +
+	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
+	"\amandate\x18\x02 \x01(\rR\amandate\x12$\n" +
+	"\x04list\x18\x03 \x01(\v2\x10.boreal.ClosuresR\x04list\"\x8a\x01\n" +
 	"\aClosure\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x16\n" +
@@ -657,31 +731,33 @@ func file_internal_world_msg_flight_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_world_msg_flight_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_world_msg_flight_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_world_msg_flight_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_world_msg_flight_proto_goTypes = []any{
 	(Closures_Kind)(0),      // 0: boreal.Closures.Kind
 	(*Closures)(nil),        // 1: boreal.Closures
 	(*Handover)(nil),        // 2: boreal.Handover
 	(*BlackoutsAboard)(nil), // 3: boreal.BlackoutsAboard
-	(*Closure)(nil),         // 4: boreal.Closure
-	(*Orbits)(nil),          // 5: boreal.Orbits
-	(*Orbit)(nil),           // 6: boreal.Orbit
-	(*Elements)(nil),        // 7: boreal.Elements
+	(*BlackoutsMemo)(nil),   // 4: boreal.BlackoutsMemo
+	(*Closure)(nil),         // 5: boreal.Closure
+	(*Orbits)(nil),          // 6: boreal.Orbits
+	(*Orbit)(nil),           // 7: boreal.Orbit
+	(*Elements)(nil),        // 8: boreal.Elements
 }
 var file_internal_world_msg_flight_proto_depIdxs = []int32{
 	0, // 0: boreal.Closures.kind:type_name -> boreal.Closures.Kind
-	4, // 1: boreal.Closures.closures:type_name -> boreal.Closure
-	4, // 2: boreal.Closures.lifted:type_name -> boreal.Closure
+	5, // 1: boreal.Closures.closures:type_name -> boreal.Closure
+	5, // 2: boreal.Closures.lifted:type_name -> boreal.Closure
 	2, // 3: boreal.Closures.handover:type_name -> boreal.Handover
 	3, // 4: boreal.Handover.left:type_name -> boreal.BlackoutsAboard
-	4, // 5: boreal.BlackoutsAboard.closures:type_name -> boreal.Closure
-	6, // 6: boreal.Orbits.orbits:type_name -> boreal.Orbit
-	7, // 7: boreal.Orbit.elements:type_name -> boreal.Elements
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 5: boreal.BlackoutsAboard.closures:type_name -> boreal.Closure
+	1, // 6: boreal.BlackoutsMemo.list:type_name -> boreal.Closures
+	7, // 7: boreal.Orbits.orbits:type_name -> boreal.Orbit
+	8, // 8: boreal.Orbit.elements:type_name -> boreal.Elements
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_world_msg_flight_proto_init() }
@@ -695,7 +771,7 @@ func file_internal_world_msg_flight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_world_msg_flight_proto_rawDesc), len(file_internal_world_msg_flight_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -295,9 +295,10 @@ type Segment struct {
 	// How often the owner's time has been set. The times of an earlier era no longer count.
 	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	// Rises whenever the owner loses count of the time, as when all its machines restart.
-	Gap       uint64      `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
-	OpenVotes []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"` // at most one for each nation
-	Blackouts *Closures   `protobuf:"bytes,620,opt,name=blackouts,proto3" json:"blackouts,omitempty"`                 // the owner's, without their reasons. They count while it is the pilot
+	Gap            uint64      `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`
+	OpenVotes      []*OpenVote `protobuf:"bytes,14,rep,name=open_votes,json=openVotes,proto3" json:"open_votes,omitempty"`                 // at most one for each nation
+	Blackouts      *Closures   `protobuf:"bytes,620,opt,name=blackouts,proto3" json:"blackouts,omitempty"`                                 // the owner's, without their reasons. They count while it is the pilot
+	BlackoutsMemos [][]byte    `protobuf:"bytes,250,rep,name=blackouts_memos,json=blackoutsMemos,proto3" json:"blackouts_memos,omitempty"` // from earlier reports, of other nations' lists that boot has lost; see BlackoutsAboard
 	// The owner had this boot's report with that watch_s by this time at the latest, if it has had
 	// any. So the satellite can tell how late it may be.
 	ReportedWatchS   int64    `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
@@ -467,6 +468,13 @@ func (x *Segment) GetOpenVotes() []*OpenVote {
 func (x *Segment) GetBlackouts() *Closures {
 	if x != nil {
 		return x.Blackouts
+	}
+	return nil
+}
+
+func (x *Segment) GetBlackoutsMemos() [][]byte {
+	if x != nil {
+		return x.BlackoutsMemos
 	}
 	return nil
 }
@@ -1727,7 +1735,7 @@ var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\x94\b\n" +
+	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xbe\b\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1751,6 +1759,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
 	"open_votes\x18\x0e \x03(\v2\x10.boreal.OpenVoteR\topenVotes\x12/\n" +
 	"\tblackouts\x18\xec\x04 \x01(\v2\x10.boreal.ClosuresR\tblackouts\x12(\n" +
+	"\x0fblackouts_memos\x18\xfa\x01 \x03(\fR\x0eblackoutsMemos\x12(\n" +
 	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x10 \x01(\x03R\n" +
 	"reportedBy\x12(\n" +

@@ -117,6 +117,17 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.BlackoutsMemos) > 0 {
+		for iNdEx := len(m.BlackoutsMemos) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.BlackoutsMemos[iNdEx])
+			copy(dAtA[i:], m.BlackoutsMemos[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BlackoutsMemos[iNdEx])))
+			i--
+			dAtA[i] = 0xf
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if len(m.TargetBlocks) > 0 {
 		for iNdEx := len(m.TargetBlocks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.TargetBlocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1394,6 +1405,12 @@ func (m *Segment) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.BlackoutsMemos) > 0 {
+		for _, b := range m.BlackoutsMemos {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Partial {
 		n += 3
 	}
@@ -2394,6 +2411,38 @@ func (m *Segment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.TargetBlocks[len(m.TargetBlocks)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlackoutsMemos", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BlackoutsMemos = append(m.BlackoutsMemos, make([]byte, postIndex-iNdEx))
+			copy(m.BlackoutsMemos[len(m.BlackoutsMemos)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 360:
 			if wireType != 0 {
