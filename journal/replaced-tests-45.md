@@ -205,6 +205,7 @@ Both programs were run, and each one's commands against the other's replicas. No
 | `TestNoRefusalForABlackoutIsFinalJustAfterAShortStop` | It wanted a final refusal in the commit that admits the order, which was [bug 931](bugs/bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | It wants the order to wait, and the same refusal once the leader decides it |
 | `TestABlackoutOutlivesTheSatellitesDisk`, an expected failure | [No design can pass it](bugs/bug-520-work-in-a-blackout.md) | `TestABlackoutThatOnlyItsPilotKnowsOfIsLostWithTheDisk` has that limit. `TestANationThatHasABlackoutOnlyFromItsPilotHandsItBack` is expected to fail, for what can still be fixed |
 | `TestNoWindowIsGrantedInABlackoutThatAnOldDiskBringsBack`, and the set-up `keepBlackoutsAsWire12` | A partner now hands the lift back, so the first granted an order, which runs. The second left memos that no satellite of wire 12 signs | Both drop the memos, and check what they did. `TestAPartnerHandsBackTheLiftThatAnOldDiskLacks` has the new case |
+| `TestOnlyAStallThatCouldMissAWindowIsAPause` | It wanted no pause for 999 ms at real speed, and [bug 163](bugs/bug-163-a-freeze-without-a-signal.md)'s test one for 900 ms | The edge is at 499 and 500 ms. Its other cases are the same |
 | `TestSomeOrderIsGrantedInSeed71008666`, and the simulator's desks | No order of that run could be granted. **The workload changed after a failure:** a run with no grant gets a few small orders in the end | The seed is pinned. The auditor is unchanged, and such a run also fails for any needless refusal |
 
 ## A nearly best angle (not yet checked)

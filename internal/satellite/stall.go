@@ -8,9 +8,12 @@ import (
 	"accord.example/boreal/internal/platform/clock"
 )
 
+// leastStall is the gap that one missed look leaves.
+const leastStall = 2 * clock.Glance
+
 // A stallDetector finds the pauses that send no signal, such as a frozen cgroup's, as gaps between
-// its looks at the monotonic clock. Those look just like a busy host. So it counts only a gap that
-// is long enough to miss a window by: a second at real speed, and up to the grace on a fast clock.
+// its looks at the monotonic clock. At real speed it counts any gap in which it missed a whole
+// look. On a fast clock a busy host's gaps would cut most orders short, so that rises towards the grace.
 //
 // It has its own goroutine and lock, since a satellite that is busy with a segment has not stalled.
 type stallDetector struct {
@@ -40,7 +43,7 @@ func (d *stallDetector) last() time.Time {
 	defer d.mu.Unlock()
 	if !d.looked.IsZero() {
 		now, speed := time.Now(), d.clock.Speed()
-		if fastest := max(speed, d.speed); fastest > 0 && now.Sub(d.looked) >= grace-time.Duration(float64(time.Second)/max(fastest, 1)) {
+		if fastest := max(speed, d.speed); fastest > 0 && now.Sub(d.looked) >= grace-time.Duration(float64(grace-leastStall)/max(fastest, 1)) {
 			d.ended = now
 		}
 		d.looked, d.speed = now, speed

@@ -6,7 +6,6 @@ import (
 
 	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/knownbug"
 )
 
 func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {
@@ -15,7 +14,7 @@ func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {
 		gap    time.Duration
 		paused bool
 	}{
-		{1, 999 * time.Millisecond, false}, {1, time.Second, true},
+		{1, 499 * time.Millisecond, false}, {1, 500 * time.Millisecond, true}, {1, time.Second, true},
 		{60, 1900 * time.Millisecond, false}, {60, 2 * time.Second, true},
 		{0, time.Hour, false},
 	} {
@@ -39,9 +38,6 @@ func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {
 
 // Most of a window of one second goes by in the freeze.
 func TestABriefFreezeThatSendsNoSignalCutsAnOrderShort(t *testing.T) {
-	if knownbug.Open(t, 163, `will be reported executed`) {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		s, _ := launch(t)
 		defer s.disk.Close()

@@ -14,7 +14,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [60](bug-60-checks-that-excuse.md) | The auditor and the simulator excused real violations |
 | [107](bug-107-strangers-handshakes.md) | Nothing bounds the processor time of strangers' handshakes |
 | [129](bug-129-deeds-that-nobody-signs.md) | A gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever |
-| [163](bug-163-a-freeze-without-a-signal.md) | An order was `executed` though its satellite was frozen |
 | [201](bug-201-a-change-of-key-undoes-a-reinstatement.md) | A change of key undid a reinstatement that was open beside it |
 | [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
 | [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
@@ -324,6 +323,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) | A satellite that was once frozen runs orders late when its clock is set back by as much |
 | [1240](bug-1240-two-seeds.md) | The same, with no contact since the freeze |
+| [163](bug-163-a-freeze-without-a-signal.md) | An order was `executed` though its satellite was frozen |
 
 ## Not a bug
 

@@ -30,3 +30,12 @@ Its tests fail without it. We played the smoke drill on two cores, and held its 
 ## Open again
 That expected failure was deleted in `b7a446e3` with no fix, and the rest of the bug was called a limit. A model that [went through the limits](../limits-row-by-row.md) put it back.
 Some freeze is always too short to see, but one of 0.9 s is seen, and is passed over only to spare orders on a busy host. An ending that gave the gap would be true in both cases. That was not tried.
+
+## Fixed, down to a limit
+At real speed any gap in which a whole look was missed is now a pause, which is half a second. The longest gap that busy cores had caused was 313 ms. At 60 times real speed the bound moves only from 1.98 s to 1.975 s.
+`TestABriefFreezeThatSendsNoSignalCutsAnOrderShort` passes unchanged. An ending that gave the gap was not built: it needs a new field in receipts, and says no more than `cut_short`.
+
+**No design sees every freeze.** A process learns of one only by running. Take a run, and another in which the process is frozen and thawed between two of the moments at which it runs. It reads the same clocks at the same moments in both, so it reports the same.
+Looking more often lowers the bound, at the cost of processor time, but never to nothing, and below a busy host's gaps it would cut short orders that nothing had frozen.
+
+**Cost.** At real speed, a host that starves a satellite for half a second cuts its order short.
