@@ -110,3 +110,12 @@ Grants can then cross, and one more grant mends it. [The limits](../../docs/limi
 ## Open again
 Calling it a limit fixed nothing, so it is a known issue again. `TestAmongThreeNationsReinstatementsThatCrossLeaveTheNewKeyInCommand` and
 `TestAmongThreeNationsGrantsThatCrossBringNoOldKeyBack` are back unchanged, and are expected to fail.
+
+## Tried: passing over the later grant
+The commit "Pass over a grant whose key has been replaced" has it, and the next reverts it. `Mandates.Current` skipped a grant whose key an earlier one had replaced, by name or by crossing it. Both expected failures then passed unchanged.
+- The first form failed `TestNoSetOfRulingsBringsARevokedOrReplacedKeyBack`: the skipped grant had itself replaced the key that came back. The second skipped no such grant, and passed.
+- **It broke the fencing.** Whoever hears the later grant first sees the mandate go back, from 3 to 2. With an order sealed under 3, the satellite rejected every segment of that nation's, since one under mandate 2 can't speak for 3. So the nation granted orders that never went up, which is worse than having no key in command.
+  A satellite's blackouts and the witnesses' floors also take the higher mandate for the later.
+- By reading, partners and satellites of wire 13 would have gone on obeying the other key, for the same certificates.
+
+What is left to try is to have the nations grant the mending mandate by themselves. That keeps mandates rising, but no administrator would have voted for it, and neither test would pass unchanged. The bug stays open.

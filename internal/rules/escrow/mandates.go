@@ -206,7 +206,7 @@ func MotionID(motion *msg.Motion) msg.Digest { return msg.DigestOf(motion) }
 func (m *Mandates) Current(nation, satellite int) (mandate uint32, live bool) {
 	mandate = FirstMandate
 	for _, r := range m.rulings[nation] {
-		if r.Motion.Kind == msg.Motion_GRANT && r.Covers(satellite) && !m.passedOver(r.Motion, on(satellite)) {
+		if r.Motion.Kind == msg.Motion_GRANT && r.Covers(satellite) {
 			mandate = max(mandate, r.Motion.Mandate)
 		}
 	}

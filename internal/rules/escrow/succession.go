@@ -71,23 +71,6 @@ func (m *Mandates) replaced(grant *msg.Motion, in scope) bool {
 	return m.replacedBy(grant.Mandate, grant, in)
 }
 
-// passedOver reports whether a grant counts for nothing, since an earlier one has replaced its key. One that
-// crossed an earlier grant of that key, and so could not name it, has replaced it too.
-func (m *Mandates) passedOver(grant *msg.Motion, in scope) bool {
-	grants := func(before uint32, of func(*msg.Motion) bool) bool {
-		return slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool {
-			return r.Motion.Kind == msg.Motion_GRANT && r.Motion.Mandate < before && in(r) && of(r.Motion)
-		})
-	}
-	if grants(grant.Mandate, func(other *msg.Motion) bool { return takesPlaceOf(grant, other.Key) }) {
-		return false // its voters meant that key to go
-	}
-	same := func(other *msg.Motion) bool { return bytes.Equal(other.Key, grant.Key) }
-	return m.replacedBy(grant.Mandate-1, grant, in) || !m.Sequenced(grant) && grants(grant.Mandate, func(other *msg.Motion) bool {
-		return !same(other) && !m.replaced(other, in) && grants(other.Mandate, same)
-	})
-}
-
 func (m *Mandates) replacedBy(mandate uint32, grant *msg.Motion, in scope) bool {
 	return !m.Sequenced(grant) && slices.ContainsFunc(m.rulings[grant.Nation], func(r *Ruling) bool {
 		return r.Motion.Mandate <= mandate && takesPlaceOf(r.Motion, grant.Key) && in(r)
