@@ -35,6 +35,7 @@ func reunionCommand() *cobra.Command {
 	command.Flags().IntVar(&config.Percent, "percent", 100, "the `share` of the three hours' orders and loans to catch up with")
 	command.Flags().IntVar(&config.Booked, "booked", 0, "a `number` of further open orders that the partners have, half of them one nation's")
 	command.Flags().BoolVar(&config.Restart, "restart", false, "afterwards kill the replicas, and time their restart")
+	command.Flags().BoolVar(&config.ClaimsOnly, "claims-only", false, "stop once the orders are in; the deeds are then reported as 0 s")
 	command.Flags().StringVar(&config.Program, "program", "", "measure the boreal in this `file`, instead of building one")
 	return command
 }

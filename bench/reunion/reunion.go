@@ -29,8 +29,9 @@ type Config struct {
 	Allowed []string // the numbers of the cores that this process may use
 	Percent int      // of the orders and loans that a cut of three hours brings
 	// Booked is how many more orders the partners have open, all over the fleet and the horizon. One in 20 has a loan.
-	Booked  int
-	Restart bool // afterwards
+	Booked     int
+	Restart    bool // afterwards
+	ClaimsOnly bool // stop without waiting for the deeds
 }
 
 // settle lets the leader schedule its contacts, as it would have long before.
@@ -108,7 +109,7 @@ func (m milestone) String() string {
 // watch asks for a replica's status as often as the drill does, until it has everything.
 func (a *accord) watch(ctx context.Context, replica int, began time.Time) (claims, deeds milestone, err error) {
 	spent := a.processorTime(replica)
-	for (claims.after == 0 || deeds.after == 0) && clock.Pause(ctx, 320*time.Millisecond) {
+	for (claims.after == 0 || deeds.after == 0 && !a.ClaimsOnly) && clock.Pause(ctx, 320*time.Millisecond) {
 		status, err := a.desks[replica].Status(ctx)
 		if err != nil {
 			return claims, deeds, err
