@@ -319,7 +319,9 @@ func (f *Feed) takeClaims(ctx context.Context, log chain.Log, chunk *msg.Chunk) 
 	var refused, err error
 	if damaged := f.WithMirror(func(m *mirror.Mirror) {
 		m.Follow(f.config.Endpoint.Charter())
-		e, refused, err = m.Accept(log.Nation, chunk, f.voiceToTake(ctx, log)...)
+		if e, refused, err = m.Accept(log.Nation, chunk, f.voiceToTake(ctx, log)...); err == nil && !behind(e) && !f.way.claimed(time.Now()) {
+			m.Warm(log.Nation)
+		}
 	}); damaged != nil {
 		return nil, damaged
 	}

@@ -43,11 +43,11 @@ func (m *fleetMirror) restart() {
 	m.Mirror = mirror.New(m.charter, m.saved, func(write func(store.Store)) { write(countedWrites{m.saved, &m.writes}) })
 }
 
-// take has the claims come in one chunk. With a wallMs of 0 that is part of a backlog.
-func (m *fleetMirror) take(t *testing.T, claims []*msg.Claim, wallMs int64) {
+// take has the claims come in one chunk.
+func (m *fleetMirror) take(t *testing.T, claims []*msg.Claim) {
 	at, _ := logOf(1).End(m.saved)
 	logOf(1).AppendClaims(m.owners, claims)
-	if _, refused, err := m.Accept(1, logOf(1).Publish(m.owners, m.charter, m.keys.Nations[1], at, wallMs)); refused != nil || err != nil {
+	if _, refused, err := m.Accept(1, logOf(1).Publish(m.owners, m.charter, m.keys.Nations[1], at, 1)); refused != nil || err != nil {
 		t.Fatal(refused, err)
 	}
 }
@@ -58,7 +58,7 @@ func TestABacklogInALargeFleetCostsFewRecords(t *testing.T) {
 	for i := range claims {
 		claims[i] = &msg.Claim{Order: uint64(i), Satellite: random.Int32N(5000), Start: hourS + random.Int64N(72*hourS), DurationS: 5, State: msg.State_HELD}
 	}
-	if m.take(t, claims, 0); m.writes > len(claims)/7 {
+	if m.take(t, claims); m.writes > len(claims)/7 {
 		t.Errorf("%d claims cost %d records", len(claims), m.writes)
 	}
 }
@@ -102,9 +102,11 @@ func TestAMirrorIsTheSameHoweverItsClaimsWereCutIntoChunks(t *testing.T) {
 					claims[i] = next()
 				}
 				for few := range slices.Chunk(claims, 16) {
-					slow.take(t, few, 1)
+					slow.take(t, few)
 				}
-				quick.take(t, claims, random.Int64N(2))
+				if quick.take(t, claims); random.IntN(3) == 0 {
+					quick.Warm(1)
+				}
 				if taken += len(claims); random.IntN(len(claims)+2000) > 1990 {
 					quick.restart()
 				}

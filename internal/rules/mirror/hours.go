@@ -5,7 +5,7 @@ package mirror
 // An hour has a head, and a record of sums for each satellite. In a large fleet nearly every claim of a backlog
 // falls on another satellite or hour than the rest of its chunk, and so would cost a record. So many edits to an hour
 // are appended to it as one delta, which whoever reads the hour applies. Deltas are folded into the sums once
-// they would make that slow. An hour in the cache also leaves them unapplied until the backlog has ended, or somebody asks.
+// they would make that slow. An hour in the cache also leaves them unapplied until Warm, or until somebody asks.
 
 import (
 	"cmp"
@@ -80,9 +80,12 @@ func (sh *shelf) applyDeltas(h *hour) (bytes int) {
 	return bytes
 }
 
-// warm applies some of the cache's deltas, the earliest hours' first, so that no order has to. The caller holds writing.
-func (sh *shelf) warm() {
+// Warm applies some of a nation's cached deltas, the earliest hours' first, so that no order has to. It changes no answer.
+func (m *Mirror) Warm(nation int) {
 	const mostBytes = 2 << 20 // some 50 ms
+	sh := m.shelves[nation]
+	sh.writing.Lock()
+	defer sh.writing.Unlock()
 	if !sh.cold {
 		return
 	}

@@ -103,14 +103,8 @@ func (m *Mirror) Accept(nation int, chunk *msg.Chunk, voice ...ed25519.PublicKey
 	sh.writing.Lock()
 	defer sh.writing.Unlock()
 	e, err = sh.nation.log().Check(m.saved, m.charter, chunk, voice...)
-	if err != nil {
+	if err != nil || !e.Grows() {
 		return e, nil, err
-	}
-	if atEnd := e.Head.WallMs > 0; atEnd {
-		defer sh.warm()
-	}
-	if !e.Grows() {
-		return e, nil, nil
 	}
 	if e.Skips {
 		m.restart(sh, e, voice)
