@@ -67,7 +67,7 @@ func newLargest(b *testing.B) *largest {
 		}
 		n.do(commands...)
 	}
-	for n.tick(&ledger.Tick{}) {
+	for n.tick(new(ledger.Tick)) {
 	}
 	return n
 }
@@ -83,7 +83,7 @@ func (n *largest) do(commands ...*ledger.Command) []ledger.Result {
 }
 
 func (n *largest) tick(t *ledger.Tick) (more bool) {
-	t.NoticeS = 5
+	t.NoticeS, t.Orders = 5, leastBulk
 	return n.do(&ledger.Command{Does: &ledger.Command_Tick{Tick: t}})[0].More
 }
 
@@ -107,11 +107,11 @@ func BenchmarkLargestNation(b *testing.B) {
 		b.ReportMetric(took[len(took)/2].Seconds()*1000, "typical-ms")
 		b.ReportMetric(took[len(took)-1].Seconds()*1000, "longest-ms")
 	}
+	var dead []int32
+	for station := int32(0); station < largestStations; station += 5 {
+		dead = append(dead, station)
+	}
 	b.Run("a fifth of the stations die", func(b *testing.B) {
-		var dead []int32
-		for station := int32(0); station < largestStations; station += 5 {
-			dead = append(dead, station)
-		}
 		timed(b, func() bool { return n.tick(&ledger.Tick{Probed: true, Unreachable: dead}) })
 	})
 	b.Run("their orders are reported on board", func(b *testing.B) {
@@ -124,6 +124,12 @@ func BenchmarkLargestNation(b *testing.B) {
 			}
 			n.do(&ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: report, Pass: new(ledger.Pass)}}})
 			return len(left) > 0
+		})
+	})
+	b.Run("they return one by one", func(b *testing.B) {
+		timed(b, func() bool {
+			dead = dead[1:]
+			return n.tick(&ledger.Tick{Probed: true, Unreachable: dead}) || len(dead) > 0
 		})
 	})
 	b.Run("restart", func(b *testing.B) {

@@ -84,14 +84,14 @@ func TestReceiptsThatTheLedgerPassedOverAreNotConfirmed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		n.duties = newProposer(func(_ context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
+		n.reports = newProposer(func(_ context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
 			batch := &ledger.Batch{Commands: commands}
 			if c.firstPartTimed || l.Revision() > 0 {
 				batch.Now = n.charter.Start.Unix()
 			}
 			return l.Apply(saved, batch).Results, nil
 		})
-		go n.duties.run(t.Context())
+		go n.reports.run(t.Context())
 
 		receipts := slices.Repeat([]*msg.Receipt{{State: msg.State_EXPIRED}}, receiptsAtOnce+1)
 		if err := ln.commit(t.Context(), &msg.Report{Boot: 7, Receipts: receipts, ReceiptsThrough: receiptsAtOnce + 1}, nil, 0).Err; err != nil {

@@ -20,6 +20,12 @@ const (
 	// searchersAtOnce bounds the orders whose first sightings are being worked out at one time.
 	searchersAtOnce = 2
 
+	// The nation's own bulk work, which is sealing and taking in receipts, changes up to leastBulk orders in a commit.
+	// That is some 3 ms with a cold cache. It must also keep up with desks, so it may change bulkPerOrder for each that they have sent in bulkSpan.
+	leastBulk, mostBulk = 128, 4096
+	bulkPerOrder        = 4
+	bulkSpan            = 100 * time.Millisecond
+
 	// The usual notice has room for commits that take quickCommit. After a slower one, and for
 	// slowFor, grants get three times the excess as further notice, up to mostDelay.
 	quickCommit = 100 * time.Millisecond
@@ -44,6 +50,8 @@ type ration struct {
 	usual     time.Duration // a moving mean of them
 	stalledTo time.Time     // when the last slow commit ended
 	lone      bool          // no other stall came shortly before that one
+	spanFrom  time.Time
+	sent      [2]int // orders, in the bulkSpan from then and in the one before
 }
 
 func newRation() *ration {
@@ -52,6 +60,13 @@ func newRation() *ration {
 
 // observe is told how long each batch took to apply. Only one goroutine calls it.
 func (r *ration) observe(batch *ledger.Batch, took time.Duration) {
+	if len(batch.Commands) > 0 && (batch.Commands[0].GetAdmit() != nil || batch.Commands[0].GetTogether() != nil) {
+		orders := 0
+		for _, c := range batch.Commands {
+			orders += max(len(c.GetTogether().GetOrders()), 1)
+		}
+		r.countSent(time.Now(), orders)
+	}
 	if len(batch.Commands) >= leastBatch && batch.Commands[0].GetAdmit() != nil {
 		const memory = 4 // batches
 		eachNs := took.Nanoseconds() / int64(len(batch.Commands))
@@ -62,6 +77,24 @@ func (r *ration) observe(batch *ledger.Batch, took time.Duration) {
 // batchOrders is how many orders a batch may have now.
 func (r *ration) batchOrders() int {
 	return int(min(max(batchTakes.Nanoseconds()/max(r.orderNs.Load(), 1), leastBatch), batchCommands))
+}
+
+// countSent notes more orders from desks, and returns how many have lately come in a bulkSpan.
+func (r *ration) countSent(now time.Time, orders int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if passed := now.Sub(r.spanFrom); passed >= 2*bulkSpan {
+		r.spanFrom, r.sent = now, [2]int{}
+	} else if passed >= bulkSpan {
+		r.spanFrom, r.sent = now, [2]int{0, r.sent[0]}
+	}
+	r.sent[0] += orders
+	return max(r.sent[0], r.sent[1])
+}
+
+// bulkOrders is how many orders a commit of bulk work may change now.
+func (r *ration) bulkOrders() int {
+	return min(max(bulkPerOrder*r.countSent(time.Now(), 0), leastBulk), mostBulk)
 }
 
 // committed is told of each batch that this replica proposed.

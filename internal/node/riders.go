@@ -9,7 +9,7 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 )
 
-// mostRiders keeps a tick's batch short, since orders wait behind it.
+// mostRiders bounds their weight, since orders wait behind a tick's batch.
 const mostRiders = 128
 
 // riders are commands that no desk waits for. They ride in the batch of the leader's next tick,
@@ -48,7 +48,11 @@ func (all *riders) ride(ctx context.Context, command *ledger.Command, urgent fun
 func (all *riders) board(r *rider) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if len(all.waiting) == mostRiders {
+	weight := weightOf(r.command)
+	for _, other := range all.waiting {
+		weight += weightOf(other.command)
+	}
+	if weight > mostRiders {
 		return false
 	}
 	all.waiting = append(all.waiting, r)
@@ -98,10 +102,10 @@ func (all *riders) proposeWith(ctx context.Context, tick *ledger.Command, propos
 	return results[len(riding)]
 }
 
-// doWithTick commits a command with the next tick, or at once if it is or becomes urgent.
-func (n *Node) doWithTick(ctx context.Context, command *ledger.Command, urgent func() bool) ledger.Result {
+// doWithTick commits a command with the next tick, or through a proposer if it is or becomes urgent.
+func (n *Node) doWithTick(ctx context.Context, command *ledger.Command, urgent func() bool, otherwise *proposer) ledger.Result {
 	if result, rode := n.riders.ride(ctx, command, urgent); rode {
 		return result
 	}
-	return n.duties.do(ctx, command)
+	return otherwise.do(ctx, command)
 }

@@ -26,6 +26,12 @@ type Reader interface {
 	ScanBack(from, to []byte) iter.Seq2[[]byte, []byte]
 }
 
+// A ReaderAhead can look up keys that will soon be wanted all at once, which changes no answer.
+type ReaderAhead interface{ ReadAhead(keys [][]byte) }
+
+// LeastReadAhead is the fewest keys for which that pays.
+const LeastReadAhead = 16
+
 // A Store is a Reader that sees its own writes. It copies what it is given.
 type Store interface {
 	Reader

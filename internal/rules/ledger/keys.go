@@ -82,6 +82,17 @@ func records[T any, R interface {
 	return keyspace.Records[T, R](values)
 }
 
+// readAhead lets the store fetch some open orders at once. A lane's lie all over it, and in a large nation few are cached.
+func readAhead(s store.Store, serials []uint64) {
+	if ahead, can := s.(store.ReaderAhead); can && len(serials) >= store.LeastReadAhead {
+		keys := make([][]byte, len(serials))
+		for i, serial := range serials {
+			keys[i] = key(livePrefix, serial)
+		}
+		ahead.ReadAhead(keys)
+	}
+}
+
 // AppendReads adds keys that applying the batch is sure to look up, so that a store
 // can fetch them ahead. That changes no decision.
 func (b *Batch) AppendReads(keys [][]byte) [][]byte {

@@ -1092,6 +1092,7 @@ type Tick struct {
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
 	LastStarts    []int64       `protobuf:"varint,19,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`
+	Orders        int32         `protobuf:"varint,230,opt,name=orders,proto3" json:"orders,omitempty"` // how many it may seal or acknowledge that could wait; 0 is the most that a tick does
 	Copy          *CopyProgress `protobuf:"bytes,380,opt,name=copy,proto3" json:"copy,omitempty"`
 	Behind        []int32       `protobuf:"varint,1360,rep,packed,name=behind,proto3" json:"behind,omitempty"` // the partners, in order, whose authority logs may have entries that the ledger lacks
 	unknownFields protoimpl.UnknownFields
@@ -1196,6 +1197,13 @@ func (x *Tick) GetLastStarts() []int64 {
 		return x.LastStarts
 	}
 	return nil
+}
+
+func (x *Tick) GetOrders() int32 {
+	if x != nil {
+		return x.Orders
+	}
+	return 0
 }
 
 func (x *Tick) GetCopy() *CopyProgress {
@@ -1527,7 +1535,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xae\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xc7\x03\n" +
 	"\x04Tick\x12\x1d\n" +
 	"\n" +
 	"may_be_old\x18\xa8\n" +
@@ -1541,7 +1549,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\adoubted\x18\x12 \x03(\x05R\adoubted\x12!\n" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
 	"\vlast_starts\x18\x13 \x03(\x03R\n" +
-	"lastStarts\x120\n" +
+	"lastStarts\x12\x17\n" +
+	"\x06orders\x18\xe6\x01 \x01(\x05R\x06orders\x120\n" +
 	"\x04copy\x18\xfc\x02 \x01(\v2\x1b.boreal.ledger.CopyProgressR\x04copy\x12\x17\n" +
 	"\x06behind\x18\xd0\n" +
 	" \x03(\x05R\x06behindJ\x06\b\xec\x04\x10\xed\x04J\x04\bq\x10r\"q\n" +

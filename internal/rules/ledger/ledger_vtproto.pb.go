@@ -1630,6 +1630,13 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Orders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Orders))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.LastStarts) > 0 {
 		end := i
 		i = protohelpers.EncodePackedVarints(dAtA, i, m.LastStarts)
@@ -2693,6 +2700,9 @@ func (m *Tick) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Orders != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Orders))
 	}
 	if m.Copy != nil {
 		l = m.Copy.SizeVT()
@@ -5705,6 +5715,25 @@ func (m *Tick) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastStarts", wireType)
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Orders", wireType)
+			}
+			m.Orders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Orders |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 380:
 			if wireType != 2 {

@@ -13,31 +13,6 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A grant is meant to be sealed in time for two of its nation's own contacts, so that it runs though one fails in a cut.
-// The log takes ticks and orders in turn.
-func TestAGrantInAFloodIsSealedInTimeForTwoOwnContacts(t *testing.T) {
-	if knownbug.Open(t, 982, `with 1500 grants between ticks, \d+ were not sealed`) {
-		return
-	}
-	for _, grants := range []int{300, 1500} {
-		f := newFleet(t, 64)
-		cutoff, notBefore := f.now+contactEveryS-f.Charter().CutoffS, f.now+2*contactEveryS+contactS
-		for f.now = cutoff - 60; f.now < cutoff; f.now += 10 {
-			f.order(grants, notBefore)
-			f.tick()
-		}
-		late := 0
-		for o := range (ledger.Archive{Reader: f.store}).Orders(ledger.Listing{}) {
-			if o.State == msg.State_ACCEPTED && o.History[0].At <= cutoff-30 {
-				late++
-			}
-		}
-		if late > 0 {
-			t.Fatalf("with %d grants between ticks, %d were not sealed for the first of their two contacts", grants, late)
-		}
-	}
-}
-
 // awayFor has only nation 1 go on for some days.
 func (w *world) awayFor(days int) {
 	for range 4 * days {

@@ -32,7 +32,7 @@ func (l *Ledger) restBasis() restBasis {
 // contactsChanged must follow whatever may change which contacts count, on any lane.
 func (l *Ledger) contactsChanged() { l.contactsRevision, l.wakings = l.totals.Revision, l.wakings+1 }
 
-// restOf works out when seal, acknowledgeDue or retire could next change a lane. Each must just have done all that it could.
+// restOf works out when seal, acknowledgeDue or retire could next change a lane. Retire must have nothing left to do.
 func (l *Ledger) restOf(ln *lane) rest {
 	r := rest{until: maxTime}
 	if ln.unsealedFrom < maxTime {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// tickOrders bounds the orders that one tick changes, since new orders wait
-	// behind it.
+	// behind it. A tick may ask for fewer of those that must be read from the store.
 	tickOrders = 512
 	// pressingOrders bounds the further orders that a tick changes because they can't wait for the
 	// next one. It is more than a nation's replicas let into the log between two ticks, so that no
@@ -70,25 +70,38 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	moreSpoiled := l.tendSpoilage()
 	l.tendQueue()
 	work, pressing, first, basis := tickOrders, pressingOrders, int(l.totals.NextLane), l.restBasis()
+	each := 1 // the work of an order that is read
+	if t.Orders > 0 {
+		each = max(tickOrders/int(t.Orders), 1)
+	}
 	for i := 0; i < len(l.lanes) && pressing > 0; i++ {
 		ln := &l.lanes[(first+i)%len(l.lanes)]
 		if l.Now() < ln.rest.until && ln.rest.basis == basis {
 			continue
 		}
 		if work > 0 {
-			work -= l.seal(ln, maxTime, work)
-			work -= l.acknowledgeDue(ln, work)
+			work = max(work-each*l.seal(ln, maxTime, (work+each-1)/each), 0)
+			work = max(work-each*l.acknowledgeDue(ln, (work+each-1)/each), 0)
 			work -= l.retire(ln, work)
-			if work == 0 {
-				l.totals.NextLane = int32((ln.satellite + 1) % len(l.lanes))
-			} else {
+			if work > 0 {
 				ln.rest = l.restOf(ln)
+				continue
 			}
+			l.totals.NextLane = int32((ln.satellite + 1) % len(l.lanes))
 		}
-		if work == 0 {
-			pressing -= l.seal(ln, l.pressing(ln), pressing)
-			pressing -= l.acknowledgeDue(ln, pressing)
+		// A lane with nothing to do rests before its turn, or every tick of a long backlog would look at every lane.
+		if hasWork := (rest{basis: basis}); ln.rest != hasWork && ln.bookedFrom >= l.hour()*escrow.HourS {
+			if ln.rest = l.restOf(ln); l.Now() < ln.rest.until {
+				continue
+			}
+			ln.rest = hasWork
 		}
+		before := l.pressing(ln)
+		if nearsOwnContact(l, ln) { // it is one of the two that a cut can't take away
+			before = maxTime
+		}
+		pressing -= l.seal(ln, before, pressing)
+		pressing -= l.acknowledgeDue(ln, pressing)
 	}
 	l.outcome.Ticked, l.outcome.Behind = true, work == 0
 	return work == 0 || moreSpoiled || l.sweep(work) == work
@@ -97,6 +110,16 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 // pressing returns the time before which windows can't wait for another tick. They can go up only
 // through contacts whose cutoffs are close.
 func (l *Ledger) pressing(ln *lane) int64 { return l.firstEnd(ln, l.near()+l.delayS+1) }
+
+// nearsOwnContact reports whether the cutoff of a contact over one of the nation's own stations is close.
+func nearsOwnContact(l *Ledger, ln *lane) bool {
+	for c := range l.usable(ln) {
+		if c.Start > l.near()+l.delayS || l.owns(c) {
+			return c.Start <= l.near()+l.delayS
+		}
+	}
+	return false
+}
 
 // seal commits the nation to sending the orders that start before both the given time and the
 // lane's reach. It expires any whose window came before it could be sealed. It returns how many
@@ -116,6 +139,7 @@ func (l *Ledger) seal(ln *lane, before int64, limit int) int {
 		return b.unsealed() && (b.Start <= l.Now() || !l.promises.awaits(b.serial))
 	})
 	first := l.nextPass(ln)
+	readAhead(l.store, due)
 	for _, serial := range due {
 		switch o := l.order(serial); {
 		case o.Start > l.Now():

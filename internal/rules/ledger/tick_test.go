@@ -135,3 +135,42 @@ func BenchmarkTickWithNothingDue(b *testing.B) {
 		f.tick()
 	}
 }
+
+// A grant is meant to be sealed in time for two of its nation's own contacts, so that it runs though one fails in a cut.
+// The log takes ticks and orders in turn.
+func TestAGrantInAFloodIsSealedInTimeForTwoOwnContacts(t *testing.T) {
+	for _, grants := range []int{300, 1500} {
+		f := newFleet(t, 64)
+		cutoff, notBefore := f.now+contactEveryS-f.Charter().CutoffS, f.now+2*contactEveryS+contactS
+		for f.now = cutoff - 60; f.now < cutoff; f.now += 10 {
+			f.order(grants, notBefore)
+			f.tick()
+		}
+		late := 0
+		for o := range (ledger.Archive{Reader: f.store}).Orders(ledger.Listing{}) {
+			if o.State == msg.State_ACCEPTED && o.History[0].At <= cutoff-30 {
+				late++
+			}
+		}
+		if late > 0 {
+			t.Fatalf("with %d grants between ticks, %d were not sealed for the first of their two contacts", grants, late)
+		}
+	}
+}
+
+func TestATickSealsOnlyAsManyAsItIsAskedToUnlessTheyCannotWait(t *testing.T) {
+	const orders, atOnce = 1000, 128
+	f := newFleet(t, 8)
+	f.order(orders, f.now+2*contactEveryS+contactS)
+	sealed := func() int {
+		tick := &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 20, Orders: atOnce}}}
+		return len(f.Apply(f.store, &ledger.Batch{Now: f.now, Commands: []*ledger.Command{tick}}).Changed)
+	}
+	if first, second := sealed(), sealed(); first != atOnce || second != atOnce {
+		t.Errorf("with time to spare, ticks seal %d and %d", first, second)
+	}
+	f.now += contactEveryS - f.Charter().CutoffS - 30
+	if rest := sealed(); rest != orders-2*atOnce {
+		t.Errorf("just before their first cutoff, a tick seals %d", rest)
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"accord.example/boreal/internal/platform/store"
 )
 
 // A Buffer is a store in front of an indexed batch, for many small reads and
@@ -66,28 +68,30 @@ func lookUp(it *pebble.Iterator, key []byte) found {
 	return found{bytes.Clone(value), true}
 }
 
-// ReadAhead looks up keys that will soon be wanted, in order and on several cores.
-// It reads db, so neither the batch nor the buffer may have written any of them yet.
-func (b *Buffer) ReadAhead(db *pebble.DB, keys [][]byte) {
-	const mostReaders, leastEach = 4, 32
-	if len(keys) < leastEach {
+// ReadAhead looks up keys that will soon be wanted, in order and on several cores. It changes the slice.
+func (b *Buffer) ReadAhead(keys [][]byte) {
+	const mostReaders = 4
+	if len(keys) < store.LeastReadAhead {
 		return
 	}
+	keys = slices.DeleteFunc(keys, func(key []byte) bool { return b.entries().find(key) != nil })
 	slices.SortFunc(keys, bytes.Compare)
 	results := make([]found, len(keys))
-	read := func(from, to int) {
-		it := newLookups(db)
-		for i := from; i < min(to, len(keys)); i++ {
-			results[i] = lookUp(it, keys[i])
-		}
-		must(it.Close())
-	}
-	each := max(len(keys)/mostReaders+1, leastEach)
 	var readers sync.WaitGroup
-	for from := each; from < len(keys); from += each {
-		readers.Go(func() { read(from, from+each) })
+	for from, each := 0, max(len(keys)/mostReaders+1, store.LeastReadAhead); from < len(keys); from += each {
+		it := newLookups(b.to.from) // here, since making one may write to the batch
+		read := func() {
+			for i := from; i < min(from+each, len(keys)); i++ {
+				results[i] = lookUp(it, keys[i])
+			}
+			must(it.Close())
+		}
+		if from+each < len(keys) {
+			readers.Go(read)
+		} else {
+			read()
+		}
 	}
-	read(0, each)
 	readers.Wait()
 	for i, key := range keys {
 		b.entries().put(key, results[i].value, results[i].ok)

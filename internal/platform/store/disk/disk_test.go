@@ -130,7 +130,7 @@ func TestWhatWasReadAheadNeverHidesAWrite(t *testing.T) {
 	defer batch.Close()
 	buffer := disk.NewBuffer(batch)
 	defer buffer.Flush()
-	buffer.ReadAhead(db, keys)
+	buffer.ReadAhead(keys)
 	for step, write := range []func(store.Store){
 		func(s store.Store) { s.Set([]byte{1}, []byte("new")) },
 		func(s store.Store) { s.Delete([]byte{2}) },

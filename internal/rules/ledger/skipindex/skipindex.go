@@ -22,8 +22,8 @@ const SummaryPrefix = '^'
 
 const (
 	blockOrders = 256
-	// cachedBlocks spares the reads for two million open orders, in 4 to 12 MB.
-	cachedBlocks = 8192
+	// cachedBlocks spares the reads for four million open orders, in 8 to 24 MB.
+	cachedBlocks = 16384
 )
 
 // A Range is the numbers from First to Last, with both.
