@@ -1,6 +1,8 @@
 package lending
 
 import (
+	"slices"
+
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
@@ -40,7 +42,11 @@ func (v View) RunsShort(satellite int, lenders Nations) bool {
 		lacking.budget.EnergyJ*1000/max(whole.EnergyJ, 1),
 		lacking.budget.StorageMB*1000/max(whole.StorageMB, 1),
 	)
-	return lacking.helped >= 2 && perMille >= leastLackPerMille || lacking.lastCall
+	short := lacking.helped >= 2 && perMille >= leastLackPerMille || lacking.lastCall
+	if short {
+		v.Memory.lulls[satellite] = [2]lull{}
+	}
+	return short
 }
 
 // Ahead returns what to ask of some lenders for the orders to expect on a satellite.
@@ -49,14 +55,21 @@ func (v View) Ahead(satellite int, lenders Nations) Wants {
 	if lacking.budget == (charter.Budget{}) && lacking.helped < leastLackingTime {
 		return nil
 	}
+	v.Memory.lulls[satellite] = [2]lull{}
 	return lacking.wants
 }
 
 // rehearse books the orders that are expected within some seconds as if they had come, and so finds
 // what they would lack. That covers time, energy and storage, narrow ranges, the lane, and orders
-// that need several lenders, with no separate model for any of them.
+// that need several lenders, with no separate model for any of them. During a lull it finds nothing.
 func (v View) rehearse(satellite int, withinS int64, lenders Nations) (r rehearsal) {
+	last := v.Memory.lullOf(satellite, withinS)
+	if last.lasts(v.Ledger.Now(), lenders) {
+		return r
+	}
 	expected := v.Memory.expect(v.Ledger, satellite, withinS)
+	borrows := slices.ContainsFunc(expected, func(s seen) bool { return s.Short() || s.OnDeeds })
+	defer func() { *last = newLull(v.Ledger.Now(), withinS, len(expected), lenders, borrows || r.helped > 0) }()
 	// Where deeds stall, what a wrong guess left over could be neither lent nor given back.
 	if len(expected) < leastExpected || v.Ledger.Stalled(escrow.Slot{Satellite: satellite, Hour: expected[0].Range.Start / escrow.HourS}) {
 		return r

@@ -24,7 +24,8 @@ type Memory struct {
 	charter *charter.Charter
 
 	now     int64
-	recent  [][]seen // by satellite, oldest first
+	recent  [][]seen  // by satellite, oldest first
+	lulls   [][2]lull // by satellite
 	stirred map[int]struct{}
 	spent   map[Source]remark
 	floors  map[fleetHour]floorRemark
@@ -53,13 +54,13 @@ const (
 
 // NewMemory returns an empty memory.
 func NewMemory(c *charter.Charter) *Memory {
-	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}, floors: map[fleetHour]floorRemark{}}
+	return &Memory{charter: c, recent: make([][]seen, len(c.Satellites)), lulls: make([][2]lull, len(c.Satellites)), stirred: map[int]struct{}{}, spent: map[Source]remark{}, floors: map[fleetHour]floorRemark{}}
 }
 
 // Follow makes room for the satellites that a later edition of the charter has added.
 func (m *Memory) Follow(c *charter.Charter) {
 	if added := len(c.Satellites) - len(m.recent); added > 0 {
-		m.charter, m.recent = c, append(m.recent, make([][]seen, added)...)
+		m.charter, m.recent, m.lulls = c, append(m.recent, make([][]seen, added)...), append(m.lulls, make([][2]lull, added)...)
 	}
 }
 
@@ -72,6 +73,9 @@ func (m *Memory) Observe(now int64, demand []ledger.Demand) {
 	}
 	m.now = now
 	for _, d := range demand {
+		for i := range m.lulls[d.Satellite] {
+			m.lulls[d.Satellite][i].observe(d.Short() || d.OnDeeds)
+		}
 		recent := m.recent[d.Satellite]
 		if len(recent) >= 2*remembered {
 			recent = append(recent[:0], recent[remembered:]...)
