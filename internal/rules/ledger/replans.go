@@ -91,6 +91,6 @@ func (l *Ledger) indexReplan(nation int, r *msg.Replan, s store.Store) {
 		return replaced
 	})
 	ln.rest = rest{}
-	l.indexContacts(r.Contacts)
+	l.indexContacts(r.Contacts, insertContact)
 	l.orbits.NoteRefitted()
 }

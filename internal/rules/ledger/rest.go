@@ -16,7 +16,12 @@ type rest struct {
 	basis   restBasis
 	until   int64
 	looksTo int64 // it ends if the lane gains a contact that starts before this
+	// unpressed is for a lane that has work, and so no rest. None of that was pressing then, so ticks that are behind pass it over.
+	unpressed moment
 }
+
+// A moment is all of a batch that decides what is pressing.
+type moment struct{ now, delayS int64 }
 
 // A restBasis is what all lanes' rests depend on.
 type restBasis struct {

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"accord.example/boreal/internal/rules/ledger"
@@ -34,5 +35,24 @@ func TestALaneThatRestsIsSealedAndAcknowledgedAtTheSameSeconds(t *testing.T) {
 			}
 		}
 		w.compareTwins()
+	}
+}
+
+// The twin is loaded afresh for every tick. Ticks do so little that they are always behind.
+func TestLanesThatTicksPassOverInABacklogAreSealedAtTheSameSeconds(t *testing.T) {
+	f, random := newFleet(t, 8), rand.New(rand.NewPCG(9866, 0))
+	w := &world{t: t, charter: f.Charter()}
+	for range 400 {
+		if random.IntN(4) == 0 {
+			f.order(12, f.now+random.Int64N(4*contactEveryS))
+		}
+		f.now += []int64{0, 0, 1, 25}[random.IntN(4)]
+		tick := &ledger.Tick{NoticeS: 5, Orders: 1, Probed: true, Unreachable: [][]int32{nil, {0}}[f.now/200%2]}
+		batch := &ledger.Batch{Now: f.now, DelayS: []int64{0, 0, 30}[random.IntN(3)], Commands: []*ledger.Command{{Does: &ledger.Command_Tick{Tick: tick}}}}
+		saved := f.store.Clone()
+		want, got := w.load(0, saved).Apply(saved, batch).Changed, f.Apply(f.store, batch).Changed
+		if !slices.EqualFunc(got, want, func(a, b *ledger.Order) bool { return a.Serial == b.Serial && a.State == b.State }) {
+			t.Fatalf("a tick changed %d orders, and its twin's %d, or other ones", len(got), len(want))
+		}
 	}
 }

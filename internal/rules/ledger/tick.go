@@ -74,10 +74,17 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	if t.Orders > 0 {
 		each = max(tickOrders/int(t.Orders), 1)
 	}
+	rests := func(ln *lane) bool { return l.Now() < ln.rest.until && ln.rest.basis == basis }
+	canWait := rest{basis: basis, looksTo: maxTime, unpressed: moment{l.Now(), l.delayS}}
 	for i := 0; i < len(l.lanes) && pressing > 0; i++ {
 		ln := &l.lanes[(first+i)%len(l.lanes)]
-		if l.Now() < ln.rest.until && ln.rest.basis == basis {
+		if rests(ln) || work == 0 && ln.rest == canWait {
 			continue
+		}
+		if ln.bookedFrom >= l.hour()*escrow.HourS { // most lanes that wake have nothing to do
+			if ln.rest = l.restOf(ln); rests(ln) {
+				continue
+			}
 		}
 		if work > 0 {
 			work = max(work-each*l.seal(ln, maxTime, (work+each-1)/each), 0)
@@ -89,16 +96,13 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 			}
 			l.totals.NextLane = int32((ln.satellite + 1) % len(l.lanes))
 		}
-		// A lane with nothing to do rests before its turn, or every tick of a long backlog would look at every lane.
-		if hasWork := (rest{basis: basis}); ln.rest != hasWork && ln.bookedFrom >= l.hour()*escrow.HourS {
-			if ln.rest = l.restOf(ln); l.Now() < ln.rest.until {
-				continue
-			}
-			ln.rest = hasWork
-		}
 		before := l.pressing(ln)
 		if nearsOwnContact(l, ln) { // it is one of the two that a cut can't take away
 			before = maxTime
+		}
+		if ln.unsealedFrom >= before && ln.heldFrom >= l.Earliest(ln.satellite) {
+			ln.rest = canWait
+			continue
 		}
 		pressing -= l.seal(ln, before, pressing)
 		pressing -= l.acknowledgeDue(ln, pressing)

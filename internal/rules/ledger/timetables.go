@@ -115,7 +115,7 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 		l.copier.noteTimetable(t.Hour)
 	}
 	if t.Hour >= l.hour()-1 {
-		l.indexTimetable(nation, t)
+		l.indexTimetable(nation, t, insertContact)
 		for r := range flight.Replans(l.store, nation, t.Hour) {
 			l.indexReplan(nation, r, nil)
 		}
@@ -123,25 +123,29 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 	return nil
 }
 
-func (l *Ledger) indexTimetable(nation int, t *msg.Timetable) {
+func (l *Ledger) indexTimetable(nation int, t *msg.Timetable, add func([]Contact, Contact) []Contact) {
 	if l.publishedTo[nation] != noStations {
 		l.publishedTo[nation] = max(l.publishedTo[nation], t.Hour+1)
 	}
 	if t.Refitted {
 		l.orbits.NoteRefitted()
 	}
-	l.indexContacts(t.Contacts)
+	l.indexContacts(t.Contacts, add)
 }
 
-func (l *Ledger) indexContacts(contacts []*msg.Contact) {
+func insertContact(sorted []Contact, c Contact) []Contact {
+	i, _ := slices.BinarySearchFunc(sorted, c, Contact.Compare)
+	return slices.Insert(sorted, i, c)
+}
+
+func (l *Ledger) indexContacts(contacts []*msg.Contact, add func([]Contact, Contact) []Contact) {
 	l.contactsRevision = l.totals.Revision
 	for _, c := range contacts {
 		if l.charter.Station(int(c.Station)).OutOfService {
 			continue
 		}
-		ln, contact := &l.lanes[c.Satellite], Contact{Station: int(c.Station), Start: c.Start, End: c.End}
-		i, _ := slices.BinarySearchFunc(ln.contacts, contact, Contact.Compare)
-		ln.contacts = slices.Insert(ln.contacts, i, contact)
+		ln := &l.lanes[c.Satellite]
+		ln.contacts = add(ln.contacts, Contact{Station: int(c.Station), Start: c.Start, End: c.End})
 		if c.Start < ln.rest.looksTo {
 			ln.rest = rest{}
 		}
@@ -162,7 +166,10 @@ func (l *Ledger) loadContacts(r store.Reader) {
 		l.publishedTo[station.Nation] = 0
 	}
 	for nation, t := range flight.Timetables(r, l.hour()-1) {
-		l.indexTimetable(nation, t)
+		l.indexTimetable(nation, t, func(all []Contact, c Contact) []Contact { return append(all, c) })
+	}
+	for i := range l.lanes { // once, since a large Accord has over a million
+		slices.SortFunc(l.lanes[i].contacts, Contact.Compare)
 	}
 	for nation, replan := range flight.AllReplans(r, l.hour()-1) {
 		l.indexReplan(nation, replan, nil)
