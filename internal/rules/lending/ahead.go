@@ -55,7 +55,6 @@ func (v View) Ahead(satellite int, lenders Nations) Wants {
 	if lacking.budget == (charter.Budget{}) && lacking.helped < leastLackingTime {
 		return nil
 	}
-	v.Memory.lulls[satellite] = [2]lull{}
 	return lacking.wants
 }
 

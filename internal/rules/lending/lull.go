@@ -1,7 +1,9 @@
 package lending
 
+import "math"
+
 const (
-	// A rehearsal that led to no ask holds until its orders, or its span, have moved on by one part in lullParts.
+	// Unless the satellite runs short, a rehearsal holds until its orders, or its span, have moved on by one part in lullParts.
 	lullParts = 16
 	// If any order lacked quota or needed a loan, in it or since, it holds no longer than briefLullS, which is well within imminentS.
 	briefLullS = 5
@@ -17,6 +19,9 @@ type lull struct {
 
 func newLull(now, withinS int64, expected int, lenders Nations, lacking bool) lull {
 	l := lull{from: now, forS: withinS / lullParts, orders: max(expected/lullParts, 1), lenders: lenders}
+	if withinS == aheadS { // the other forecast watches the orders, and ends this lull if they run short
+		l.orders = math.MaxInt
+	}
 	if lacking {
 		l.forS = briefLullS
 	}

@@ -21,7 +21,7 @@ func TestAForecastThatFoundNothingIsRepeatedOnlyOnceItMayHaveChanged(t *testing.
 	a, reads := newAccord(t), 0
 	rehearses := func() bool {
 		view, before := a.Nations[0].View, reads
-		if view.Mirror = (countingMirror{view.Mirror, &reads}); view.Ahead(a.Slot.Satellite, a.present()) != nil {
+		if view.Mirror = (countingMirror{view.Mirror, &reads}); view.RunsShort(a.Slot.Satellite, a.present()) {
 			t.Fatal("it asks for what it has")
 		}
 		return reads > before
@@ -36,8 +36,8 @@ func TestAForecastThatFoundNothingIsRepeatedOnlyOnceItMayHaveChanged(t *testing.
 		want bool
 	}{
 		{"at first", func() {}, true},
-		{"half a minute later", func() { a.Wait(30) }, false},
-		{"a minute later", func() { a.Wait(30) }, true},
+		{"15 s later", func() { a.Wait(15) }, false},
+		{"30 s later", func() { a.Wait(15) }, true},
 		{"at once", func() {}, false},
 		{"after an order", func() { a.Submit(0, a.Request(1, 1)) }, true},
 	} {
