@@ -74,15 +74,17 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	if t.Orders > 0 {
 		each = max(tickOrders/int(t.Orders), 1)
 	}
-	rests := func(ln *lane) bool { return l.Now() < ln.rest.until && ln.rest.basis == basis }
 	canWait := rest{basis: basis, looksTo: maxTime, unpressed: moment{l.Now(), l.delayS}}
 	for i := 0; i < len(l.lanes) && pressing > 0; i++ {
 		ln := &l.lanes[(first+i)%len(l.lanes)]
-		if rests(ln) || work == 0 && ln.rest == canWait {
+		if l.Now() < ln.rest.until && ln.rest.basis == basis {
+			continue
+		}
+		if work == 0 && ln.rest == canWait {
 			continue
 		}
 		if ln.bookedFrom >= l.hour()*escrow.HourS { // most lanes that wake have nothing to do
-			if ln.rest = l.restOf(ln); rests(ln) {
+			if ln.rest = l.restOf(ln); l.Now() < ln.rest.until {
 				continue
 			}
 		}
