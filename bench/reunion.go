@@ -34,6 +34,7 @@ func reunionCommand() *cobra.Command {
 	command.Flags().IntVar(&config.Cores, "cores", 2, "the `number` of cores for each replica, from the first that this process may use")
 	command.Flags().IntVar(&config.Percent, "percent", 100, "the `share` of the three hours' orders and loans to catch up with")
 	command.Flags().IntVar(&config.Booked, "booked", 0, "a `number` of further open orders that the partners have, half of them one nation's")
+	command.Flags().IntVar(&config.Own, "own", 0, "first book this `number` of the nation's own orders, and stop a fifth of the stations")
 	command.Flags().BoolVar(&config.Restart, "restart", false, "afterwards kill the replicas, and time their restart")
 	command.Flags().BoolVar(&config.ClaimsOnly, "claims-only", false, "stop once the orders are in; the deeds are then reported as 0 s")
 	command.Flags().StringVar(&config.Program, "program", "", "measure the boreal in this `file`, instead of building one")

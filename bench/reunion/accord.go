@@ -41,6 +41,7 @@ type accord struct {
 	network  *links.Network
 	partners []*partner
 
+	stopFifth func() // of the stations
 	claimsEnd uint64
 	processes []*exec.Cmd
 	desks     []*client.Client // each for one replica alone

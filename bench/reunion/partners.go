@@ -116,7 +116,13 @@ func (station) Attach(stream wire.Station_AttachServer) error {
 }
 
 func (a *accord) startStations(ctx context.Context) error {
+	fifth, stop := context.WithCancel(ctx)
+	a.stopFifth = stop
 	for i, key := range a.keys.Stations {
+		ctx := ctx
+		if i%5 == 1 {
+			ctx = fifth
+		}
 		endpoint, err := wire.NewEndpoint(a.charter, wire.Identity{Role: wire.Station, Index: i}, key, "")
 		if err != nil {
 			return err

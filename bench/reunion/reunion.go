@@ -29,7 +29,9 @@ type Config struct {
 	Allowed []string // the numbers of the cores that this process may use
 	Percent int      // of the orders and loans that a cut of three hours brings
 	// Booked is how many more orders the partners have open, all over the fleet and the horizon. One in 20 has a loan.
-	Booked     int
+	Booked int
+	// Own is how many the nation books itself, before the return. A fifth of the stations then die.
+	Own        int
 	Restart    bool // afterwards
 	ClaimsOnly bool // stop without waiting for the deeds
 }
@@ -56,6 +58,12 @@ func Measure(ctx context.Context, config Config, out io.Writer) error {
 	starting.Go(func() error { defer clock.Pause(ctx, settle); return a.startNation(ctx) })
 	if err := starting.Wait(); err != nil {
 		return err
+	}
+	if a.Own > 0 {
+		if err := a.bookOwn(ctx, out); err != nil {
+			return err
+		}
+		a.darken(ctx, out)
 	}
 	runtime.GC()
 
