@@ -227,3 +227,9 @@ Both programs were run, and each one's commands against the other's replicas. No
 | `TestALedgerThatMayBeOldReplacesNothingAtAKeeper` | The log now goes with the copy, so such a ledger may add pieces | The base must stay, and the first ledger must still be rebuilt to its last entry |
 | `TestAKeeperIsMadeWholeAgain`, an empty disk | A keeper's log now begins at the present, so that no order waits for old entries | It expects a new base, where it expected the last one |
 | the other tests of `logship` and `logstore` | The log has no call of its own any more | They drive `Tail` and `Append`, with the same checks |
+## Bulk work (not yet checked)
+
+| test | why | now |
+|---|---|---|
+| `TestAGrantInAFloodIsSealedInTimeForTwoOwnContacts` | [Bug 982](bugs/bug-982-late-sealing-in-a-flood.md) is fixed | It has lost its mark, and is in `tick_test.go` |
+| `line_test.go`'s test of a report in parts | Long reports have a proposer of their own | It stands in for that one. Its checks are the same |

@@ -30,7 +30,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [933](bug-933-newer-disks-take-an-ending-back.md) | The newer disks take back an ending that a halted nation has shown |
 | [981](bug-981-no-time-after-256-deeds.md) | A lender that has made 256 deeds for an hour lends no more of it |
 | [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
-| [982](bug-982-late-sealing-in-a-flood.md) | In a flood, grants are sealed only for their last contacts |
 | [983](bug-983-away-for-over-a-week.md) | After a week away, partners' old orders never come, and deeds stay in transit |
 | [984](bug-984-two-crashes-before-a-pair.md) | A sound majority answers nothing after two crashes close together |
 | [986](bug-986-own-quota-waits-for-a-loan.md) | An order that fits the nation's own quota waits for a loan |
@@ -57,6 +56,7 @@ These have neither a whole fix nor a test that is expected to fail.
 
 | bug | what was reported |
 |---|---|
+| [982](bug-982-late-sealing-in-a-flood.md) | In a flood, grants are sealed only for their last contacts |
 | [1030](bug-1030-a-burst-for-the-best-angle-waits.md) | Since the fix of bug 980, a burst of orders for `best_angle` can wait over 20 s if most passes have no room |
 | [1125](bug-1125-an-order-borrows-a-second-at-a-time.md) | While leaders keep changing, an order borrows a second at a time, and has no answer for over 10 s |
 | [1090](bug-1090-what-the-refill-leaves.md) | A keeper that returns over a week into a new life counts as read, but its orders are skipped |

@@ -1,4 +1,4 @@
-# Bug 982: in a flood, grants are sealed only for their last contacts (open)
+# Bug 982: in a flood, grants are sealed only for their last contacts (fixed)
 
 A model that [went through the limits](../limits-row-by-row.md) found it listed as one. It has not been staged on real processes.
 
@@ -8,6 +8,6 @@ A model that [went through the limits](../limits-row-by-row.md) found it listed 
 
 **Why it is no limit.** A nation could seal more in a tick, or slow its desks.
 
-**Left to try.** No fix was tried. Count an order as pressing when the first of its two own contacts is close.
+**Fix.** When the cutoff of one of the nation's own contacts is close, a tick seals all that is within that lane's reach, whatever its usual bound. See [bulk work](../bulk-work-goes-last.md).
 
-**Expected to fail.** `TestAGrantInAFloodIsSealedInTimeForTwoOwnContacts`. The test has 1,500 grants between ticks, which is far beyond the brief's 40,000 an hour.
+**Test.** `TestAGrantInAFloodIsSealedInTimeForTwoOwnContacts`, which is unchanged but for its mark. It has 1,500 grants between ticks, which is far beyond the brief's 40,000 an hour.
