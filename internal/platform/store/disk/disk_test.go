@@ -138,6 +138,7 @@ func TestWhatWasReadAheadNeverHidesAWrite(t *testing.T) {
 	} {
 		write(memory)
 		write(buffer)
+		buffer.ReadAhead(slices.Clone(keys))
 		for _, key := range keys {
 			if got, want := fmt.Sprint(buffer.Get(key)), fmt.Sprint(memory.Get(key)); got != want {
 				t.Fatalf("after step %d, key %v is %s, not %s", step, key, got, want)
