@@ -13,6 +13,26 @@ type Keepers struct {
 	QuorumMs *int            `json:"quorum_ms,omitempty" doc:"The round trip to the quickest majority of the keepers. Left out while those that are level make none"`
 	CanLose  int             `json:"can_lose" doc:"How many more keepers may fail at once without stopping the nation"`
 	Logged   bool            `json:"logged" doc:"A majority of the keepers is level and has the log, so the ledger could be rebuilt from them"`
+	// GoesAlone is AloneKeepers or AloneCentre.
+	GoesAlone  string `json:"goes_alone,omitempty" enum:"keepers,centre" doc:"Which may go on without the other, and with no vote. The other needs the partners' vote"`
+	AloneWaits string `json:"alone_waits,omitempty" doc:"What that choice waits for. Until then neither may go on alone"`
+}
+
+// A nation's centre is its replicas. When it and its keepers have lost each other, only one of them may go on with no vote.
+const (
+	AloneKeepers = "keepers"
+	AloneCentre  = "centre"
+)
+
+// An AloneChoice says which that is.
+type AloneChoice struct {
+	GoesAlone string `json:"goes_alone" enum:"keepers,centre"`
+}
+
+// An Appeal asks the partners to let a centre go on with other keepers.
+type Appeal struct {
+	Stations []int  `json:"stations" minItems:"1" maxItems:"9" doc:"The keepers to go on with"`
+	Key      []byte `json:"key" doc:"An Ed25519 public key that the nation has never had, and that most of its replicas hold"`
 }
 
 // A KeeperStation is one of the nation's stations, as a holder of its copy.
@@ -46,4 +66,14 @@ func (c *Client) ChooseKeepers(ctx context.Context, stations ...int) (Keepers, e
 // AddKeeper adds one to the nation's roster, which gives it a station's number.
 func (c *Client) AddKeeper(ctx context.Context, keeper NewKeeper) (Roster, error) {
 	return fetch[Roster](ctx, c, call{method: http.MethodPost, path: "/v1/roster/keepers", body: keeper})
+}
+
+// ChooseWhoGoesAlone needs a majority of the keepers. A change back from AloneCentre takes effect with the nation's next charter key.
+func (c *Client) ChooseWhoGoesAlone(ctx context.Context, who string) (Keepers, error) {
+	return fetch[Keepers](ctx, c, call{method: http.MethodPut, path: "/v1/keepers/alone", body: AloneChoice{GoesAlone: who}})
+}
+
+// AppealForKeepers returns the motion that the partners must propose, with the same key and reason.
+func (c *Client) AppealForKeepers(ctx context.Context, appeal Appeal) (Motion, error) {
+	return fetch[Motion](ctx, c, call{method: http.MethodPost, path: "/v1/keepers/appeal", body: appeal})
 }

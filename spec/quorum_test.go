@@ -85,3 +85,26 @@ func TestARecoveryFromTheKeepersLog(t *testing.T) {
 		{defines: "REACH", violates: "ballot"},
 	})
 }
+
+func TestOnlyOneSideGoesOnAlone(t *testing.T) {
+	const both = "alone"
+	checkModel(t, "alone.pml", []check{
+		{defines: "N=1 ENTRIES=5"},
+		{defines: "N=2 ENTRIES=4", long: true},
+		{defines: "ENTRIES=3", byHand: true},
+		{defines: "N=2 ENTRIES=5", byHand: true},
+		{defines: "N=2 NO_NOTICE", violates: both},
+		{defines: "N=2 ENTRIES=4 ONE_NOTICE", violates: both, long: true},
+		{defines: "N=2 EACH_ALONE", violates: both},
+		{defines: "N=2 ENTRIES=4 FORGETS_NOTICE", violates: both, long: true},
+		{defines: "FORGETS_REMOVAL", violates: both, long: true},
+		{defines: "N=1 LAST_KEEPER", violates: both},
+		{defines: "N=1 HASTY_CHOICE", violates: both},
+		{defines: "N=1 RECOVERS_ANYWAY", violates: both},
+		{defines: "N=1 ENTRIES=5 SWITCH_BACK", violates: both},
+		{defines: "N=2 SHARED_APPEAL", violates: both},
+		{defines: "REACH_VOTE", violates: "rival", long: true},
+		{defines: "N=2 REACH_FREE", violates: "free"},
+		{defines: "N=1 REACH_BACK", violates: "mandate"},
+	})
+}

@@ -97,6 +97,8 @@ func draftCharter(size charter.Size, names []string) (*charter.Charter, error) {
 	return c, nil
 }
 
+const centreAloneUsage = "have each nation choose that its centre, and not its keepers, may go on alone"
+
 const keepersUsage = "how many stations with no antenna each nation has besides, as keepers of its copy; two are advised"
 
 const piecesNote = "Some shares are too small to use in every hour, so the charter has `small_shares: pieces`: they get larger pieces of fewer hours."

@@ -32,6 +32,7 @@ type drillFlags struct {
 	asJSON, again     bool
 	inService         bool
 	keepers           int
+	centreAlone       bool
 	spread            spreadFlags
 }
 
@@ -66,6 +67,7 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	flags.Float64Var(&f.speed, "speed", 0, "run the mission clock this many times as fast as the wall clock")
 	flags.BoolVar(&f.inService, "in-service", false, inServiceUsage)
 	flags.IntVar(&f.keepers, "keepers", 0, keepersUsage+" (default the workload's)")
+	flags.BoolVar(&f.centreAlone, "centre-alone", false, centreAloneUsage)
 	flags.BoolVar(&f.asJSON, "json", false, "print only the report, as JSON")
 	flags.StringVar(&f.out, "out", "", "keep the record, the page of plots and every process's output in `DIR`")
 	flags.StringVar(&f.options.DataDir, "data", "", "put the Accord's disks under `DIR` while it runs (default: the temporary folder)")
@@ -82,7 +84,8 @@ only if every promise held. "boreal workload --help" lists the built-in names.`,
 	cmd.MarkFlagsRequiredTogether("profile", "charter")
 	cmd.MarkFlagsMutuallyExclusive("profile", "speed")
 	cmd.MarkFlagsMutuallyExclusive("profile", "pin")
-	for _, name := range []string{"seed", "ends", "score", "speed", "in-service", "keepers", "out", "profile"} {
+	cmd.MarkFlagsMutuallyExclusive("profile", "hosts", "centre-alone")
+	for _, name := range []string{"seed", "ends", "score", "speed", "in-service", "keepers", "centre-alone", "out", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("audit", name)
 	}
 	return cmd
@@ -109,6 +112,7 @@ func (f *drillFlags) workload(cmd *cobra.Command, name string) (*workload.Worklo
 	if cmd.Flags().Changed("keepers") {
 		w.Header.Keepers = f.keepers
 	}
+	w.Header.CentreAlone = w.Header.CentreAlone || f.centreAlone
 	if cmd.Flags().Changed("ends") {
 		if w.Header.Ends = f.ends; !(f.ends > 0) || math.IsInf(f.ends, 0) {
 			return nil, errors.New("--ends must be a number of seconds above 0")

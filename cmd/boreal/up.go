@@ -52,6 +52,7 @@ start afresh.`,
 	flags.IntVar(&config.Size.Replicas, "replicas", 0, "replicas a nation: 1, 3 or 5 (default 3)")
 	flags.IntVar(&config.Size.Stations, "stations", 0, "how many ground stations (default 60)")
 	flags.IntVar(&config.Size.Keepers, "keepers", 0, keepersUsage)
+	flags.BoolVar(&config.CentreAlone, "centre-alone", false, "at founding: "+centreAloneUsage)
 	flags.IntVar(&config.Size.Satellites, "satellites", 0, "how many satellites (default 240)")
 	flags.Int64SliceVar(&config.Size.Shares, "shares", nil, "one whole `weight` a nation, such as 3,1,1; equal if left out")
 	flags.Var((*fleetFlag)(&config.Size.Physical), "fleet", "at founding: "+fleetHelp)

@@ -57,9 +57,7 @@ func (n *Node) ChangeRoster(ctx context.Context, change *msg.RosterChange, by st
 		return nil // a repeat of the change that replaced it
 	}
 	for {
-		if err := k.change(ctx, change, by); err == nil {
-			return n.dropKeeper(ctx, change)
-		} else if !errors.Is(err, roster.ErrOutranked) {
+		if err := k.change(ctx, change, by); !errors.Is(err, roster.ErrOutranked) {
 			return err
 		}
 	}
@@ -94,6 +92,7 @@ func (k rosterKeeper) lead(ctx context.Context) {
 	var carrying sync.WaitGroup
 	defer carrying.Wait()
 	carrying.Go(func() { k.carryOver(ctx) })
+	carrying.Go(func() { clock.Every(ctx, rostersEvery, func() { k.noteSafeRoster(ctx) }) })
 	clock.Every(ctx, rostersEvery, func() { _ = k.commitHeard(ctx) }) // if that fails, the next round tries again
 }
 
@@ -130,7 +129,7 @@ func (k rosterKeeper) change(ctx context.Context, change *msg.RosterChange, by s
 	}
 	rosters := n.Rosters()
 	if rosters.InForce(change) {
-		return nil
+		return k.dropKeeper(ctx, change)
 	}
 	signer, err := rosters.Propose(change)
 	if err != nil {
@@ -149,6 +148,9 @@ func (k rosterKeeper) change(ctx context.Context, change *msg.RosterChange, by s
 		if !rosters.Includes(n.Nation(), n.NewestRosters().Head(n.Nation())) {
 			return roster.ErrOutranked // those calls have brought a later version
 		}
+	}
+	if err := k.giveNotice(ctx, change); err != nil {
+		return err
 	}
 	if removal, ok := change.Does.(*msg.RosterChange_RemoveStation); ok && !n.halted() && !n.copy.CanSpare(ctx, int(removal.RemoveStation)) {
 		return fmt.Errorf("%w: that station is up, and most are down or behind, so it may be the last with some order; start or remove those first", ErrRosterUnsafe)

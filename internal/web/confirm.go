@@ -10,7 +10,7 @@ import (
 var (
 	// unheldRoutes tell of no order, quota or setting of the nation's, or are what it needs to get a quorum of stations back.
 	// Asking for a new life halts the ledger, which then sends no copy.
-	unheldRoutes = []string{"status", "list-claims", "get-claim", "versions", "upgrade", "recover", "list-stations", "list-rosters", "signed-rosters", "roster-heard"}
+	unheldRoutes = []string{"status", "list-claims", "get-claim", "versions", "upgrade", "recover", "appeal", "list-stations", "list-rosters", "signed-rosters", "roster-heard"}
 	// stationRoutes change who makes the quorum, which may be had only afterwards. Every handshake passes such a change on.
 	stationRoutes = []string{"add-station", "add-keeper", "change-station", "remove-station"}
 	// urgentRoutes take effect even while they can't be confirmed.

@@ -2,11 +2,15 @@ package web
 
 import (
 	"context"
+	"crypto/ed25519"
+	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/roster"
@@ -17,6 +21,12 @@ func (s *server) mountKeepers(r *router) {
 	serve(r, route{pattern: "PUT /v1/keepers", id: "choose-keepers", role: client.Administer, tag: "administration",
 		summary: "Choose the nation's keepers",
 		details: "The leader changes to them once they are level, and has a spare stand in for one that fails. The status shows how far it has got."}, s.chooseKeepers)
+	serve(r, route{pattern: "PUT /v1/keepers/alone", id: "choose-alone", role: client.Administer, tag: "administration",
+		summary: "Choose whether the centre or its keepers may go on without the other",
+		details: "The other needs the partners' vote. A change back from the centre takes effect with the nation's next charter key."}, s.chooseAlone)
+	serve(r, route{pattern: "POST /v1/keepers/appeal", id: "appeal", role: client.Administer, tag: "administration",
+		summary: "Ask the partners for other keepers, when most are lost",
+		details: "The nation's own vote can't leave it, so a partner must propose the grant, with the answer's key and reason. Open orders stand."}, s.appeal)
 	serve(r, route{pattern: "POST /v1/roster/keepers", id: "add-keeper", role: client.Administer, tag: "administration",
 		summary: "Add a station with no antenna, to be a keeper", details: "It is changed and removed as any station is. It needs no vote and no partner, and is safe to repeat."},
 		func(ctx context.Context, in *struct{ Body client.NewKeeper }) (client.Roster, error) {
@@ -25,17 +35,70 @@ func (s *server) mountKeepers(r *router) {
 		})
 }
 
-func (s *server) chooseKeepers(ctx context.Context, in *struct{ Body client.KeeperChoice }) (client.Keepers, error) {
-	group := new(keeperset.Group)
-	for _, station := range in.Body.Stations {
+func stationNumbers(stations []int) (numbers []int32, _ error) {
+	for _, station := range stations {
 		if station < 0 || station > math.MaxInt32 {
-			return client.Keepers{}, invalid.about("stations", "%d is no station's number", station)
+			return nil, invalid.about("stations", "%d is no station's number", station)
 		}
-		group.Stations = append(group.Stations, int32(station))
+		numbers = append(numbers, int32(station))
 	}
-	choose := &keeperset.Change{Does: &keeperset.Change_Choose{Choose: group}}
-	_, err := s.node.Do(ctx, &ledger.Command{By: callerOf(ctx).Name, Does: &ledger.Command_Keepers{Keepers: choose}})
+	return numbers, nil
+}
+
+func (s *server) changeKeepers(ctx context.Context, change *keeperset.Change) error {
+	_, err := s.do(ctx, &ledger.Command{Does: &ledger.Command_Keepers{Keepers: change}})
+	return err
+}
+
+func (s *server) chooseKeepers(ctx context.Context, in *struct{ Body client.KeeperChoice }) (client.Keepers, error) {
+	stations, err := stationNumbers(in.Body.Stations)
+	if err == nil {
+		err = s.changeKeepers(ctx, &keeperset.Change{Does: &keeperset.Change_Choose{Choose: &keeperset.Group{Stations: stations}}})
+	}
 	return s.viewKeepers(), err
+}
+
+// chooseAlone frees the centre only once a quorum has the choice, and so would refuse a recovery.
+func (s *server) chooseAlone(ctx context.Context, in *struct{ Body client.AloneChoice }) (client.Keepers, error) {
+	var chosen *keeperset.Alone
+	err := s.node.Confirm(ctx, func() error {
+		err := s.changeKeepers(ctx, &keeperset.Change{Does: &keeperset.Change_ChooseCentre{ChooseCentre: in.Body.GoesAlone == client.AloneCentre}})
+		chosen = s.node.Keepers().Set.GetAlone()
+		return err
+	})
+	if err == nil && chosen.GetCentre() && !chosen.Free {
+		free := &keeperset.Change{Does: &keeperset.Change_Free{Free: chosen.Version}}
+		if _, err = s.node.Do(ctx, &ledger.Command{Does: &ledger.Command_Keepers{Keepers: free}}); errors.Is(err, keeperset.ErrOvertaken) {
+			err = nil // by another administrator, and the answer shows how
+		}
+	}
+	return s.viewKeepers(), err
+}
+
+func (s *server) appeal(ctx context.Context, in *struct{ Body client.Appeal }) (client.Motion, error) {
+	key, c := ed25519.PublicKey(in.Body.Key), s.node.Rosters().Charter()
+	stations, err := stationNumbers(in.Body.Stations)
+	if err != nil {
+		return client.Motion{}, err
+	} else if _, err := s.node.Keepers().Set.AppealReason(c, s.nation, stations); err != nil {
+		return client.Motion{}, err
+	}
+	had := key.Equal(s.charter.Nations[s.nation].Key)
+	if err := s.read(ctx, func(l *ledger.Ledger) {
+		had = had || slices.ContainsFunc(l.Mandates().Voices().Ever(s.nation), func(other ed25519.PublicKey) bool { return key.Equal(other) })
+	}); err != nil {
+		return client.Motion{}, err
+	} else if had {
+		return client.Motion{}, invalid.about("key", "give one that the nation has never had, since another site may hold the others")
+	}
+	if err := s.changeKeepers(node.WithMoreToWrite(ctx), &keeperset.Change{Does: &keeperset.Change_Appeal{Appeal: max(rand.Uint64(), 1)}}); err != nil {
+		return client.Motion{}, err
+	}
+	reason, err := s.node.Keepers().Set.AppealReason(c, s.nation, stations)
+	if err != nil {
+		return client.Motion{}, err
+	}
+	return s.propose(ctx, &struct{ Body client.Proposal }{client.Proposal{Kind: client.Grant, Nation: s.nation, Key: key, Reason: reason}})
 }
 
 func (s *server) viewKeepers() client.Keepers {
@@ -49,6 +112,15 @@ func (s *server) viewKeepers() client.Keepers {
 		site := state.Survey.Find(station)
 		return site.Rebuilds && site.State == keeperset.Site_LEVEL
 	})
+	alone := state.Set.GetAlone()
+	switch view.GoesAlone = client.AloneKeepers; {
+	case alone.GetCentre():
+		if view.GoesAlone = client.AloneCentre; !alone.Free {
+			view.AloneWaits = "the choice is made again while most keepers answer"
+		}
+	case alone.GetBarred():
+		view.AloneWaits = "the nation's charter key is replaced"
+	}
 	if ms, ok := quorum.RoundTripMs(state.Survey); ok {
 		view.QuorumMs = new(int(ms))
 	}

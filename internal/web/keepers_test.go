@@ -35,6 +35,7 @@ func TestADeadKeeperWithNoQuorumLeftGivesWayOnlyOnceItIsRemoved(t *testing.T) {
 				k.must(replica.Found(dir))
 				stopKeeper, _, stop := k.startStation(0), k.startStation(1), k.startOn(dir)
 				k.expect(http.StatusOK, "PUT", "/v1/keepers", `{"stations":[0]}`)
+				k.freeCentre()
 				k.expectRoles("0 keeper level, 1 spare level")
 				saved := k.lastAnswer(http.StatusCreated, "/v1/orders", k.farOrder("a"))
 				if stopKeeper(); restarts {

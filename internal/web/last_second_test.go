@@ -111,6 +111,7 @@ func TestDisksThatGoBackPastTheLastOrderDoNotGrantItsWindowAgain(t *testing.T) {
 func TestWithoutMostStationsNoReadShowsWhatTheyLackAndOneCanBeRemoved(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
 		_, stopStation, _ := k.startStation(0), k.startStation(1), k.found()
+		k.freeCentre()
 		unavailable := func(why string, requests ...string) {
 			for _, request := range requests {
 				parts := append(strings.SplitN(request, " ", 3), "")

@@ -139,6 +139,8 @@ func lateCopies(c *charter.Charter) []lateCopy {
 		{"add-station", nil, addStation, 200, []string{"DELETE /v1/roster/stations/4"}},
 		{"add-keeper", nil, addKeeper, 200, []string{"DELETE /v1/roster/stations/4"}},
 		{"choose-keepers", nil, `PUT /v1/keepers {"stations":[]}`, 200, []string{moveStation(7), `PUT /v1/keepers {"stations":[0]}`}},
+		{"choose-alone", nil, `PUT /v1/keepers/alone {"goes_alone":"centre"}`, 200, []string{`PUT /v1/keepers/alone {"goes_alone":"keepers"}`}},
+		{"appeal", nil, fmt.Sprintf(`POST /v1/keepers/appeal {"stations":[4],"key":%q}`, base64.StdEncoding.EncodeToString([]byte(strings.Repeat("k", 32)))), 422, []string{addStation}},
 		{"remove-station", nil, "DELETE /v1/roster/stations/4", 422, []string{addStation}},
 		{"propose", nil, revoke, 200, []string{grant}},
 		{"recover", nil, "POST /v1/recover", 409, []string{revoke}},

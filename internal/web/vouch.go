@@ -22,7 +22,7 @@ import (
 )
 
 // mendingRoutes are those that a nation may need before it can hear its stations or read its copy.
-var mendingRoutes = []string{"set-time", "upgrade", "revoke-token", "roster-heard", "add-station", "add-keeper", "change-station", "remove-station", "recover"}
+var mendingRoutes = []string{"set-time", "upgrade", "revoke-token", "roster-heard", "add-station", "add-keeper", "change-station", "remove-station", "recover", "appeal"}
 
 // openRoutes are the reads that any token on the replica's disks may make, since operators need them to mend such a nation.
 var openRoutes = []string{"status", "metrics", "versions", "list-stations", "list-rosters", "signed-rosters"}

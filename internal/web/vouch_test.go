@@ -245,12 +245,14 @@ func TestProofOfEveryKeyRemovesDeadStations(t *testing.T) {
 		const method, target = "DELETE", "/v1/roster/stations/1"
 		stop0, stop1, dir := k.startStation(0), k.startStation(1), k.TempDir()
 		k.must(replica.Found(dir))
-		k.startOn(dir)()
+		stop := k.startOn(dir)
+		k.freeCentre()
+		stop()
 		stop0()
 		stop1()
 		_, later := charter.NewKey()
 		k.must(charter.SaveKey(filepath.Join(k.mandateKeys, "mandate-2.key"), later))
-		stop := k.startOn(dir)
+		stop = k.startOn(dir)
 		stale := k.prove(method, target, "", k.keys.Nations[0], later)
 		stop()
 		k.startStation(0)
@@ -293,6 +295,7 @@ func (k *keptNation) spared() (stations []int32) {
 func TestARunningNationNeedsNoKeysToRemoveADeadStationAndSaysThatItWasSpared(t *testing.T) {
 	withKeptNation(t, func(k *keptNation) {
 		_, stopStation, _ := k.startStation(0), k.startStation(1), k.found()
+		k.freeCentre()
 		stopStation()
 		time.Sleep(15 * time.Second)
 		if k.expect(http.StatusOK, "DELETE", "/v1/roster/stations/1", ""); !slices.Contains(k.spared(), 1) {

@@ -143,6 +143,7 @@ func launchConfig(w *workload.Workload, dir, binary string) launch.Config {
 	config := launch.Config{
 		Dir: filepath.Join(dir, "accord"), Binary: binary, Speed: h.Speed,
 		Size:                 h.Size(),
+		CentreAlone:          h.CentreAlone,
 		Burns:                w.Truth(0).Burns,
 		UnevenLinks:          func(way links.Way) links.Conditions { return conditions(h.Link(way.From, way.To)) },
 		Distances:            launch.Distances{ReplicaRTT: h.ReplicaRoundTrip(), Flush: h.FlushDelay()},

@@ -48,6 +48,9 @@ type Config struct {
 	SatellitesPerProcess int   // default 1
 	Alone                []int // satellites that get a process of their own anyway, as faults need
 
+	// CentreAlone has each nation choose, at the founding, that its centre may go on without its keepers. A spread Accord can't.
+	CentreAlone bool
+
 	Speed float64          // of the mission clock; default 60
 	Links links.Conditions // between any two nations
 	// UnevenLinks, if set, gives each way between two nations conditions of its own, where those are worse than Links.
@@ -188,6 +191,8 @@ func (a *Accord) bringUp(ctx context.Context) (err error) {
 	// A part can't be ready until the other machines have started theirs.
 	if a.config.Spread == nil {
 		if err := a.awaitReady(ctx); err != nil {
+			return err
+		} else if err := chooseCentres(ctx, a); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"accord.example/boreal/client"
 )
 
 // Readiness is what a replica says of itself.
@@ -116,4 +118,18 @@ func (a *Accord) LeaderOf(ctx context.Context, nation int) (int, error) {
 		return 0, fmt.Errorf("nation %d: %w", nation, ErrNoLeader)
 	}
 	return leader, nil
+}
+
+// chooseCentres carries out Config.CentreAlone.
+func chooseCentres(ctx context.Context, a *Accord) error {
+	for nation := 0; a.config.CentreAlone && !a.Resumed && nation < len(a.Charter.Nations); nation++ {
+		desk, err := client.New(client.Config{Endpoints: a.APIs(nation), Token: a.Token(nation)})
+		if err == nil {
+			_, err = desk.ChooseWhoGoesAlone(ctx, client.AloneCentre)
+		}
+		if err != nil {
+			return fmt.Errorf("choosing who goes on alone in %s: %w", a.Charter.Nations[nation].Name, err)
+		}
+	}
+	return nil
 }

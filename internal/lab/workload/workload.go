@@ -44,7 +44,9 @@ type Header struct {
 	Replicas   int     `json:"replicas,omitempty"`
 	Antennas   int     `json:"antennas,omitempty"` // a station
 	Keepers    int     `json:"keepers,omitempty"`  // a nation: stations with no antenna, numbered after the others
-	Fleet      string  `json:"fleet,omitempty"`    // Physical, or else the reference fleet
+	// CentreAlone has each nation choose that its centre, and not its keepers, may go on alone.
+	CentreAlone bool   `json:"centre_alone,omitzero"`
+	Fleet       string `json:"fleet,omitempty"` // Physical, or else the reference fleet
 	// Regions, if given, has each nation's region, and RegionRTTMs takes the place of RTTMs. See Link.
 	Regions     []int        `json:"regions,omitempty"`
 	RegionRTTMs [][]float64  `json:"region_rtt_ms,omitempty"`

@@ -23,7 +23,7 @@ func (c *Copy) ReachesHalf(ctx context.Context) bool {
 // CanSpare reports whether a station may be removed. A majority of the keepers that are left meets every majority of the present
 // ones, so one of those must have all that is confirmed. After another change, that takes a while. A recovery that has only the
 // charter begins with the first nine stations, so the same goes for those.
-// A station that is down may always go, since nothing else ends the wait for a majority that is dead.
+// A station that is down may go, since that is how a centre which is free to go on alone ends the wait for a majority that is dead.
 func (c *Copy) CanSpare(ctx context.Context, station int) bool {
 	keepers, founders := c.quorum(), (*keeperset.Set)(nil).Quorum(c.Endpoint.Charter(), c.changes.Nation)
 	if !keepers.Has(int32(station)) && !founders.Has(int32(station)) {
@@ -45,6 +45,15 @@ func (c *Copy) CanSpare(ctx context.Context, station int) bool {
 		isUp, level[a.from.number()] = isUp || a.from.Index == station, position >= confirmed
 		return keepers.MetBy(isLevel) && founders.MetBy(isLevel)
 	}) || !isUp && ctx.Err() == nil
+}
+
+// AnswersWithout reports whether the stations that answer now would make a quorum once one was removed.
+func (c *Copy) AnswersWithout(ctx context.Context, station int32) bool {
+	left, answers := c.quorum().Without(station), map[int32]bool{}
+	return left.Groups == nil || c.askUntil(ctx, c.keepers().stations, func(a answer) bool {
+		answers[a.from.number()] = !a.refused && !a.absent
+		return left.MetBy(func(station int32) bool { return answers[station] })
+	})
 }
 
 // askUntil asks some keepers for their heads, and reports whether their answers were enough in time.

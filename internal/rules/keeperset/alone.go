@@ -88,14 +88,22 @@ func (s *Set) NeedsNotice(c *charter.Charter, nation int, changes []*msg.RosterC
 	return removes || slices.ContainsFunc(q.Groups, func(group []int32) bool { return 2*len(without(group, doubted)) < len(group) })
 }
 
-// BeforeListing comes before an administrator adds, removes or relists a station. A set with no group follows the roster, so it is given one.
-func (st *State) BeforeListing(s store.Store, c *charter.Charter, nation int, station int32) {
+// StationOf returns the station that a change of the roster adds, removes or relists, if there is one.
+func StationOf(change *msg.RosterChange) (station int32, ok bool) {
+	if removal, removes := change.Does.(*msg.RosterChange_RemoveStation); removes {
+		return removal.RemoveStation, true
+	}
+	return change.GetStation().GetNumber(), change.GetStation() != nil
+}
+
+// FollowListing follows such a change by an administrator. A set with no group would follow the roster, so it is given the one that it had before.
+func (st *State) FollowListing(s store.Store, before *charter.Charter, nation int, station int32) {
 	next := st.Set.clone()
 	if next.Alone.GetFree() {
 		return
 	}
 	counts := func(group *Group) bool { return len(without(group.Stations, next.Dropped)) > 0 }
-	if founding := Founding(c, nation); founding != nil && !slices.ContainsFunc(next.Groups, counts) {
+	if founding := Founding(before, nation); founding != nil && !slices.ContainsFunc(next.Groups, counts) {
 		next.Groups = []*Group{{Stations: founding}}
 	}
 	next.Noticed = without(next.Noticed, []int32{station})

@@ -47,6 +47,8 @@ func (l *Ledger) changeKeepers(change *keeperset.Change, by string) error {
 	did, err := l.copier.keepers.Apply(l.store, l.charter, l.self, l.Revision(), change)
 	if did != "" {
 		l.note(by, "keepers", "%s", did)
+	} else if _, notice := change.Does.(*keeperset.Change_Notice); notice {
+		l.copier.changes() // which its proposer awaits
 	}
 	return err
 }

@@ -84,6 +84,7 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 	}
 	l.awaitRevoked(ruling)
 	l.yieldToLife(ruling)
+	followAppeal(l, ruling.Motion)
 	l.changeVoices(voices)
 	l.governance.FindOpposition()
 	l.testify(int(ruling.Motion.Nation))
@@ -98,6 +99,19 @@ func (l *Ledger) rule(certificate *msg.Certificate) error {
 		}
 	}
 	return nil
+}
+
+// followAppeal acts on a grant that may answer an appeal for other keepers: this site's, or that of another, which then has the mandate.
+func followAppeal(l *Ledger, m *msg.Motion) {
+	if int(m.Nation) != l.self || m.Kind != msg.Motion_GRANT || len(m.Satellites) > 0 {
+		return
+	}
+	if did, superseded := l.copier.keepers.Granted(l.store, l.charter, l.self, m.Mandate, m.Reason); superseded {
+		l.halt("the partners have voted that another site of this nation goes on, with other keepers")
+		l.totals.Restored = true // or its empty segments would displace that site's
+	} else if did != "" {
+		l.note("", "keepers", "%s", did)
+	}
 }
 
 // review expires a lane's unsealed orders that a ruling has left without

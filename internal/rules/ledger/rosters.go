@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/roster"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -36,12 +37,20 @@ func (l *Ledger) changeOwnRoster(signed *msg.SignedRosterChange, by string, chec
 	if removes && l.halted() {
 		return errRemovalInHalt
 	}
-	err = l.takeRoster(&msg.RosterChain{Nation: int32(l.self), Changes: []*msg.SignedRosterChange{signed}}, by)
-	if err == nil && removes && checked {
+	before := l.charter
+	if err := l.takeRoster(&msg.RosterChain{Nation: int32(l.self), Changes: []*msg.SignedRosterChange{signed}}, by); err != nil || l.halted() {
+		return err
+	}
+	if station, ok := keeperset.StationOf(change); ok {
+		l.copier.keepers.FollowListing(l.store, before, l.self, station)
+	}
+	if !removes {
+		return nil
+	} else if checked {
 		l.noteSpared(removal.RemoveStation)
 		l.copier.changes().Spared = l.life.Spared
 	}
-	return err
+	return l.changeKeepers(&keeperset.Change{Does: &keeperset.Change_Drop{Drop: removal.RemoveStation}}, "")
 }
 
 // takeRoster takes in changes of any nation's roster, or of the fleet.

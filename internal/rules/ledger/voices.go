@@ -19,6 +19,7 @@ func (l *Ledger) changeVoices(before *escrow.Voices) {
 		case slices.EqualFunc(now.Of(nation), before.Of(nation), func(a, b ed25519.PublicKey) bool { return a.Equal(b) }):
 		case nation == l.self:
 			l.totals.SaysHad, l.totals.SaysClosed = nil, false
+			l.copier.keepers.NewKey(l.store)
 			l.life.keepFormerVoice(l.store, before.Of(nation))
 		default:
 			l.fleetVotes.Forget(l.store, nation)

@@ -20,7 +20,7 @@ export function open(root, _, signal) {
     const { items, incomplete } = await get('rosters'), roster = items[nation], mayChange = mayTry() && nation === live.status.nation;
     show(version, `version ${roster.version}`);
     show(members, doubt(incomplete), memberTable(roster, nation === live.status.nation, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))),
-      nation === live.status.nation && describeQuorum(keepers()));
+      nation === live.status.nation && [describeQuorum(keepers()), whoGoesAlone(mayChange && chooseAlone)]);
     show(changes, table(['#Version', 'Change'], (roster.changes ?? []).map((what, i) => h('tr', h('td.number', i + 1), h('td.rest', { title: what }, what))).reverse(), 'All is as the charter lists it.'));
     show(tools, mayChange && forms(roster, change));
   });
@@ -28,6 +28,12 @@ export function open(root, _, signal) {
   async function change(method, path, body, question, stands = () => true) {
     if (!confirm(question)) return;
     show(outcome, await ensure(method, `roster/${path}`, body, stands).then(() => 'Done. Run “boreal roster save” before you start a process with a new key or address.', problem => h('span.wrong', failure(problem))));
+    hurry();
+  }
+  async function chooseAlone(who) {
+    if (!confirm(who === 'centre' ? 'Let the centre go on alone? The nation can’t then be recovered from its keepers, until you have chosen them again and replaced its charter key.'
+      : 'Let the keepers go on alone? That takes effect with the nation’s next charter key.')) return;
+    show(outcome, await ensure('PUT', 'keepers/alone', { goes_alone: who }, answer => answer.goes_alone === who).then(() => 'Done.', problem => h('span.wrong', failure(problem))));
     hurry();
   }
   async function check() {
@@ -50,6 +56,12 @@ function describeQuorum(stations) {
     : needed === stations.length ? 'The loss of any one of these stations stops the nation. Three or more would be safer.'
       : `The nation stops unless ${needed} of its ${stations.length} keepers answer. A spare that is level stands in for one that fails.`,
   quorum_ms !== undefined && ` A majority is ${quorum_ms} ms away.`);
+}
+
+function whoGoesAlone(choose) {
+  const { goes_alone, alone_waits } = live.status.keepers ?? {}, other = goes_alone === 'centre' ? 'keepers' : 'centre';
+  return goes_alone && h('p.empty', `The ${goes_alone} may go on without the ${other}${alone_waits ? `, once ${alone_waits}` : ''}. The ${other} would need the partners’ vote. `,
+    choose && h('button', { onclick: () => choose(other) }, `Choose the ${other}`));
 }
 
 function describeKeeper(number) {
