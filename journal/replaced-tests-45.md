@@ -233,3 +233,14 @@ Both programs were run, and each one's commands against the other's replicas. No
 |---|---|---|
 | `TestAGrantInAFloodIsSealedInTimeForTwoOwnContacts` | [Bug 982](bugs/bug-982-late-sealing-in-a-flood.md) is fixed | It has lost its mark, and is in `tick_test.go` |
 | `line_test.go`'s test of a report in parts | Long reports have a proposer of their own | It stands in for that one. Its checks are the same |
+
+## Who goes on alone (not yet checked)
+
+By default a centre can [no longer remove a dead majority of its keepers](who-goes-on-alone.md). These tests do, so each now first chooses that the centre goes on alone. Nothing else in them has changed.
+`TestNoCommandGivesACentreAQuorumThatMissesItsKeepers` and `TestACentreThatHasLostItsKeepersGoesOnByItsPartnersVote` cover the default.
+
+- `TestADeadKeeperWithNoQuorumLeftGivesWayOnlyOnceItIsRemoved`
+- `TestARunningNationNeedsNoKeysToRemoveADeadStationAndSaysThatItWasSpared`
+- `TestProofOfEveryKeyRemovesDeadStations`
+- `TestWithoutMostStationsNoReadShowsWhatTheyLackAndOneCanBeRemoved`
+- `TestNothingIsSignedOntoARosterThatRivalsAConfirmedOne`

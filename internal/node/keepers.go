@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
@@ -26,11 +27,14 @@ func (k rosterKeeper) giveNotice(ctx context.Context, change *msg.RosterChange) 
 	}
 	hold, voted := n.machine.gate.Hold(), false
 	n.look(func(l *ledger.Ledger) { voted = l.VotedLife() != 0 })
+	relists := func(c *msg.RosterChange) bool { return c.GetStation() != nil && c.GetStation().Site == nil }
 	switch {
 	case n.halted() && (removes || voted): // the ledger refuses the one, and the other has ended every site's mandate
 		return nil
 	case n.halted(): // newer disks would hear of the change
 		return fmt.Errorf("%w: a halted nation gives most of its keepers no other key or address until it has been voted a new life", ErrRosterUnsafe)
+	case removes && !slices.ContainsFunc(rosters.Changes(n.Nation()), relists) && n.copy.IsFounding(ctx): // it awaits every station, so no notice can be safe
+		return nil
 	case !n.copy.Reread(ctx):
 		return errNoQuorumToChange
 	case removes && !n.copy.AnswersWithout(ctx, station):
@@ -58,11 +62,12 @@ func (k rosterKeeper) dropKeeper(ctx context.Context, change *msg.RosterChange) 
 	return k.changeKeepers(ctx, &keeperset.Change{Does: &keeperset.Change_Drop{Drop: removal.RemoveStation}})
 }
 
-// noteSafeRoster tells the ledger once its own roster is safe, which spares later changes their notice.
+// noteSafeRoster tells the ledger once its own roster is safe, which spares later changes their notice, and once its new life is.
 func (k rosterKeeper) noteSafeRoster(ctx context.Context) {
 	n := k.node
 	hold := n.machine.gate.Hold()
-	if version := n.Rosters().Head(n.Nation()).Version; version > n.Keepers().Set.GetSafeRoster() && !n.halted() && hold.Await(ctx) == nil {
+	version, set := n.Rosters().Head(n.Nation()).Version, n.Keepers().Set
+	if (version > set.GetSafeRoster() || set.GetUnkeptLife()) && !n.halted() && hold.Await(ctx) == nil {
 		_ = k.changeKeepers(ctx, &keeperset.Change{Does: &keeperset.Change_SafeRoster{SafeRoster: version}}) // the next round tries again
 	}
 }

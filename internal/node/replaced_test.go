@@ -9,6 +9,7 @@ import (
 
 	"accord.example/boreal/internal/lab/rostertest"
 	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -69,6 +70,9 @@ func TestNothingIsSignedOntoARosterThatRivalsAConfirmedOne(t *testing.T) {
 	inVirtualTime(t, 2, 1, func(a *virtualAccord) {
 		confirmed, rival := rostertest.New(a, a.charter, a.keys, 0), rostertest.New(a, a.charter, a.keys, 0)
 		own, partner := a.nodes[0][0], a.nodes[1][0]
+		keeper := rosterKeeper{node: own}
+		a.must(keeper.changeKeepers(a.Context(), &keeperset.Change{Does: &keeperset.Change_ChooseCentre{ChooseCentre: true}}))
+		a.must(keeper.changeKeepers(a.Context(), &keeperset.Change{Does: &keeperset.Change_Free{Free: own.Keepers().Set.Alone.Version}}))
 		a.must(partner.endpoint.Learn(confirmed.Make(rostertest.Removal(0))))
 		a.must(own.endpoint.Learn(rival.Make(rival.NewStation("Vardo"))))
 		grant := rival.NewCharterKey(2)

@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"accord.example/boreal/client"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/world/charter"
@@ -144,5 +147,46 @@ func TestAnAppealThatCarriesLeavesTheOrdersStandingAndHaltsAnyOtherSite(t *testi
 		if why := k.node.Status().Halted; !strings.Contains(why, "another site") {
 			k.Errorf("a site that holds the key of another's appeal says %q", why)
 		}
+	})
+}
+
+func TestALifeThatBeganWithoutItsKeepersRemovesThemWithNoSecondVote(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		stopLeft, stopDead, stop := k.startStation(0), k.startStation(1), k.found()
+		k.expect(http.StatusCreated, "POST", "/v1/orders", k.farOrder("a"))
+		stop()
+		stopDead()
+		k.found()
+		var status client.Status
+		k.must(json.Unmarshal([]byte(k.expectWithKeys(http.StatusOK, "POST", "/v1/recover?accept_loss=true", "", k.keys.Nations[0])), &status))
+		key, private := k.newKey()
+		k.send(fmt.Sprintf(`POST /v1/motions {"kind":"grant","nation":0,"key":%q,"new_life":%q}`, key, status.Life.Asked))
+		time.Sleep(15 * time.Second)
+		k.expectRecovery(keeperset.ErrUnkeptLife)
+		k.expectWithKeys(http.StatusOK, "DELETE", "/v1/roster/stations/1", "", k.keys.Nations[0], private)
+		time.Sleep(5 * time.Second)
+		k.expectRecovery(nil)
+		stopLeft()
+		k.expect(http.StatusConflict, "DELETE", "/v1/roster/stations/0", "")
+	})
+}
+
+func TestANewNationRemovesAStationThatHasNeverRunOnceMostAnswer(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		var err error
+		k.charter, k.keys, err = charter.Reference(charter.Size{Nations: 1, Replicas: 1, Stations: 3, Satellites: 1})
+		k.must(err)
+		k.charter.Nations[0].Replicas[0].Address = k.network.Address()
+		for i := range k.charter.Stations {
+			k.charter.Stations[i].Address = k.network.Address()
+		}
+		k.must(k.keys.SignAll(k.charter))
+		_, _ = k.startStation(0), k.found()
+		k.expectWithKeys(http.StatusConflict, "DELETE", "/v1/roster/stations/2", "", k.keys.Nations[0])
+		k.startStation(1)
+		time.Sleep(5 * time.Second)
+		k.expectWithKeys(http.StatusOK, "DELETE", "/v1/roster/stations/2", "", k.keys.Nations[0])
+		time.Sleep(15 * time.Second)
+		k.expect(http.StatusCreated, "POST", "/v1/orders", k.farOrder("a"))
 	})
 }

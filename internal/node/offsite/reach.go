@@ -9,6 +9,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/world/msg"
 )
 
 // ReachesHalf reports whether enough keepers answer now for a start to have HeardEnough.
@@ -53,6 +54,15 @@ func (c *Copy) AnswersWithout(ctx context.Context, station int32) bool {
 	return left.Groups == nil || c.askUntil(ctx, c.keepers().stations, func(a answer) bool {
 		answers[a.from.number()] = !a.refused && !a.absent
 		return left.MetBy(func(station int32) bool { return answers[station] })
+	})
+}
+
+// IsFounding reports whether the ledger has never had its copy taken, and a quorum answers that it has none. No site can be recovered from those.
+func (c *Copy) IsFounding(ctx context.Context) bool {
+	keepers, blank := c.quorum(), map[int32]bool{}
+	return !c.HeardEnough() && c.neverCopied() && c.askUntil(ctx, c.keepers().stations, func(a answer) bool {
+		blank[a.from.number()] = !a.refused && !a.absent && !a.whole && !slices.ContainsFunc(a.heads, func(head *msg.Signed) bool { return head != nil })
+		return keepers.MetBy(func(station int32) bool { return blank[station] })
 	})
 }
 

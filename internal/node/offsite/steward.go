@@ -94,7 +94,13 @@ func (st *steward) plan(set *keeperset.Set, survey *keeperset.Survey) []int32 {
 	if st.planFor++; !slices.Equal(next, st.planned) {
 		st.planned, st.planFor = next, 0
 	}
-	if st.court(next); st.planFor < courtedFor {
+	if st.court(next); next == nil || st.planFor < courtedFor {
+		return nil
+	}
+	// Only a failure is worth keepers from which the ledger can't be rebuilt yet. A courted spare is sent a base.
+	rebuilds := func(station int32) bool { k := st.to.station(station); return k != nil && k.rebuilds() }
+	failed := func(station int32) bool { return survey.Find(station).State != keeperset.Site_LEVEL }
+	if now := st.quorum(); now.MetBy(rebuilds) && !slices.ContainsFunc(now.Keepers(), failed) && !(keeperset.Quorum{Groups: [][]int32{next}}).MetBy(rebuilds) {
 		return nil
 	}
 	return next

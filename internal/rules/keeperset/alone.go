@@ -9,6 +9,7 @@ package keeperset
 //
 // Once a quorum knows that the centre is chosen, no recovery begins, and the centre is free to do without notice. Any copy of its disks
 // stays so, whatever the nation chooses later. So recoveries stay barred until the nation has another key.
+// A life that has begun with most keepers lost is free too, until a quorum has it. Its partners have voted, and have ended every other site.
 //
 // spec/alone.pml is the model.
 
@@ -26,6 +27,7 @@ var (
 	ErrCentreChosen = errors.New("the nation has chosen that its centre goes on alone, so its keepers can't")
 	ErrKeyUnchanged = errors.New("the nation's centre has been free to go on alone under the present charter key, so its keepers can't until that is replaced")
 	ErrNoKeeper     = errors.New("the nation has no keeper, or was about to remove or move its only one")
+	ErrUnkeptLife   = errors.New("the nation's life began without most of its keepers, and was still free to remove them")
 )
 
 // MayRecover says why a ledger that was rebuilt from the keepers' log must not go on under its mandate, if there is a reason.
@@ -37,11 +39,15 @@ func (s *Set) MayRecover(c *charter.Charter, nation int) error {
 		return ErrCentreChosen
 	case s.GetAlone().GetBarred():
 		return ErrKeyUnchanged
+	case s.GetUnkeptLife():
+		return ErrUnkeptLife
 	case groups == nil || slices.ContainsFunc(groups, func(group []int32) bool { return len(group) == 1 && slices.Contains(s.GetNoticed(), group[0]) }):
 		return ErrNoKeeper
 	}
 	return nil
 }
+
+func (s *Set) free() bool { return s.GetAlone().GetFree() || s.GetUnkeptLife() }
 
 // chooseAlone changes a clone, and says how.
 func (s *Set) chooseAlone(centre bool, revision uint64) (did string) {
@@ -68,7 +74,7 @@ func (st *State) NewKey(s store.Store) {
 // It is given the changes that the nation's roster has had.
 func (s *Set) NeedsNotice(c *charter.Charter, nation int, changes []*msg.RosterChange, station int32, removes bool) bool {
 	q := s.Quorum(c, nation)
-	if s.GetAlone().GetFree() || !q.Has(station) {
+	if s.free() || !q.Has(station) {
 		return false
 	}
 	doubted := append(slices.Clone(s.GetNoticed()), station)
@@ -99,7 +105,7 @@ func StationOf(change *msg.RosterChange) (station int32, ok bool) {
 // FollowListing follows such a change by an administrator. A set with no group would follow the roster, so it is given the one that it had before.
 func (st *State) FollowListing(s store.Store, before *charter.Charter, nation int, station int32) {
 	next := st.Set.clone()
-	if next.Alone.GetFree() {
+	if next.free() {
 		return
 	}
 	counts := func(group *Group) bool { return len(without(group.Stations, next.Dropped)) > 0 }

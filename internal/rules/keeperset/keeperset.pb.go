@@ -88,6 +88,7 @@ type Set struct {
 	Noticed       []int32 `protobuf:"varint,271,rep,packed,name=noticed,proto3" json:"noticed,omitempty"`                  // keepers that a command has been about to remove or relist
 	SafeRoster    uint32  `protobuf:"varint,272,opt,name=safe_roster,json=safeRoster,proto3" json:"safe_roster,omitempty"` // a version of the nation's roster that is known to be safe
 	Appeal        uint64  `protobuf:"fixed64,273,opt,name=appeal,proto3" json:"appeal,omitempty"`                          // the number by which this site's appeals to its partners name it, or 0
+	UnkeptLife    bool    `protobuf:"varint,274,opt,name=unkept_life,json=unkeptLife,proto3" json:"unkept_life,omitempty"` // its life began without a quorum, and none is known to have had any of it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *Set) GetAppeal() uint64 {
 		return x.Appeal
 	}
 	return 0
+}
+
+func (x *Set) GetUnkeptLife() bool {
+	if x != nil {
+		return x.UnkeptLife
+	}
+	return false
 }
 
 // Alone says who may go on without the other, and with no vote. With none, the keepers may.
@@ -697,7 +705,7 @@ var File_internal_rules_keeperset_keeperset_proto protoreflect.FileDescriptor
 
 const file_internal_rules_keeperset_keeperset_proto_rawDesc = "" +
 	"\n" +
-	"(internal/rules/keeperset/keeperset.proto\x12\x10boreal.keeperset\"\xb2\x02\n" +
+	"(internal/rules/keeperset/keeperset.proto\x12\x10boreal.keeperset\"\xd4\x02\n" +
 	"\x03Set\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -708,7 +716,9 @@ const file_internal_rules_keeperset_keeperset_proto_rawDesc = "" +
 	"\anoticed\x18\x8f\x02 \x03(\x05R\anoticed\x12 \n" +
 	"\vsafe_roster\x18\x90\x02 \x01(\rR\n" +
 	"safeRoster\x12\x17\n" +
-	"\x06appeal\x18\x91\x02 \x01(\x06R\x06appeal\"e\n" +
+	"\x06appeal\x18\x91\x02 \x01(\x06R\x06appeal\x12 \n" +
+	"\vunkept_life\x18\x92\x02 \x01(\bR\n" +
+	"unkeptLife\"e\n" +
 	"\x05Alone\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06centre\x18\x02 \x01(\bR\x06centre\x12\x12\n" +

@@ -49,6 +49,18 @@ func (m *Set) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnkeptLife {
+		i--
+		if m.UnkeptLife {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Appeal != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Appeal))
@@ -687,6 +699,9 @@ func (m *Set) SizeVT() (n int) {
 	if m.Appeal != 0 {
 		n += 10
 	}
+	if m.UnkeptLife {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1274,6 +1289,26 @@ func (m *Set) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Appeal = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 274:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnkeptLife", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnkeptLife = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -140,7 +140,7 @@ func (s *Set) Newer(other *Set) *Set {
 func (s *Set) clone() *Set {
 	return &Set{
 		Life: s.GetLife(), Epoch: s.GetEpoch(), Groups: slices.Clone(s.GetGroups()), Dropped: slices.Clone(s.GetDropped()), Choice: s.GetChoice(),
-		Alone: s.GetAlone(), Noticed: slices.Clone(s.GetNoticed()), SafeRoster: s.GetSafeRoster(), Appeal: s.GetAppeal(),
+		Alone: s.GetAlone(), Noticed: slices.Clone(s.GetNoticed()), SafeRoster: s.GetSafeRoster(), Appeal: s.GetAppeal(), UnkeptLife: s.GetUnkeptLife(),
 	}
 }
 

@@ -104,7 +104,10 @@ func (st *State) Apply(s store.Store, c *charter.Charter, nation int, revision u
 		next.Noticed = append(without(next.Noticed, []int32{does.Notice}), does.Notice)
 		st.save(s, next)
 	case *Change_SafeRoster:
-		next.SafeRoster = max(next.SafeRoster, does.SafeRoster)
+		if next.UnkeptLife {
+			did = "most keepers have the new life"
+		}
+		next.SafeRoster, next.UnkeptLife = max(next.SafeRoster, does.SafeRoster), false
 		st.save(s, next)
 	case *Change_Appeal:
 		if next.Appeal == 0 {
@@ -148,9 +151,9 @@ func (st *State) Recover(s store.Store, c *charter.Charter, nation int, found *S
 }
 
 // BeginLife has the set outrank those of all former lives.
-func (st *State) BeginLife(s store.Store, mandate uint32) {
+func (st *State) BeginLife(s store.Store, mandate uint32, readQuorum bool) {
 	next := st.Set.clone()
-	next.Life, next.Epoch, next.Noticed, next.Appeal = mandate, 0, nil, 0
+	next.Life, next.Epoch, next.Noticed, next.Appeal, next.UnkeptLife = mandate, 0, nil, 0, !readQuorum
 	st.save(s, next)
 	st.NewKey(s)
 }

@@ -312,6 +312,7 @@ func (l *Ledger) beginLife(mandate uint32) {
 	if !life.ReadWhole {
 		life.LossBefore = mandate
 	}
+	l.copier.keepers.BeginLife(l.store, mandate, life.ReadWhole)
 	*life = LifeState{Displaced: life.Displaced, Ended: life.Ended, Writes: life.Writes, LossBefore: life.LossBefore, Spared: life.Spared}
 	life.Campaigns = new(Recopy) // a backup may have brought some that the keepers lack
 	life.Mandate, life.Began, life.FencedFromHour = mandate, l.latest(), slices.Repeat([]int64{unfenced}, len(l.lanes))
@@ -332,7 +333,6 @@ func (l *Ledger) beginLife(mandate uint32) {
 		l.review(ln)
 	}
 	l.campaigns.BeginLife(l.store, mandate, l.Now())
-	l.copier.keepers.BeginLife(l.store, mandate)
 	l.clearTheWay("")
 	l.testifyAgain()
 	t.BootstrapLife = min(t.BootstrapLife, mandate)

@@ -54,6 +54,7 @@ func beginSite(l *Ledger, site uint64) error {
 	l.totals.setClock(clock)
 	l.life.Site = site
 	l.life.save(l.store)
+	l.copier.keepers.Recovered(l.store)
 	l.note("", "recovery", "the ledger was rebuilt from its keepers' log, and any earlier replicas confirm nothing more")
 	return nil
 }
