@@ -7,11 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/web"
 )
 
-func nodeRecoverCommand() *cobra.Command {
-	var config node.Config
-	var files nodeFiles
+// nodeRecoverCommand takes all the flags of the command that runs a replica, so that an operator can copy them.
+func nodeRecoverCommand(run *cobra.Command, files *nodeFiles, config *node.Config) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover --data DIR",
 		Short: "Make a replica's disk from the log that the nation's keepers hold",
@@ -26,11 +26,11 @@ Earlier replicas that still run confirm nothing more, and halt. So don't run it
 while the nation is serving.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := files.read(&config, nil); err != nil {
+			if err := files.read(config, new(web.Config)); err != nil {
 				return err
 			}
 			config.Log = slog.Default()
-			done, err := node.Recover(cmd.Context(), config)
+			done, err := node.Recover(cmd.Context(), *config)
 			if err != nil {
 				return err
 			}
@@ -40,6 +40,6 @@ while the nation is serving.`,
 			return nil
 		},
 	}
-	addReplicaFlags(cmd, &files, &config)
+	cmd.Flags().AddFlagSet(run.Flags())
 	return cmd
 }

@@ -83,7 +83,7 @@ func markOf(r store.Reader) *wire.LogMark {
 
 // head returns how far the replica has applied the log.
 func (s *Shipper) head() (head *wire.LogMark, err error) {
-	if s.View(func(r store.Reader) { head = markOf(r) }); len(head.GetDigest()) == 0 {
+	if s.View(func(r store.Reader) { head = markOf(r) }); head == nil {
 		return nil, errClosed
 	}
 	return head, nil

@@ -106,3 +106,16 @@ func TestNoPublishedLogGrowsUnlessTheLogOfChangesDoes(t *testing.T) {
 		t.Errorf("the order is %s", o.State.Word())
 	}
 }
+
+// The gate then stays shut, so replicas that a recovery has replaced answer no read, though they are asked for no write.
+func TestTheLossOfAQuorumIsItselfAChange(t *testing.T) {
+	w := newWorld(t)
+	tick := func(missing ...int32) (end uint64) {
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Copy: &ledger.CopyProgress{Missing: missing}}}})
+		end, _ = ledger.ChangeLog(0).End(w.nations[0].store)
+		return end
+	}
+	if before, lost, still := tick(), tick(0), tick(0); lost != before+1 || still != lost {
+		t.Errorf("the log of changes ended at %d, %d and %d", before, lost, still)
+	}
+}
