@@ -20,6 +20,9 @@ import (
 // ordersPerChange keeps the records of one entry small enough for a thin link. Only an all-or-nothing batch may add more.
 const ordersPerChange = 32
 
+// sealedPerChange does so for the orders that an entry only names.
+const sealedPerChange = 1024
+
 // ChangeLog is a nation's log of changes.
 func ChangeLog(nation int) chain.Log { return logOf(nation, msg.Log_CHANGES) }
 
@@ -72,14 +75,15 @@ func (c *copier) noteToken(t *access.Token) {
 	}
 }
 
-// flush ends a batch. It leaves out an order's way to its satellite, since a new life takes every open order for sealed.
+// flush ends a batch. Of an order's way to its satellite it notes only the sealing, since a new life takes every open order for sealed.
 func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 	var entries [][]uint64
+	var sealed []uint64
 	entryOf := map[uint64]int{} // by all-or-nothing batch, since a keeper may get one entry and not the next
 	for _, o := range changed {
 		if o.sealed() && !o.Cancelling && o.Spoiled == msg.Reason_NO_REASON && !o.justNumbered() {
 			if o.State == msg.State_SEALED {
-				c.changes() // a ledger from before the sealing could cancel or expire an order that is on board
+				sealed = append(sealed, o.Filed()) // a ledger from before that could cancel or expire an order that is on board
 			}
 			continue
 		}
@@ -96,12 +100,14 @@ func (c *copier) flush(s store.Store, totals *Totals, changed []*Order) {
 			entryOf[batch] = i
 		}
 	}
-	if entries == nil && c.pending != nil {
-		entries = [][]uint64{nil}
+	for len(entries) == 0 && c.pending != nil || len(entries)*sealedPerChange < len(sealed) {
+		entries = append(entries, nil)
 	}
 	for _, serials := range entries {
 		entry := c.changes()
 		entry.Revision, entry.At, entry.Nonce, entry.Orders = totals.Revision, totals.Now, c.nonce, serials
+		some := min(len(sealed), sealedPerChange)
+		entry.Sealed, sealed = sealed[:some], sealed[some:]
 		ChangeLog(int(totals.Nation)).Append(s, msg.Encode(entry))
 		c.pending = nil
 	}
@@ -180,7 +186,7 @@ func (a Archive) Piece(nation int, after, entries uint64, enoughBytes int) (*Rec
 		piece.Fleet, piece.Revision = append(piece.Fleet, changes.Fleet...), changes.Revision
 		piece.Policy, piece.Bootstraps = cmp.Or(changes.Policy, piece.Policy), cmp.Or(changes.Bootstraps, piece.Bootstraps)
 		piece.Writes, piece.LossBefore = append(piece.Writes, changes.Writes...), max(piece.LossBefore, changes.LossBefore)
-		piece.Spared = append(piece.Spared, changes.Spared...)
+		piece.Spared, piece.Sealed = append(piece.Spared, changes.Spared...), append(piece.Sealed, changes.Sealed...)
 		enoughBytes -= len(entry)
 		for _, serial := range changes.Orders {
 			if has[serial] {
@@ -244,6 +250,11 @@ func (l *Ledger) takeRecords(piece *Records) {
 			if l.live(o) == live {
 				l.takeOrder(o)
 			}
+		}
+	}
+	for _, filed := range piece.Sealed {
+		if o := l.archive().Order(filed); l.halted() && (o.GetState() == msg.State_HELD || o.GetState() == msg.State_ACCEPTED) {
+			l.inherit(l.order(filed))
 		}
 	}
 	for _, t := range piece.Timetables {

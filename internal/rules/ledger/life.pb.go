@@ -48,6 +48,7 @@ type Changes struct {
 	LossBefore    uint32                 `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"` // as in LifeState
 	Spared        []int32                `protobuf:"varint,1760,rep,packed,name=spared,proto3" json:"spared,omitempty"`                    // likewise
 	Nonce         uint64                 `protobuf:"fixed64,1300,opt,name=nonce,proto3" json:"nonce,omitempty"`                            // the batch's
+	Sealed        []uint64               `protobuf:"varint,280,rep,packed,name=sealed,proto3" json:"sealed,omitempty"`                     // orders of which nothing else has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +202,13 @@ func (x *Changes) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Changes) GetSealed() []uint64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
 // Records are what a piece of the copy holds: all that some Changes name, as it stood when the piece was made.
 type Records struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -219,6 +227,7 @@ type Records struct {
 	LossBefore    uint32                 `protobuf:"varint,1660,opt,name=loss_before,json=lossBefore,proto3" json:"loss_before,omitempty"` // as in LifeState
 	Spared        []int32                `protobuf:"varint,1760,rep,packed,name=spared,proto3" json:"spared,omitempty"`                    // likewise
 	Keepers       *keeperset.Set         `protobuf:"bytes,160,opt,name=keepers,proto3" json:"keepers,omitempty"`                           // in every piece, once the nation has had one
+	Sealed        []uint64               `protobuf:"varint,280,rep,packed,name=sealed,proto3" json:"sealed,omitempty"`                     // as in Changes
 	Revision      uint64                 `protobuf:"fixed64,1162,opt,name=revision,proto3" json:"revision,omitempty"`                      // of the last of those Changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -355,6 +364,13 @@ func (x *Records) GetSpared() []int32 {
 func (x *Records) GetKeepers() *keeperset.Set {
 	if x != nil {
 		return x.Keepers
+	}
+	return nil
+}
+
+func (x *Records) GetSealed() []uint64 {
+	if x != nil {
+		return x.Sealed
 	}
 	return nil
 }
@@ -1052,7 +1068,7 @@ var File_internal_rules_ledger_life_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\n" +
-	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a(internal/rules/keeperset/keeperset.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\xfb\x04\n" +
+	" internal/rules/ledger/life.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a(internal/rules/keeperset/keeperset.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a!internal/rules/ledger/order.proto\x1a!internal/world/msg/sequence.proto\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\x1a\x1finternal/world/msg/roster.proto\"\x94\x05\n" +
 	"\aChanges\x12\x17\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\bR\x06roster\x122\n" +
@@ -1077,7 +1093,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"lossBefore\x12\x17\n" +
 	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x12\x15\n" +
 	"\x05nonce\x18\x94\n" +
-	" \x01(\x06R\x05nonce\"\xdc\x05\n" +
+	" \x01(\x06R\x05nonce\x12\x17\n" +
+	"\x06sealed\x18\x98\x02 \x03(\x04R\x06sealed\"\xf5\x05\n" +
 	"\aRecords\x12,\n" +
 	"\x06roster\x18\xa8\n" +
 	" \x01(\v2\x13.boreal.RosterChainR\x06roster\x122\n" +
@@ -1099,7 +1116,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\vloss_before\x18\xfc\f \x01(\rR\n" +
 	"lossBefore\x12\x17\n" +
 	"\x06spared\x18\xe0\r \x03(\x05R\x06spared\x120\n" +
-	"\akeepers\x18\xa0\x01 \x01(\v2\x15.boreal.keeperset.SetR\akeepers\x12\x1b\n" +
+	"\akeepers\x18\xa0\x01 \x01(\v2\x15.boreal.keeperset.SetR\akeepers\x12\x17\n" +
+	"\x06sealed\x18\x98\x02 \x03(\x04R\x06sealed\x12\x1b\n" +
 	"\brevision\x18\x8a\t \x01(\x06R\brevision\"K\n" +
 	"\rBootstrapRule\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\tR\x04mark\x12\x12\n" +

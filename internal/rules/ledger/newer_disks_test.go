@@ -59,9 +59,6 @@ func TestABackupRevivesNoLiftThatALaterLifeBeganWithout(t *testing.T) {
 }
 
 func TestOldDisksShowNoOrderAsUnsentThatWasOnBoard(t *testing.T) {
-	if knownbug.Open(t, 1040, `it was on_board, and is shown as`) {
-		return
-	}
 	w := newWorld(t)
 	old := w.nations[0].store.Clone()
 	w.order(0, &ledger.Request{DurationS: 5, NotBefore: w.start + 6*hourS, NotAfter: w.start + 7*hourS})
