@@ -17,7 +17,7 @@ import (
 )
 
 // An accord is every nation's ledger, on a wall clock of its own. Of all faults it
-// knows only cuts and slow links, and all nations share one mirror.
+// knows only cuts, slow links and dead stations, and all nations share one mirror.
 type accord struct {
 	header  workload.Header
 	charter *charter.Charter
@@ -57,7 +57,6 @@ func newAccord(h workload.Header) *accord {
 	for index := range h.Nations {
 		a.nations = append(a.nations, newNation(a, index))
 	}
-	a.refresh()
 	return a
 }
 
@@ -81,7 +80,7 @@ func (a *accord) refresh() {
 		}
 		tick := &ledger.Tick{NoticeS: int64(a.header.Speed), Probed: true}
 		for index, station := range a.charter.Stations {
-			if !a.linked(n.index, station.Nation) {
+			if !a.linked(n.index, station.Nation) || a.dead(index) {
 				tick.Unreachable = append(tick.Unreachable, int32(index))
 			}
 		}
@@ -91,8 +90,12 @@ func (a *accord) refresh() {
 
 func (a *accord) play(w *workload.Workload) {
 	sent := map[workload.Key]bool{}
+	// As in a drill, a history is loaded at time 0, and a nation that is away before it has never been heard.
+	if history := w.History(); len(history) == 0 || history[0].Fault == nil {
+		a.refresh()
+	}
 	for _, e := range w.Events {
-		a.after(a.wallMs(e.At), func() {
+		a.after(a.wallMs(max(0, e.At)), func() {
 			switch {
 			case e.Order != nil && !sent[e.Order.Key()]:
 				sent[e.Order.Key()] = true
@@ -100,8 +103,8 @@ func (a *accord) play(w *workload.Workload) {
 			case e.Cancel != nil:
 				a.outcomes[e.Cancel.Key()] = reference.Outcome{Withdrawn: true}
 				a.nations[e.Cancel.Nation].apply(&ledger.Command{Does: &ledger.Command_Cancel{Cancel: e.Cancel.ID}})
-			case e.Fault != nil && (e.Fault.Do == workload.Cut || e.Fault.Do == workload.Slow):
-				a.strike(e.Fault)
+			case e.Fault != nil && (e.Fault.Do == workload.Cut || e.Fault.Do == workload.Slow || e.Fault.Do == workload.Kill && e.Fault.Station != nil):
+				a.strike(e.Fault, e.Fault.For+min(0, e.At))
 			}
 		})
 	}
@@ -144,7 +147,9 @@ func (a *accord) order(o *workload.Order) {
 		case answer.Borrowed:
 			class = "borrowed"
 		}
-		a.replies = append(a.replies, reply{o, class, answer.Reason, sentMs, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start, waited})
+		if sentMs > 0 { // a history is not timed
+			a.replies = append(a.replies, reply{o, class, answer.Reason, sentMs, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start, waited})
+		}
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {
 			a.outcomes[o.Key()] = reference.Outcome{Served: true, Satellite: int(answer.Satellite), Start: answer.Start}
 		}

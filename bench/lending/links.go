@@ -38,11 +38,15 @@ func (l *links) linked(one, other int) bool {
 	})
 }
 
-// strike puts a cut or a slow link in force for its time.
-func (a *accord) strike(f *workload.Fault) {
+func (l *links) dead(station int) bool {
+	return slices.ContainsFunc(l.faults, func(f *workload.Fault) bool { return f.Station != nil && *f.Station == station })
+}
+
+// strike puts a fault in force for some mission seconds.
+func (a *accord) strike(f *workload.Fault, forS float64) {
 	a.faults = append(a.faults, f)
 	a.refresh()
-	a.after(a.wallMs(f.For), func() {
+	a.after(a.wallMs(forS), func() {
 		a.faults = slices.DeleteFunc(a.faults, func(other *workload.Fault) bool { return other == f })
 		a.refresh()
 	})

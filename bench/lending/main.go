@@ -34,7 +34,7 @@ var (
 func main() {
 	log.SetFlags(0)
 	if flag.Parse(); flag.NArg() == 0 {
-		log.Fatal("give workload files, or built-in workloads as NAME:SEED. The name `wide` is a small crisis among 32 nations, and raids.go has `blanket`, `raid` and their kin")
+		log.Fatal("give workload files, or built-in workloads as NAME:SEED. The name `wide` is a small crisis among 32 nations, `world-tenth` is ten minutes of `world` with a tenth of its fleet and orders, and raids.go has `blanket`, `raid` and their kin")
 	}
 	if *profile != "" {
 		must(0, pprof.StartCPUProfile(must(os.Create(*profile))))
@@ -80,6 +80,12 @@ func load(source string) *workload.Workload {
 	seed := must(strconv.ParseUint(number, 10, 64))
 	if write := raids[name]; write != nil {
 		return drawRaid(write, seed)
+	}
+	if name == "world-tenth" {
+		w := must(workload.World{Scale: workload.Scale{Nations: 36, Satellites: 500, Stations: 50, PerHour: 100_000, Ends: 600}, Speed: 1}.Generate(seed))
+		// Few live orders reach so far, and to book the rest of the history would take minutes.
+		w.Events = slices.DeleteFunc(w.Events, func(e workload.Event) bool { return e.At < 0 && e.Order != nil && e.Order.NotBefore > 6*hourS })
+		return w
 	}
 	if name == "wide" {
 		return must(workload.Scale{Nations: 32, Satellites: 100, Stations: 64, PerHour: 20_000, Ends: 6 * 3600}.Generate(seed))

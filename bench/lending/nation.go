@@ -65,6 +65,9 @@ func (n *nation) schedule() {
 func (n *nation) apply(commands ...*ledger.Command) []ledger.Result {
 	defer n.charge()()
 	outcome := n.ledger.Apply(n.store, &ledger.Batch{Now: n.now(), Commands: commands})
+	if n.nowMs == 0 { // a drill sends a history in large batches, which no forecast expects again
+		outcome.Demand = nil
+	}
 	for _, released := range outcome.Released {
 		n.waiting[released.Turn](released.Order)
 		delete(n.waiting, released.Turn)
