@@ -93,7 +93,6 @@ type Give struct {
 	Back          bool                   `protobuf:"varint,9,opt,name=back,proto3" json:"back,omitempty"`                             // it returns a loan, which may take the nation below its reserve
 	KeepFloor     bool                   `protobuf:"varint,10,opt,name=keep_floor,json=keepFloor,proto3" json:"keep_floor,omitempty"` // no person decided on it, so it must leave the nation its floor
 	Least         *Give                  `protobuf:"bytes,11,opt,name=least,proto3" json:"least,omitempty"`                           // what to give instead, if this would not
-	InPart        bool                   `protobuf:"varint,240,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`         // its runs of seconds may be for different orders, so the floor bars only those that it must
 	Routine       bool                   `protobuf:"varint,100,opt,name=routine,proto3" json:"routine,omitempty"`                     // it is for routine orders, so none of its budget may come from the home half
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -204,13 +203,6 @@ func (x *Give) GetLeast() *Give {
 		return x.Least
 	}
 	return nil
-}
-
-func (x *Give) GetInPart() bool {
-	if x != nil {
-		return x.InPart
-	}
-	return false
 }
 
 func (x *Give) GetRoutine() bool {
@@ -523,7 +515,7 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"$internal/rules/ledger/transfer.proto\x12\rboreal.ledger\x1a\"internal/world/msg/authority.proto\"C\n" +
 	"\x05Asked\x12\x16\n" +
 	"\x06lender\x18\x01 \x01(\x05R\x06lender\x12\"\n" +
-	"\x05wants\x18\x02 \x03(\v2\f.boreal.WantR\x05wants\"\xf2\x02\n" +
+	"\x05wants\x18\x02 \x03(\v2\f.boreal.WantR\x05wants\"\xd8\x02\n" +
 	"\x04Give\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\x05R\breceiver\x12\x1c\n" +
@@ -539,7 +531,6 @@ const file_internal_rules_ledger_transfer_proto_rawDesc = "" +
 	"keep_floor\x18\n" +
 	" \x01(\bR\tkeepFloor\x12)\n" +
 	"\x05least\x18\v \x01(\v2\x13.boreal.ledger.GiveR\x05least\x12\x18\n" +
-	"\ain_part\x18\xf0\x01 \x01(\bR\x06inPart\x12\x18\n" +
 	"\aroutine\x18d \x01(\bR\aroutineJ\x04\b \x10$\"e\n" +
 	"\aPublish\x128\n" +
 	"\n" +

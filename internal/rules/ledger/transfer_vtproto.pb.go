@@ -99,18 +99,6 @@ func (m *Give) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.InPart {
-		i--
-		if m.InPart {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.Routine {
 		i--
 		if m.Routine {
@@ -550,9 +538,6 @@ func (m *Give) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Routine {
-		n += 3
-	}
-	if m.InPart {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1097,26 +1082,6 @@ func (m *Give) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Routine = bool(v != 0)
-		case 240:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InPart", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.InPart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,18 +54,6 @@ func (h *Headroom) Allows(time escrow.Runs) bool {
 	return true
 }
 
-// PartOf returns those runs of a loan that may go, earliest first, and their part of its budget.
-func (h *Headroom) PartOf(loan escrow.Bundle) (part escrow.Bundle) {
-	left := h
-	for _, run := range loan.Time {
-		if one := (escrow.Runs{run}); left.Allows(one) {
-			part.Time, left = append(part.Time, run), left.Without(one)
-		}
-	}
-	part.Budget = escrow.Least(escrow.Scale(loan.Budget, part.Time.Len(), max(loan.Time.Len(), 1)), h.Budget)
-	return part
-}
-
 // Without returns the headroom that is left once some seconds have gone.
 func (h *Headroom) Without(time escrow.Runs) *Headroom {
 	before, after := h.cutBy(time)
