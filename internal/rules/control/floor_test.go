@@ -73,6 +73,16 @@ func TestTheQuoteThatFollowsALoanIsWhatTheFloorStillAllows(t *testing.T) {
 	}
 }
 
+func TestTheQuoteThatFollowsALoanOfSecondsHasTheFloorToo(t *testing.T) {
+	a, spareJ := nearTheirFloors(t, 2)
+	block, left := a.freeTime(1)[3], new(msg.Spare)
+	ask := &msg.Ask{Early: true, Wants: []*msg.Want{{Hour: a.Slot.Hour, Time: []*msg.Span{{Start: block.Start, End: block.End}}}}}
+	a.leaders[0].ask(control.Ask{Lender: 1, Ask: ask}, func(answer *msg.Answer) { left = answer.Spare[0] })
+	if a.run(2 * roundTrip); left.LastDeed == 0 || left.EnergyJ > 2*spareJ || left.Floor == nil {
+		t.Errorf("it can spare about %d J, and the quote is %v", spareJ, left)
+	}
+}
+
 func TestALoanThatHasComeBackCanBeLentAgainAtOnce(t *testing.T) {
 	a, spareJ := nearTheirFloors(t, 2)
 	for i := range 5 {

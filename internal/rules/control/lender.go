@@ -220,10 +220,12 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 		spare = s.rules.NothingSpare(want.slot)
 		spare.Spent, spare.Refused = true, true
 	case want.err == nil || atFloor || errors.Is(want.err, ledger.ErrNotFree):
+		if !atFloor && want.command >= 0 { // or the borrower would ask next for what the floor keeps
+			headroom, _ = errors.AsType[*sovereign.Headroom](s.Ledger.Survey(borrower, want.slot))
+		}
 		spare = s.rules.Spare(want.slot, b.reserved(s.Ledger, want.slot, borrower, false), headroom)
 		if spare.Spent = want.spent || atFloor; !atFloor {
 			spare.FloorRoom = want.floorRoom
-			want.leaveOutFloor(s, borrower, spare)
 		}
 	default:
 		spare = s.rules.NothingSpare(want.slot)
@@ -234,15 +236,4 @@ func (want served) spare(s *step, b *broker, borrower int) (spare *msg.Spare) {
 	// While a new key is being looked for, pending deeds only seem to be lost.
 	spare.Later = spare.Later || s.Ledger.SeeksKey(want.slot.Satellite)
 	return spare
-}
-
-// leaveOutFloor takes out of the quote that follows an order's loan the budget that the floor keeps. The borrower
-// would otherwise ask for that next, and a loan that the floor bars brings nothing at all.
-func (want served) leaveOutFloor(s *step, borrower int, spare *msg.Spare) {
-	if want.command < 0 || want.Ahead || want.EnergyJ <= 0 && want.StorageMb <= 0 {
-		return
-	}
-	if headroom, binds := errors.AsType[*sovereign.Headroom](s.Ledger.Survey(borrower, want.slot)); binds {
-		spare.EnergyJ, spare.StorageMb = min(spare.EnergyJ, headroom.Budget.EnergyJ), min(spare.StorageMb, headroom.Budget.StorageMB)
-	}
 }
