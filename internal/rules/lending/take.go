@@ -132,7 +132,8 @@ func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wa
 	}
 }
 
-// takeBudget spends the nation's own first, then what has been asked for, then what lenders have spare, and last their cushions.
+// takeBudget spends the nation's own first, then what has been asked for, then what lenders have spare, then their cushions,
+// and last what their floors probably keep.
 func (m *Market) takeBudget(slot escrow.Slot, d ledger.Demand, lenders Nations, wants Wants) {
 	p := m.pool(slot)
 	need := escrow.Plus(d.Budget, p.overdrawn)
@@ -159,14 +160,18 @@ func (m *Market) takeBudget(slot escrow.Slot, d ledger.Demand, lenders Nations, 
 		if !spare {
 			var found bool
 			if lender, found = m.nextLender(slot, need, lenders, nil, true); !found {
-				panic("a booking was taken that the market does not cover")
+				if !p.dropDoubts() {
+					panic("a booking was taken that the market does not cover")
+				}
+				continue
 			}
 		}
 		h, from := &p.holders[lender], Source{lender, slot}
 		want := wants[from]
 		if !spare {
 			// An order that waits takes only what it needs, or lenders would take whole cushions from each other.
-			h.budget, h.cushion, want.LastCall = escrow.Plus(h.budget, h.cushion), charter.Budget{}, m.supply.ahead
+			likely := escrow.Excess(h.cushion, h.doubted)
+			h.budget, h.cushion, want.LastCall = escrow.Plus(h.budget, likely), escrow.Minus(h.cushion, likely), m.supply.ahead
 		}
 		if m.supply.ahead && want.Budget == (charter.Budget{}) {
 			want.Time = union(want.Time, m.takeBlocks(from, d))
@@ -174,6 +179,15 @@ func (m *Market) takeBudget(slot escrow.Slot, d ledger.Demand, lenders Nations, 
 		want.Budget, want.Pressing = escrow.Plus(want.Budget, draw(&h.budget, need)), want.Pressing || !d.Routine
 		wants[from] = want
 	}
+}
+
+// dropDoubts lets bookings count on budget that floors probably keep. It reports whether there was any.
+func (p *pool) dropDoubts() (some bool) {
+	for nation := range p.holders {
+		h := &p.holders[nation]
+		some, h.doubted = some || h.doubted != charter.Budget{}, charter.Budget{}
+	}
+	return some
 }
 
 // setHomesAside leaves a slot's lenders only the budget that an order may have. putBack ends that, and notes what was taken meanwhile.
@@ -205,7 +219,7 @@ func (m *Market) nextLender(slot escrow.Slot, need charter.Budget, lenders Natio
 		nation := (m.self + slot.Satellite + int(slot.Hour) + i) % len(p.holders)
 		has := p.holders[nation].budget
 		if cushions {
-			has = p.holders[nation].cushion
+			has = escrow.Excess(p.holders[nation].cushion, p.holders[nation].doubted)
 		}
 		if nation == m.self || !lenders.Has(nation) || escrow.Least(has, need) == (charter.Budget{}) {
 			continue
