@@ -25,6 +25,8 @@ type borrowing struct {
 	surveyed bool
 	// unwitnessed has the lenders that said that they hear too few witnesses to lend anything.
 	unwitnessed lending.Nations
+	// unprovable has those whose deeds would not fit the uplink, in the window that it has booked.
+	unprovable lending.Nations
 
 	lent   bool // an ask has brought a loan
 	inVain int  // how many earlier tries at a queued order brought loans
@@ -49,7 +51,7 @@ func (p *pass) lenders(w *waiter, t tier) (lenders lending.Nations) {
 	for nation, partner := range p.Partners {
 		var least tier
 		switch calls := &p.broker.asks.lenders[nation]; {
-		case nation == p.Ledger.Nation() || partner.State == health.Down || partner.Unwitnessed || p.givenUp(w, nation):
+		case nation == p.Ledger.Nation() || partner.State == health.Down || partner.Unwitnessed || p.givenUp(w, nation) || w.unprovable.Has(nation):
 			continue
 		case partner.State == health.Unknown:
 			least = expected

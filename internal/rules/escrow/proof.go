@@ -65,15 +65,22 @@ func (a Aboard) Record(hour int64) *msg.DeedsHeld {
 // must be from the same boot, but they may come in any order.
 func (a *Aboard) Learn(held *msg.DeedsHeld) (news bool) {
 	for _, record := range held.GetNewest() {
-		id := deedID(record)
-		switch i, known := a.find(id.Giver); {
-		case !known:
-			*a, news = slices.Insert(*a, i, id), true
-		case id.Number > (*a)[i].Number:
-			(*a)[i], news = id, true
-		}
+		news = a.Add(deedID(record)) || news
 	}
 	return news
+}
+
+// Add notes one deed, and so its giver's earlier ones. It reports whether that was news.
+func (a *Aboard) Add(id DeedID) bool {
+	switch i, known := a.find(id.Giver); {
+	case !known:
+		*a = slices.Insert(*a, i, id)
+	case id.Number > (*a)[i].Number:
+		(*a)[i] = id
+	default:
+		return false
+	}
+	return true
 }
 
 func (a Aboard) find(giver int) (i int, known bool) {
