@@ -244,3 +244,7 @@ By default a centre can [no longer remove a dead majority of its keepers](who-go
 - `TestProofOfEveryKeyRemovesDeadStations`
 - `TestWithoutMostStationsNoReadShowsWhatTheyLackAndOneCanBeRemoved`
 - `TestNothingIsSignedOntoARosterThatRivalsAConfirmedOne`
+## No cushion for a small share (not yet checked)
+
+`TestAmongManyLendersCanStillGrantAloneUntilTheHourIsNearlyFull` demanded cushions among 32 nations, which [cost more than they gave](proofs-among-many.md). It is now `TestAmongThirteenLendersCanStillGrantAloneUntilTheHourIsNearlyFull`, with the same orders among the most nations that keep one.
+Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFewDeeds` allows half as many deeds as it did.

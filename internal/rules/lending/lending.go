@@ -149,9 +149,21 @@ func (v View) capacity(satellite int) charter.Budget {
 // otherwise wait to have their quota back. Unlike its reserve, it is given up once
 // a borrower has used everything else. Every nation works it out alike.
 func (v View) cushion(nation int, slot escrow.Slot) charter.Budget {
-	few := escrow.Scale(v.capacity(slot.Satellite), cushionPerMille, 1000)
-	third := escrow.Scale(v.dealt(nation, slot), 1, 3)
-	return escrow.Most(v.Ledger.Reserve(slot, nation), escrow.Least(few, third))
+	if !v.keepsCushion(nation, slot) {
+		return v.Ledger.Reserve(slot, nation)
+	}
+	return escrow.Most(v.Ledger.Reserve(slot, nation), v.fewOrders(slot.Satellite))
+}
+
+// keepsCushion reports whether a nation's share of a slot is worth splitting into a loan and a cushion. Small shares are many,
+// and a cushion costs several deeds, as it is lent and refilled. Those of all would outgrow a borrower's part of the uplink.
+func (v View) keepsCushion(nation int, slot escrow.Slot) bool {
+	return escrow.Covers(escrow.Scale(v.dealt(nation, slot), 1, 3), v.fewOrders(slot.Satellite))
+}
+
+// fewOrders is the budget of some everyday orders.
+func (v View) fewOrders(satellite int) charter.Budget {
+	return escrow.Scale(v.capacity(satellite), cushionPerMille, 1000)
 }
 
 // spareBudget is what a nation has free above its cushion.

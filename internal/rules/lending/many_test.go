@@ -25,15 +25,17 @@ func (a *accord) flood(orders int) (granted int) {
 func TestAmongManyAnHourIsBorrowedInFewDeeds(t *testing.T) {
 	a := newAccordOf(t, many)
 	granted, deeds := a.flood(270), len(a.Nations[0].Ledger.Book().Deeds(a.Slot.Satellite, a.Slot.Hour))
-	if granted < 245 || deeds > 3*(many-1) {
+	if granted < 245 || deeds > 3*(many-1)/2 {
 		t.Errorf("%d of the hour's 252 orders were granted, on %d deeds", granted, deeds)
 	}
 }
 
-func TestAmongManyLendersCanStillGrantAloneUntilTheHourIsNearlyFull(t *testing.T) {
-	a := newAccordOf(t, many)
+// Thirteen are the most whose equal shares each have a cushion.
+func TestAmongThirteenLendersCanStillGrantAloneUntilTheHourIsNearlyFull(t *testing.T) {
+	const nations = 13
+	a := newAccordOf(t, nations)
 	a.flood(160)
-	for lender := 1; lender < many; lender++ {
+	for lender := 1; lender < nations; lender++ {
 		if !a.Submit(lender, a.Request(8, 1600)) {
 			t.Errorf("nation %d would have to ask for its own quota", lender)
 		}

@@ -257,16 +257,16 @@ func (m *Market) ownLender(slot escrow.Slot, need charter.Budget, lenders Nation
 	return idle[(rank+slot.Satellite)%len(idle)]
 }
 
-// takeBlocks returns most of a lender's seconds, to be asked for along with its budget, and counts them as the
+// takeBlocks returns a lender's seconds, but for those of its cushion, to be asked for along with its budget, and counts them as the
 // nation's. They would otherwise follow one block at a time, each in a deed of its own.
 func (m *Market) takeBlocks(from Source, d ledger.Demand) escrow.Runs {
 	var one Nations
 	one.Add(from.Lender)
 	p, l, hour := m.timedPool(from.Slot, one), m.supply.view.Ledger, escrow.Hour(from.Hour)
 	var blocks escrow.Runs
-	turn := from.Lender
+	turn, keepsSome := from.Lender, m.supply.view.keepsCushion(from.Lender, from.Slot)
 	for block := range l.Charter().Dealt(from.Satellite, from.Lender, hour.Start, hour.End) {
-		if turn++; turn%keptEvery != 0 && block.End > l.LaneEnd(from.Satellite) {
+		if turn++; (turn%keptEvery != 0 || !keepsSome) && block.End > l.LaneEnd(from.Satellite) {
 			blocks.Add(escrow.Run{Start: block.Start, End: block.End})
 		}
 	}
