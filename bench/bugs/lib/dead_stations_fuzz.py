@@ -66,6 +66,7 @@ def begin_life(a: Keepers) -> None:
 def main() -> None:
     nations = DICE.choice([2, 3])
     a = Keepers(program(), nations=nations, stations=nations * DICE.choice([2, 3, 4]), replicas=DICE.choice([1, 3, 3]), speed=20)
+    a.free_centre()
     revoked = need(lambda: a.api(0, "POST", "/v1/tokens", {"name": "thief", "role": "administer"})[1].get("secret"), 15, "a token")
     a.cli(0, "backup", a.root + "/backup")
     a.copy_disks("old")

@@ -62,6 +62,10 @@ class Keepers(Faulty):
         self.run("node", "found", "--data", self.data(0, 0))
         self.start(*self.names(0))
 
+    def free_centre(self) -> None:
+        """Lets nation 0 remove a dead majority of its keepers. Earlier releases always could, and have no such route."""
+        need(lambda: self.api(0, "PUT", "/v1/keepers/alone", {"goes_alone": "centre"})[0] in (200, 404), 20, "the choice of the centre")
+
     def remove(self, name: str) -> Any:
         """Asks to remove a station, and returns the finished command."""
         return self.cli(0, "roster", "remove-station", name.split("-")[1], check=False, keys=True)

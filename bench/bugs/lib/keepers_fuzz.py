@@ -89,6 +89,7 @@ def main() -> None:
     """Ends with a minority of the stations down since before the last orders, and another down after them."""
     upgrades = "upgrade" in sys.argv
     a = Keepers(release(42) if upgrades else program(), speed=20)
+    a.free_centre()
     a.cli(0, "backup", a.root + "/backup")
     desks = [threading.Thread(target=desk, args=(a, n, stamp(a.now() + 10 * 3600)), daemon=True) for n in range(3)]
     for thread in desks:

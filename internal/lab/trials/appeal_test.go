@@ -2,6 +2,7 @@ package trials
 
 import (
 	"encoding/base64"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -14,14 +15,21 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-// Nation 0 has the stations 0, 4 and 8. Its replicas restart after two of those have died, so nothing that they say leaves the nation.
+// Nation 0 has three stations. Its replicas restart after two of those have died, so nothing that they say leaves the nation.
+// Among four nations the partners agree on the ruling without it. Among two, it counts its own vote.
 func TestACentreThatHasLostItsKeepersGoesOnByItsPartnersVote(t *testing.T) {
 	long(t)
-	tr := start(t, launch.Config{Size: charter.Size{Nations: 4, Replicas: 1, Stations: 12}})
+	for _, nations := range []int{2, 4} {
+		t.Run(fmt.Sprint(nations, " nations"), func(t *testing.T) { appealAmong(t, nations) })
+	}
+}
+
+func appealAmong(t *testing.T, nations int) {
+	tr := start(t, launch.Config{Size: charter.Size{Nations: nations, Replicas: 1, Stations: 3 * nations}})
 	tr.awaitPartners()
 	before := tr.granted(0, during("before", tr.hour(50), 1))
 	tr.kill(launch.Station(0))
-	tr.kill(launch.Station(4))
+	tr.kill(launch.Station(nations))
 	public, private := charter.NewKey()
 	tr.must(charter.SaveKey(filepath.Join(tr.accord.MandateKeysDir(0), "next.key"), private))
 	tr.kill(launch.AllReplicas(0))()
@@ -35,12 +43,12 @@ func TestACentreThatHasLostItsKeepersGoesOnByItsPartnersVote(t *testing.T) {
 	if said := boreal(0, "roster", "remove-station", "0"); !strings.Contains(said, "boreal keepers appeal") {
 		tr.Fatal("the removal of a dead keeper got:", said)
 	}
-	said := boreal(0, "keepers", "appeal", "8", "--key", base64.StdEncoding.EncodeToString(public))
+	said := boreal(0, "keepers", "appeal", fmt.Sprint(2*nations), "--key", base64.StdEncoding.EncodeToString(public))
 	asked := regexp.MustCompile(`boreal motion grant (\d+) --key (\S+) --reason "(.*)"`).FindStringSubmatch(said)
 	if asked == nil {
 		tr.Fatal("the appeal got:", said)
 	}
-	for partner := 1; partner < 4; partner++ {
+	for partner := 1; partner < nations; partner++ {
 		tr.Log(boreal(partner, "motion", "grant", asked[1], "--key", asked[2], "--reason", asked[3]))
 	}
 	tr.awaitStatus(0, "that it is ready", func(s client.Status) bool { return s.Ready && s.Halted == "" && len(s.Copy.Missing) == 0 })
