@@ -85,6 +85,9 @@ type Orbit struct {
 	Stale     bool      `json:"stale,omitzero" doc:"They are over three days old"`
 }
 
+// MaxOrbitBytes bounds the text of an OrbitFile.
+const MaxOrbitBytes = 16 << 20
+
 // An OrbitFile is fresh elements for some satellites.
 type OrbitFile struct {
 	Text  string `json:"text" doc:"TLEs, or OMMs as JSON, XML, CSV or keyword = value: at most 16 MiB. Each goes to the satellite that has its name"`

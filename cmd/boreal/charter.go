@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"accord.example/boreal/internal/platform/strict"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/orbit"
 )
@@ -37,7 +38,7 @@ func charterNewCommand() *cobra.Command {
 			}
 			size.Start = time.Now().Truncate(time.Hour)
 			if start != "" {
-				if size.Start, err = time.Parse(time.RFC3339, start); err != nil {
+				if size.Start, err = strict.ParseTime(start); err != nil {
 					return fmt.Errorf("--start must be a time such as 2027-01-31T12:00:00Z: %w", err)
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/platform/strict"
 )
 
 const timeHelp = `Times are mission time, in UTC: "now", an offset from now such as 90m or -2h,
@@ -23,8 +24,8 @@ func parseWhen(text string, now time.Time) (time.Time, error) {
 	if offset, err := time.ParseDuration(text); err == nil {
 		return now.Add(offset).Truncate(time.Second), nil
 	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, time.DateOnly} {
-		if t, err := time.Parse(layout, text); err == nil {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", "2006-01-02T15:04Z07:00", time.DateOnly} {
+		if t, err := time.Parse(layout, strict.PlainTime(text)); err == nil {
 			if t.Truncate(time.Second).IsZero() { // which the client would take for a time that was left out
 				return time.Time{}, fmt.Errorf("%q is before the mission; give another time, or leave the flag out", text)
 			}

@@ -22,7 +22,7 @@ func (f *spreadFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.Hosts, "hosts", nil, "the machines that each run \"boreal host\": their `NAMES`, with commas between")
 	flags.IntVar(&f.Port, "port", 7400, "the first of the ports that those machines use")
-	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "the `TIME` at which their mission clock starts, such as 2027-01-04T12:00:00Z")
+	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339, time.DateTime + "Z07:00"}, "the `TIME` at which their mission clock starts, such as 2027-01-04T12:00:00Z")
 	cmd.MarkFlagsRequiredTogether("hosts", "start")
 }
 

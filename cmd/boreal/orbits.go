@@ -55,6 +55,12 @@ It fails if any satellite's elements are refused. The others' are loaded even so
 		if err != nil {
 			return err
 		}
+		passedOver := 0
+		if len(text) > client.MaxOrbitBytes {
+			if text, passedOver, err = d.keepFleet(ctx, text); err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+		}
 		d.patience.Reset(d.timeout)
 		d.findReplica(ctx)
 		// A replica sends interim answers while the file is arriving, and that time is no failure to reach it.
@@ -68,8 +74,39 @@ It fails if any satellite's elements are refused. The others' are loaded even so
 		} else if err != nil {
 			return err
 		}
+		answer.Unknown += passedOver
 		return d.showLoaded(answer)
 	})
+}
+
+// keepFleet returns a file with only the fleet's entries of a catalogue, and counts the others.
+func (d *desk) keepFleet(ctx context.Context, catalogue []byte) (text []byte, others int, _ error) {
+	entries, err := orbit.Read(catalogue)
+	if err != nil {
+		return nil, 0, err
+	}
+	d.patience.Reset(d.timeout)
+	fleet, err := d.Orbits(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	names := map[string]string{}
+	for _, satellite := range fleet {
+		names[strings.ToLower(satellite.Name)] = satellite.Name
+	}
+	var kept []orbit.Entry
+	for _, entry := range entries {
+		if entry.Name = names[orbit.KnownAs(entry, names)]; entry.Name == "" {
+			continue
+		} else if entry.Err != nil {
+			return nil, 0, entry.Err
+		}
+		kept = append(kept, entry)
+	}
+	if len(kept) == 0 {
+		return nil, 0, fmt.Errorf("it names no satellite of the fleet: its first is %.40q, and the fleet's %q", entries[0].Name, fleet[0].Name)
+	}
+	return orbit.OMM(kept), len(entries) - len(kept), nil
 }
 
 func readElements(path string, in io.Reader) ([]byte, error) {

@@ -3,9 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
+
+	"accord.example/boreal/internal/platform/strict"
 )
 
 func init() {
@@ -20,7 +21,7 @@ Mend the clocks first. TIME is what a clock that you trust shows now, such as
 Going back cancels the acknowledged orders that were granted at a later time.
 Going forward expires the orders whose windows it passes.`,
 	}, func(ctx context.Context, d *desk, args []string) error {
-		now, err := time.Parse(time.RFC3339, args[0])
+		now, err := strict.ParseTime(args[0])
 		if err != nil {
 			return fmt.Errorf("%q is not a whole date and time, such as 2027-01-01T14:30:00Z", args[0])
 		}

@@ -21,7 +21,7 @@ const orbitsAtOnce = 512
 func (s *server) mountOrbits(r *router) {
 	serve(r, route{pattern: "GET /v1/orbits", id: "list-orbits", role: client.Read, gate: s.listGate, tag: "fleet",
 		summary: "List each satellite's pilot, and the age of its elements"}, s.listOrbits)
-	serve(r, route{pattern: "POST /v1/orbits", id: "load-orbits", role: client.Administer, gate: s.orbitsGate, maxBodyBytes: 2 * orbit.MaxFileBytes, hasOwnDeadline: true, tag: "fleet",
+	serve(r, route{pattern: "POST /v1/orbits", id: "load-orbits", role: client.Administer, gate: s.orbitsGate, maxBodyBytes: 2 * client.MaxOrbitBytes, hasOwnDeadline: true, tag: "fleet",
 		summary: "Load fresh elements", details: "Those of satellites that this nation pilots go to every nation, and the rest are for its own use. " +
 			"Contacts follow the new orbits. Granted windows stay, and orders that can no longer run end as new_orbit."}, s.loadOrbits)
 }
@@ -60,6 +60,9 @@ func (s *server) listOrbits(ctx context.Context, _ *struct{}) (page client.Page[
 }
 
 func (s *server) loadOrbits(ctx context.Context, in *struct{ Body client.OrbitFile }) (answer client.OrbitResults, _ error) {
+	if len(in.Body.Text) > client.MaxOrbitBytes {
+		return answer, invalid.about("text", `the file is too large: the limit is %d bytes; load it with "boreal orbits load", which sends only the fleet's entries`, client.MaxOrbitBytes)
+	}
 	entries, err := orbit.Read([]byte(in.Body.Text))
 	if err != nil {
 		return answer, invalid.about("text", "%v", err)

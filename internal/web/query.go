@@ -13,6 +13,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"accord.example/boreal/internal/platform/strict"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -62,7 +63,7 @@ func checkQuery(raw string, known ...string) *problem {
 	}
 	for _, name := range slices.Sorted(maps.Keys(query)) {
 		value := query.Get(name)
-		at, err := time.Parse(time.RFC3339, value)
+		at, err := strict.ParseTime(value)
 		switch {
 		case !slices.Contains(known, name):
 			return invalid.about(fmt.Sprintf("%.40s", name), "there is no such parameter here")
@@ -75,6 +76,20 @@ func checkQuery(raw string, known ...string) *problem {
 		}
 	}
 	return nil
+}
+
+// withPlainTimes spells the times of a query that has passed checkQuery as huma reads them.
+func withPlainTimes(raw string) string {
+	if !strings.Contains(raw, "from=") && !strings.Contains(raw, "to=") {
+		return raw
+	}
+	query, _ := url.ParseQuery(raw)
+	for _, name := range []string{"from", "to"} {
+		if query.Has(name) {
+			query.Set(name, strict.PlainTime(query.Get(name)))
+		}
+	}
+	return query.Encode()
 }
 
 // place reads the cursor into the numbers that say where the page starts. Without a cursor it

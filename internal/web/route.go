@@ -121,6 +121,7 @@ func checkingQuery(path *huma.PathItem, method string, next http.HandlerFunc) ht
 			writeProblem(w, wrong)
 			return
 		}
+		request.URL.RawQuery = withPlainTimes(request.URL.RawQuery)
 		next(w, request)
 	}
 }

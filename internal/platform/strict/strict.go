@@ -2,7 +2,7 @@
 //
 // It promises that a field takes its default only by being left out. One that is misspelt, in
 // another case, repeated or null is an error. So is an empty choice, and the time that Go takes for none.
-// What the standards allow is taken: 4.0 for a whole number, and t and z in a time.
+// What the standards allow is taken: 4.0 for a whole number, and in a time t and z, or a space for the T.
 package strict
 
 import (
@@ -10,6 +10,7 @@ import (
 	"errors"
 	"math"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,7 +62,7 @@ func readValue(in *jsontext.Decoder, into any) error {
 	case isWhole:
 		text = withoutFraction(text)
 	case isTime:
-		text = []byte(upperTZ.Replace(string(text)))
+		text = []byte(`"` + PlainTime(strings.Trim(string(text), `"`)) + `"`)
 	}
 	if json.Unmarshal(text, into) != nil {
 		return &json.SemanticError{GoType: value.Type()}
@@ -72,7 +73,18 @@ func readValue(in *jsontext.Decoder, into any) error {
 	return nil
 }
 
-var upperTZ = strings.NewReplacer("t", "T", "z", "Z")
+var looseTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[Tt ](\d\d:[-+:.,\dZz]*)$`)
+
+// PlainTime rewrites the spellings of a time that RFC 3339 allows and package time doesn't read. It leaves any other text as it is.
+func PlainTime(text string) string {
+	if parts := looseTime.FindStringSubmatch(text); parts != nil {
+		return parts[1] + "T" + strings.ToUpper(parts[2])
+	}
+	return text
+}
+
+// ParseTime reads an RFC 3339 time in any of its spellings.
+func ParseTime(text string) (time.Time, error) { return time.Parse(time.RFC3339, PlainTime(text)) }
 
 // withoutFraction writes a number such as 4.0 or 1e3 in plain digits, if a float64 holds it exactly.
 func withoutFraction(text []byte) []byte {

@@ -31,12 +31,12 @@ func Match(c *charter.Charter, entries []orbit.Entry, now int64) (offers []Offer
 	}
 	unread := map[int]error{}
 	for _, entry := range entries {
-		i := slices.IndexFunc(entry.Aliases, func(name string) bool { _, known := byName[strings.ToLower(name)]; return known })
-		if i < 0 {
+		name := orbit.KnownAs(entry, byName)
+		if name == "" {
 			unknown++
 			continue
 		}
-		satellite := byName[strings.ToLower(entry.Aliases[i])]
+		satellite := byName[name]
 		if entry.Err != nil {
 			unread[satellite] = entry.Err
 		}

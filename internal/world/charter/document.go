@@ -116,6 +116,7 @@ func decode(text []byte) (*Charter, error) {
 	if len(text) > maxFileBytes {
 		return nil, fmt.Errorf("the charter is too large: the limit is %d bytes", maxFileBytes)
 	}
+	text = spacedTime.ReplaceAll(text, []byte("${1}T$2"))
 	var d document
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)

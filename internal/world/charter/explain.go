@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"regexp"
 )
 
 // explainYAML adds the likely cause to an error of the YAML library's, where that is one which an editor doesn't show.
@@ -23,3 +24,6 @@ func explainYAML(text []byte, err error) error {
 	}
 	return err
 }
+
+// spacedTime finds a time with a zone and a space for its T. The YAML library reads only one of those at a time.
+var spacedTime = regexp.MustCompile(`(\b(?:start|epoch): +["']?\d{4}-\d\d-\d\d) (\d\d:\d\d:[\d.]+(?:Z|[-+]\d\d:\d\d))`)

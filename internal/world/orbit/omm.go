@@ -25,7 +25,7 @@ type message map[string]string
 
 // set refuses a second value, which would quietly take the place of the first.
 func (m message) set(keyword, value string) error {
-	keyword, value = strings.ToUpper(strings.TrimSpace(keyword)), strings.TrimSpace(value)
+	keyword, value = plainKeyword(keyword), strings.TrimSpace(value)
 	if value == "" || !slices.Contains(usedKeywords, keyword) {
 		return nil
 	}
@@ -36,6 +36,14 @@ func (m message) set(keyword, value string) error {
 	return nil
 }
 
+var wordBreaks = strings.NewReplacer(" ", "_", "-", "_")
+
+// plainKeyword undoes the case and the spaces with which people head a column, as in "Mean Motion".
+func plainKeyword(text string) string {
+	return wordBreaks.Replace(strings.ToUpper(strings.TrimSpace(text)))
+}
+
+// Every message needs those from EPOCH on.
 var usedKeywords = strings.Fields(`OBJECT_NAME NORAD_CAT_ID MEAN_ELEMENT_THEORY EPHEMERIS_TYPE REF_FRAME TIME_SYSTEM CENTER_NAME
 	EPOCH INCLINATION RA_OF_ASC_NODE ECCENTRICITY ARG_OF_PERICENTER MEAN_ANOMALY MEAN_MOTION BSTAR`)
 
@@ -163,7 +171,7 @@ func xmlMessages(text []byte) ([]message, error) {
 func findHeader(text []byte) (number int, separator rune) {
 	for line := range strings.Lines(strings.ToUpper(string(text))) {
 		number++
-		if at := strings.IndexAny(line, ",;\t|"); at >= 0 && !strings.Contains(line, "{") && strings.Contains(line, "MEAN_MOTION") && strings.Contains(line, "EPOCH") {
+		if at := strings.IndexAny(line, ",;\t|"); at >= 0 && !strings.Contains(line, "{") && strings.Contains(plainKeyword(line), "MEAN_MOTION") && strings.Contains(line, "EPOCH") {
 			return number, rune(line[at])
 		}
 	}
@@ -179,6 +187,11 @@ func csvMessages(text []byte, headerLine int, separator rune) (messages []messag
 	header, err := in.Read()
 	if err != nil {
 		return nil, err
+	}
+	for _, needed := range usedKeywords[slices.Index(usedKeywords, "EPOCH"):] {
+		if !slices.ContainsFunc(header, func(heading string) bool { return plainKeyword(heading) == needed }) {
+			return nil, fmt.Errorf("the header in line %d has no column %s; head the columns with the OMM's keywords", headerLine, needed)
+		}
 	}
 	for {
 		row, err := in.Read()

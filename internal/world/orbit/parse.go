@@ -12,8 +12,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// MaxFileBytes is the largest file of elements that Parse reads.
-const MaxFileBytes = 16 << 20
+// MaxFileBytes is the largest file of elements that Parse reads. That is some 200,000 objects in a tracking service's JSON.
+const MaxFileBytes = 256 << 20
 
 // An Entry is one satellite of a file of elements.
 type Entry struct {
@@ -23,6 +23,16 @@ type Entry struct {
 	Aliases []string
 	// Err says why it has no elements.
 	Err error
+}
+
+// KnownAs returns the most exact of an entry's names that is among some keys, which are in lower case, or "".
+func KnownAs[T any](e Entry, names map[string]T) string {
+	for _, alias := range e.Aliases {
+		if _, known := names[strings.ToLower(alias)]; known {
+			return strings.ToLower(alias)
+		}
+	}
+	return ""
 }
 
 // Parse is Read for a file that is refused if any of its orbits can't be flown.
@@ -60,7 +70,7 @@ func Read(text []byte) ([]Entry, error) {
 // Decode returns a file of elements as UTF-8.
 func Decode(file []byte) ([]byte, error) {
 	if len(file) > MaxFileBytes {
-		return nil, fmt.Errorf("the file is too large: the limit is %d bytes", MaxFileBytes)
+		return nil, fmt.Errorf("the file is too large: the limit is %d MiB; leave out objects that are not of the fleet", MaxFileBytes>>20)
 	}
 	text, _, err := transform.Bytes(textunicode.BOMOverride(encoding.UTF8Validator), file)
 	if err != nil {

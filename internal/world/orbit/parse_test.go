@@ -127,7 +127,7 @@ func TestBadFilesSayWhatIsWrong(t *testing.T) {
 		{"T\xc4RN\n" + tleFirst + "\n" + tleSecond, "save it as UTF-8"},
 		{keywords + strings.TrimPrefix(keywords, "CCSDS_OMM_VERS"), "OBJECT_NAME twice"},
 		{strings.Replace(keywords, "OBJECT_NAME", "NAME", 1), "needs an OBJECT_NAME"},
-		{strings.Repeat(" ", MaxFileBytes+1), "too large"},
+		{strings.Replace(csvHeader, "BSTAR", "Drag", 1) + csvRow, "no column BSTAR"},
 		{"[1]", "not an OMM"},
 		{"<omm>", "not an OMM"},
 		{csvHeader + "a,b\n", "not an OMM"},
@@ -135,6 +135,20 @@ func TestBadFilesSayWhatIsWrong(t *testing.T) {
 		if _, err := Parse([]byte(bad.text)); err == nil || !strings.Contains(err.Error(), bad.want) {
 			t.Errorf("want %q, got %v from\n%s", bad.want, err, bad.text)
 		}
+	}
+}
+
+func TestAFileMayBeTooLarge(t *testing.T) {
+	if _, err := Parse(make([]byte, MaxFileBytes+1)); err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestColumnsMayBeHeadedInPlainWords(t *testing.T) {
+	want, _ := Parse([]byte(csvHeader + csvRow))
+	got, err := Parse([]byte("Object Name,Epoch,Mean Motion,Eccentricity,Inclination,RA of Asc Node,arg-of-pericenter,Mean Anomaly,Bstar\n" + csvRow))
+	if err != nil || got[0].Name != want[0].Name || !got[0].Elements.Equal(want[0].Elements) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 
