@@ -55,8 +55,12 @@ func viewImage(image *ledger.Image) (view client.Image) {
 // showImage adds an order's limits to its view, and the angle that its satellite has reported.
 func showImage(view *client.Order, o *ledger.Order) {
 	view.Image = viewImage(o.Request.Image)
-	if view.NextLight = moment(o.Advice.GetNextLight()); o.OffNadirDeg != nil && view.Target != nil {
-		view.View = new(viewAt(*view.Target, o.Start+view.DurationS/2, float64(*o.OffNadirDeg)))
+	view.NextLight = moment(o.Advice.GetNextLight())
+	switch at, middle := view.Target, o.Start+view.DurationS/2; {
+	case at != nil && len(o.PositionKm) == 3:
+		view.View = new(viewAt(*at, middle, orbit.OffNadirFrom([3]float32(o.PositionKm), at[0], at[1])))
+	case at != nil && o.OffNadirDeg != nil:
+		view.View = new(viewAt(*at, middle, float64(*o.OffNadirDeg)))
 	}
 }
 

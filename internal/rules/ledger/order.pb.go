@@ -685,6 +685,7 @@ type Order struct {
 	BackingDeeds int32      `protobuf:"varint,17,opt,name=backing_deeds,json=backingDeeds,proto3" json:"backing_deeds,omitempty"`
 	Awaits       []*Awaited `protobuf:"bytes,520,rep,name=awaits,proto3" json:"awaits,omitempty"`                                        // it is not sealed until all of these count
 	OffNadirDeg  *float32   `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"` // as its satellite reported it
+	PositionKm   []float32  `protobuf:"fixed32,260,rep,packed,name=position_km,json=positionKm,proto3" json:"position_km,omitempty"`     // in its place; see boreal.Receipt
 	Data         *msg.Data  `protobuf:"bytes,640,opt,name=data,proto3" json:"data,omitempty"`                                            // once it has started, if its satellite reports on data
 	Started      *Bounds    `protobuf:"bytes,350,opt,name=started,proto3" json:"started,omitempty"`                                      // if its reason is OFF_TIME or TIME_UNSURE
 	GivenUp      bool       `protobuf:"varint,24,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                       // it ended as NO_RECORD without its satellite's word, which may still come
@@ -871,6 +872,13 @@ func (x *Order) GetOffNadirDeg() float32 {
 		return *x.OffNadirDeg
 	}
 	return 0
+}
+
+func (x *Order) GetPositionKm() []float32 {
+	if x != nil {
+		return x.PositionKm
+	}
+	return nil
 }
 
 func (x *Order) GetData() *msg.Data {
@@ -1605,7 +1613,7 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"\bSighting\x12\x1c\n" +
 	"\tsatellite\x18\x01 \x01(\x05R\tsatellite\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\"\x9f\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"\xc1\n" +
 	"\n" +
 	"\x05Order\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
@@ -1632,7 +1640,9 @@ const file_internal_rules_ledger_order_proto_rawDesc = "" +
 	"backing_mb\x18\x10 \x01(\x03R\tbackingMb\x12#\n" +
 	"\rbacking_deeds\x18\x11 \x01(\x05R\fbackingDeeds\x12/\n" +
 	"\x06awaits\x18\x88\x04 \x03(\v2\x16.boreal.ledger.AwaitedR\x06awaits\x12(\n" +
-	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x00R\voffNadirDeg\x88\x01\x01\x12!\n" +
+	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x00R\voffNadirDeg\x88\x01\x01\x12 \n" +
+	"\vposition_km\x18\x84\x02 \x03(\x02R\n" +
+	"positionKm\x12!\n" +
 	"\x04data\x18\x80\x05 \x01(\v2\f.boreal.DataR\x04data\x120\n" +
 	"\astarted\x18\xde\x02 \x01(\v2\x15.boreal.ledger.BoundsR\astarted\x12\x19\n" +
 	"\bgiven_up\x18\x18 \x01(\bR\agivenUp\x12 \n" +

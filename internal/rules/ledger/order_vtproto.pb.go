@@ -622,6 +622,14 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if len(m.PositionKm) > 0 {
+		i = protohelpers.EncodePackedFloat32(dAtA, i, m.PositionKm)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PositionKm)*4))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.QueuedOn != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QueuedOn))
 		i--
@@ -1558,6 +1566,9 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if m.QueuedOn != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QueuedOn))
+	}
+	if len(m.PositionKm) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PositionKm)*4)) + len(m.PositionKm)*4
 	}
 	if m.Started != nil {
 		l = m.Started.SizeVT()
@@ -3493,6 +3504,60 @@ func (m *Order) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.QueuedOn = &v
+		case 260:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.PositionKm = append(m.PositionKm, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.PositionKm) == 0 {
+					m.PositionKm = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.PositionKm = append(m.PositionKm, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionKm", wireType)
+			}
 		case 350:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Started", wireType)

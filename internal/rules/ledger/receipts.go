@@ -197,7 +197,7 @@ func (l *Ledger) believe(ln *lane, o *Order, receipt *msg.Receipt, pass *Pass, r
 	default:
 		return
 	}
-	o.OffNadirDeg = receipt.OffNadirDeg
+	o.OffNadirDeg, o.PositionKm = receipt.OffNadirDeg, receipt.PositionKm[:min(len(receipt.PositionKm), 3)]
 	state := receipt.State
 	if state.Ended() && !started(receipt) && ln.untraceable(o.Start, o.SetBackTo != 0) {
 		state, o.Reason = msg.State_EXPIRED, msg.Reason_NO_RECORD

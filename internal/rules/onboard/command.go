@@ -38,8 +38,8 @@ type order struct {
 	Stranded  bool         `json:",omitempty"` // it ran by a time that its owner took back, and has no place in its lane
 	Run       *run         `json:",omitempty"` // from its start on
 	Data      *whereabouts `json:",omitempty"` // likewise, if it uses storage
-	// OffNadirDeg is where its target truly lay, if the satellite looked.
-	OffNadirDeg *float32 `json:",omitempty"`
+	// PositionKm is where the satellite truly was, if it looked at a target.
+	PositionKm []float32 `json:",omitempty"`
 
 	epochs []*msg.Stretch
 	credit charter.Budget // that it was granted on

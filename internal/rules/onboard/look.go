@@ -18,14 +18,13 @@ func (c *Computer) checkInstrument(o *order) msg.Reason {
 	return msg.Reason_NO_REASON
 }
 
-// checkTarget notes the angle to an order's target from the satellite's true position, and says if the image would be
-// of no use.
+// checkTarget notes the satellite's true position, and says if an order's image would be of no use.
 func (c *Computer) checkTarget(o *order) msg.Reason {
 	if o.target == nil || c.model().Sensor == charter.NoSensor {
 		return msg.Reason_NO_REASON
 	}
 	flight := c.flight(o.Start)
-	o.OffNadirDeg = new(float32(flight.OffNadirDeg(o.target.LonDeg, o.target.LatDeg, o.Start+o.DurationS/2)))
+	o.PositionKm = flight.FixedKm(o.Start + o.DurationS/2)
 	return o.target.Fault(c.model().Sensor, flight, o.Start, o.Start+o.DurationS)
 }
 

@@ -1,6 +1,7 @@
 package onboard
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -56,11 +57,29 @@ func TestASatelliteRunsOnlyWhatItCanDoAndSaysWhyNot(t *testing.T) {
 			if ran := receipt.State == msg.State_EXECUTED; receipt.Reason != c.want || ran != (c.want == msg.Reason_NO_REASON) {
 				t.Errorf("the receipt is %v, want the reason %v", receipt, c.want)
 			}
+			if c.want != msg.Reason_NO_REASON {
+				return
+			}
 			// The satellite turns half a degree a second.
-			if deg := float64(receipt.GetOffNadirDeg()); c.want == msg.Reason_NO_REASON && (deg < 0.45*float64(s.lagS) || deg > 0.65*float64(s.lagS)+0.3) {
+			if deg := orbit.OffNadirFrom([3]float32(receipt.PositionKm), s.aim.LonDeg, s.aim.LatDeg); deg < 0.45*float64(s.lagS) || deg > 0.65*float64(s.lagS)+0.3 {
 				t.Errorf("%d s behind, it reports %.2f degrees", s.lagS, deg)
 			}
 		})
+	}
+}
+
+func TestAReceiptTellsTheStationThatCarriesItNothingOfItsTarget(t *testing.T) {
+	g := newGround(t)
+	g.charter.Satellites[0].Equip(charter.Radar)
+	if err := g.keys.SignAll(g.charter); err != nil {
+		t.Fatal(err)
+	}
+	g.accord = g.charter.Fingerprint()
+	s := g.shot(false)
+	one := g.take(t, s)
+	s.aim.LatDeg -= 0.5
+	if other := g.take(t, s); one.State != msg.State_EXECUTED || !bytes.Equal(msg.Encode(one), msg.Encode(other)) {
+		t.Errorf("two targets get the receipts %v and %v", one, other)
 	}
 }
 

@@ -91,7 +91,7 @@ func (c *Computer) dated(o *order) *msg.Run {
 func (c *Computer) issueReceipt(o *order) {
 	o.Confirmed = false
 	receipt := &msg.Receipt{Order: o.Serial, Mandate: o.Mandate, State: o.State, Reason: o.Reason, At: o.At, Start: o.Start, AheadS: o.AheadS}
-	receipt.OnOwnersWord, receipt.OffNadirDeg = o.onOwnersWord, o.OffNadirDeg
+	receipt.OnOwnersWord, receipt.PositionKm = o.onOwnersWord, o.PositionKm
 	receipt.Data = o.Data.reported()
 	if o.State == msg.State_ON_BOARD {
 		receipt.AdoptedBy = o.AdoptedBy

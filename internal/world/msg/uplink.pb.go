@@ -1472,7 +1472,9 @@ type Receipt struct {
 	Run       *Run    `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`                                // if it was executed, by a release that measured that
 	// NO_RECORD only because of the owner's earlier_boots_to. If that was too late, the order did not run.
 	OnOwnersWord bool `protobuf:"varint,15,opt,name=on_owners_word,json=onOwnersWord,proto3" json:"on_owners_word,omitempty"`
-	// Where its target truly lay, in the middle of its window, if the satellite has a sensor and looked.
+	// Where the satellite was in the middle of the window, as orbit.Propagator.FixedKm gives it, if it has a sensor and looked at a target.
+	PositionKm []float32 `protobuf:"fixed32,260,rep,packed,name=position_km,json=positionKm,proto3" json:"position_km,omitempty"`
+	// Wire 13 sent the angle to the target instead, by which any station that carried the receipt could place that.
 	OffNadirDeg *float32 `protobuf:"fixed32,600,opt,name=off_nadir_deg,json=offNadirDeg,proto3,oneof" json:"off_nadir_deg,omitempty"`
 	// If it started, and uses storage. The receipt comes once more when the data has left. Wire 11 sends none.
 	Data          *Data `protobuf:"bytes,10,opt,name=data,proto3" json:"data,omitempty"`
@@ -1585,6 +1587,13 @@ func (x *Receipt) GetOnOwnersWord() bool {
 		return x.OnOwnersWord
 	}
 	return false
+}
+
+func (x *Receipt) GetPositionKm() []float32 {
+	if x != nil {
+		return x.PositionKm
+	}
+	return nil
 }
 
 func (x *Receipt) GetOffNadirDeg() float32 {
@@ -1863,7 +1872,7 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\ttestimony\x18\x03 \x01(\v2\x11.boreal.TestimonyR\ttestimony\"G\n" +
 	"\tDeedsHeld\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12&\n" +
-	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xb4\x03\n" +
+	"\x06newest\x18\x02 \x03(\v2\x0e.boreal.DeedIDR\x06newest\"\xd6\x03\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12#\n" +
@@ -1876,7 +1885,9 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x05start\x18\a \x01(\x03R\x05start\x12\x17\n" +
 	"\aahead_s\x18\b \x01(\x03R\x06aheadS\x12\x1d\n" +
 	"\x03run\x18\t \x01(\v2\v.boreal.RunR\x03run\x12$\n" +
-	"\x0eon_owners_word\x18\x0f \x01(\bR\fonOwnersWord\x12(\n" +
+	"\x0eon_owners_word\x18\x0f \x01(\bR\fonOwnersWord\x12 \n" +
+	"\vposition_km\x18\x84\x02 \x03(\x02R\n" +
+	"positionKm\x12(\n" +
 	"\roff_nadir_deg\x18\xd8\x04 \x01(\x02H\x01R\voffNadirDeg\x88\x01\x01\x12 \n" +
 	"\x04data\x18\n" +
 	" \x01(\v2\f.boreal.DataR\x04dataB\v\n" +

@@ -1134,6 +1134,14 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc5
 	}
+	if len(m.PositionKm) > 0 {
+		i = protohelpers.EncodePackedFloat32(dAtA, i, m.PositionKm)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PositionKm)*4))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.OnOwnersWord {
 		i--
 		if m.OnOwnersWord {
@@ -1812,6 +1820,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.OnOwnersWord {
 		n += 2
+	}
+	if len(m.PositionKm) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PositionKm)*4)) + len(m.PositionKm)*4
 	}
 	if m.OffNadirDeg != nil {
 		n += 6
@@ -4981,6 +4992,60 @@ func (m *Receipt) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.OnOwnersWord = bool(v != 0)
+		case 260:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.PositionKm = append(m.PositionKm, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.PositionKm) == 0 {
+					m.PositionKm = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.PositionKm = append(m.PositionKm, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionKm", wireType)
+			}
 		case 600:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OffNadirDeg", wireType)

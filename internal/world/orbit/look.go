@@ -16,6 +16,21 @@ func (p *Propagator) OffNadirDeg(lonDeg, latDeg float64, t int64) float64 {
 	return offNadir(position, &camera)
 }
 
+// FixedKm returns where the satellite is, along axes that turn with the Earth. That is their origin if it isn't flying.
+func (p *Propagator) FixedKm(t int64) []float32 {
+	at, _, err := p.fixed(t)
+	if err != nil {
+		at = vector{}
+	}
+	return []float32{float32(at.x), float32(at.y), float32(at.z)}
+}
+
+// OffNadirFrom is OffNadirDeg for a satellite at FixedKm.
+func OffNadirFrom(position [3]float32, lonDeg, latDeg float64) float64 {
+	camera := cameraView(lonDeg, latDeg)
+	return offNadir(vector{float64(position[0]), float64(position[1]), float64(position[2])}, &camera)
+}
+
 func offNadir(position vector, v *view) float64 {
 	sight := position.minus(v.place).unit()
 	if !(sight.dot(v.up) >= 0) {
