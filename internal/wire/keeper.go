@@ -21,9 +21,11 @@ import (
 )
 
 const (
-	// CopyRoomBytes is how much of its nation's copy a station holds at least. A partner holds a quarter of that, and no more.
-	CopyRoomBytes = 1 << 30
-	// A station keeps every piece for the horizon and this long. It can't read the policy, so that is the default retention and a week.
+	// copyRoomBytes is how much of its nation's copy a station holds at least. A partner holds a quarter of that at least.
+	copyRoomBytes = 1 << 30
+	// MostPartnerBytes is the most that a partner holds, if its disk has room. That is twice what the reference load needs.
+	MostPartnerBytes = 16 << 30
+	// A keeper keeps every piece for the horizon and this long. It can't read the policy, so that is the default retention and a week.
 	// A nation with a longer retention sends its ended orders again in time.
 	stationKeeps = (30 + 7) * 24 * time.Hour
 	// copyBytesS is how much one nation may have a keeper write and read in a second.
@@ -89,7 +91,7 @@ type shelf struct {
 
 // NewKeeper keeps copies under a process's data folder.
 func NewKeeper(endpoint *Endpoint, dataDir string) *Keeper {
-	return &Keeper{endpoint: endpoint, dir: filepath.Join(dataDir, "copies"), roomBytes: CopyRoomBytes, shelves: map[int]*shelf{}}
+	return &Keeper{endpoint: endpoint, dir: filepath.Join(dataDir, "copies"), roomBytes: copyRoomBytes, shelves: map[int]*shelf{}}
 }
 
 // with lends the caller's shelf, once the caller may move some more bytes. A failure of the spool has the code DataLoss.
@@ -113,12 +115,15 @@ func (k *Keeper) with(ctx context.Context, costBytes int, use func(*shelf) error
 	defer s.mu.Unlock()
 	if s.spool == nil { // stations may share a data folder
 		roomBytes, keep := k.roomBytes, stationKeeps+time.Duration(c.HorizonS)*time.Second
-		if self.Role != Station { // another nation must not fill its disk, and to refuse would lose the newest pieces, since nobody waits for it
-			roomBytes, keep = roomBytes/4, 0
+		if self.Role != Station {
+			roomBytes /= 4
 		}
 		s.dir = filepath.Join(k.dir, fmt.Sprintf("nation-%d-at-%d", caller.Nation, self.Index))
 		if err = s.loadClaim(); err == nil {
 			s.spool, err = spool.Open(s.dir, roomBytes, keep)
+		}
+		if err == nil && self.Role != Station { // another nation must not fill its disk, and to refuse would lose the newest pieces, since nobody waits for it
+			s.spool.Confine(MostPartnerBytes)
 		}
 	}
 	if err == nil {

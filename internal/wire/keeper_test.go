@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/grpc/peer"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/world/msg"
 )
 
@@ -19,9 +18,6 @@ func TestAFullKeeperDropsNoPieceThatItHasJustConfirmed(t *testing.T) {
 }
 
 func TestAFullPartnerDropsNoPieceThatItHasJustConfirmed(t *testing.T) {
-	if knownbug.Open(t, 988, `after 100 more, the first piece is gone`) {
-		return
-	}
 	overfill(t, Identity{Role: Replica, Nation: 1, Index: 1}, 4*64<<10)
 }
 

@@ -158,7 +158,7 @@ type bookmark struct {
 }
 
 func newBookmark(k *keeper) *bookmark {
-	mark := &bookmark{leftBytes: 2 * wire.CopyRoomBytes, unopened: map[string]bool{}}
+	mark := &bookmark{leftBytes: 2 * wire.MostPartnerBytes, unopened: map[string]bool{}}
 	if k.Role == wire.Station { // it holds as much as the load came to, and the newest comes last
 		mark.leftBytes = math.MaxInt
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Resolve returns the name to rename a new file to, so that it is found at path. That differs if path is a link, which a rename
@@ -114,4 +115,16 @@ func SyncFolderOf(path string) error {
 		return err
 	}
 	return errors.Join(Sync(folder), folder.Close())
+}
+
+// SyncFoldersAbove makes a name durable with those of all its folders. It is for a file that was found: the process
+// that made it, or a folder of it, may have been killed before its sync. A folder that can't be synced was not made by one of ours.
+func SyncFoldersAbove(path string) error {
+	path, err := filepath.Abs(path)
+	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+		if err = SyncFolderOf(path); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+			err = nil
+		}
+	}
+	return err
 }

@@ -16,8 +16,9 @@ const headerBytes = 8
 
 // Tests replace these with calls that fail.
 var (
-	syncFile = durable.Sync
-	readFile = io.ReaderAt.ReadAt
+	syncFile    = durable.Sync
+	syncFolders = durable.SyncFoldersAbove
+	readFile    = io.ReaderAt.ReadAt
 )
 
 func frame(record []byte) []byte {

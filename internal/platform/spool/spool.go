@@ -47,6 +47,7 @@ type Spool struct {
 	dir       string
 	fileBytes int
 	keep      time.Duration
+	mostBytes uint64 // see Confine; 0 if it isn't confined
 
 	mu           sync.Mutex // guards the rest
 	numbers      []uint64   // of the files, oldest first
@@ -63,6 +64,9 @@ type Spool struct {
 func Open(dir string, roomBytes int, keep time.Duration) (*Spool, error) {
 	s := &Spool{dir: dir, fileBytes: roomBytes / files, keep: keep, idleSince: time.Now()}
 	entries, err := os.ReadDir(dir)
+	if err == nil { // a writer that was killed as it began a file may not have synced its name
+		err = syncFolders(s.path(0))
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -78,6 +82,11 @@ func Open(dir string, roomBytes int, keep time.Duration) (*Spool, error) {
 	}
 	return s, nil
 }
+
+// Confine is for another's records, which must neither fill the disk nor be refused. Beyond its room the spool then grows only to
+// mostBytes, and to a quarter of what is left free on its disk. After that it drops its oldest records, however young.
+// It must come before any other call.
+func (s *Spool) Confine(mostBytes uint64) { s.mostBytes = mostBytes }
 
 // load looks for the last record in one file. The newest file loses most of any torn end, and stays open unless it is damaged before that.
 func (s *Spool) load(number uint64, newest bool) error {
@@ -203,12 +212,19 @@ func (s *Spool) makeRoom() error {
 	if err != nil {
 		return err
 	}
+	if s.mostBytes > 0 && young >= files {
+		usage, err := diskUsage(s.dir)
+		if err != nil {
+			return err
+		}
+		young = min(young, int(min(s.mostBytes, usage.AvailBytes/4)/uint64(s.fileBytes))-1)
+	}
 	for ; len(s.numbers) > max(young, files-1); s.numbers = s.numbers[1:] {
 		if err := os.RemoveAll(s.path(s.numbers[0])); err != nil {
 			return err
 		}
 	}
-	if len(s.numbers) < files {
+	if len(s.numbers) < files || s.mostBytes > 0 {
 		return nil
 	}
 	usage, err := diskUsage(s.dir)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -131,6 +132,30 @@ func TestAFullDiskRefusesRecordsAndDropsNone(t *testing.T) {
 	expect(t, s, numbered(0, 251))
 }
 
+func TestAConfinedSpoolTakesOnlyItsPartOfTheDiskAndRefusesNothing(t *testing.T) {
+	defer func() { diskUsage = vfs.Default.GetDiskUsage }()
+	const records, inRoom = 400, 5 * files
+	for name, c := range map[string]struct {
+		disk      vfs.DiskUsage
+		mostBytes uint64
+		kept      int
+	}{
+		"with room for all": {vfs.DiskUsage{AvailBytes: 1 << 29}, 1 << 20, records},
+		"at its most":       {vfs.DiskUsage{AvailBytes: 1 << 29}, 3 * roomBytes, 3 * inRoom},
+		"on a small disk":   {vfs.DiskUsage{AvailBytes: 8 * roomBytes}, 1 << 20, 2 * inRoom},
+		"on a crowded disk": {vfs.DiskUsage{AvailBytes: 1}, 1 << 20, inRoom},
+	} {
+		diskUsage = func(string) (vfs.DiskUsage, error) { return c.disk, nil }
+		t.Run(name, func(t *testing.T) {
+			s := open(t, t.TempDir())
+			s.keep = day
+			s.Confine(c.mostBytes)
+			add(t, s, numbered(0, records))
+			expect(t, s, numbered(records-c.kept, records))
+		})
+	}
+}
+
 func TestASpoolThatHasWaitedLongEnoughDropsWhatItHeld(t *testing.T) {
 	s := aged(t, func(int) time.Duration { return 41 * day })
 	s.idleSince = time.Now().Add(-41 * day)
@@ -238,5 +263,19 @@ func TestAReadThatFailsIsNotTheEnd(t *testing.T) {
 			t.Errorf("with byte %d unreadable, Open returned %v, and Read %v", bad, opening, reading)
 		}
 		expect(t, s, numbered(0, 4))
+	}
+}
+
+// A kill between a new file's rename and the sync of its folder leaves a name that a loss of power would take, with every later record.
+func TestTheNameOfAFileThatOpenFindsIsSyncedBeforeARecordIsConfirmed(t *testing.T) {
+	s := filled(t, 2)
+	if err := errors.Join(s.Close(), os.WriteFile(s.path(2), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	synced := ""
+	defer func(real func(string) error) { syncFolders = real }(syncFolders)
+	syncFolders = func(path string) error { synced = filepath.Dir(path); return nil }
+	if add(t, open(t, s.dir), numbered(2, 3)); synced != s.dir {
+		t.Error("a record was confirmed in a file whose name may not be on the disk")
 	}
 }
