@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,30 @@ func TestAnOrderThatCannotWaitIsTurnedAwayWithNoCommit(t *testing.T) {
 		}
 		if o, err := n.Submit(a.Context(), single, ""); o.GetStart() == 0 {
 			a.Errorf("once the backlog has gone, the order gets %v, %v", o, err)
+		}
+	})
+}
+
+func TestAFollowerThatLagsTurnsAwayNoRepeatOfASavedOrder(t *testing.T) {
+	inVirtualTime(t, 2, 3, func(a *virtualAccord) {
+		lead := a.nodes[0][0].replica.Status().Leader
+		leader, follower := a.nodes[0][lead], a.nodes[0][(lead+1)%3]
+		for range 100 {
+			follower.backlog.Add("")
+		}
+		time.Sleep(10 * time.Second)
+		from := a.charter.Start.Add(5 * time.Hour).Unix()
+		block := slices.Collect(a.charter.Dealt(0, 1, from, from+3600))[0]
+		request := &ledger.Request{Id: "saved", DurationS: 1, NotBefore: block.End - 1, NotAfter: block.End}
+
+		address := a.charter.Nations[0].Replicas[(lead+1)%3].Address
+		a.hosts[leader].far.Store(address, 140*time.Millisecond)
+		if o, err := leader.Submit(a.Context(), request, ""); err != nil || !o.Borrowed {
+			a.Fatalf("the leader gives %v, %v", o, err)
+		}
+		a.hosts[leader].far.Delete(address)
+		if o, err := follower.Submit(a.Context(), request, ""); err != nil || !o.Borrowed {
+			a.Errorf("the repeat gets %v, %v", o, err)
 		}
 	})
 }
