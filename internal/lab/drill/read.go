@@ -33,6 +33,7 @@ func (d *drill) read(ctx context.Context) {
 	if len(up) == 0 {
 		return
 	}
+	deedsBefore := (&deedReading{drill: d, up: up}).lastDeeds(ctx)
 	d.each(up, "orders", func(k *desk) error {
 		orders, err := collect(client.EvenIfIncomplete(k.client.AllOrders(ctx, client.OrderFilter{History: true})), func(o client.Order) record.Order { return recordedOrder(&o) })
 		d.awaitOutlived(ctx, k, orders)
@@ -40,8 +41,46 @@ func (d *drill) read(ctx context.Context) {
 		return err
 	})
 	d.readQuota(ctx, up)
+	d.each(up, "orders", func(k *desk) error { return d.rereadFreed(ctx, k, deedsBefore[k.nation]) })
 	d.each(up, "view of a partner", func(k *desk) error { return d.readMirrors(ctx, k) })
 	d.each(up[:1], "contacts", func(k *desk) error { return d.readContacts(ctx, k) })
+}
+
+// rereadFreed makes a nation's orders agree with its deeds, which were read later. An order that was open in the list may since
+// have ended, and its quota have been given away. So each open order of an hour with a newer deed is read again. The record takes
+// the later reading only if the order has been cancelled or has expired, and one that still claims its quota stays for the auditor.
+func (d *drill) rereadFreed(ctx context.Context, k *desk, deedsBefore uint64) error {
+	type slot struct {
+		satellite int
+		hour      int64
+	}
+	doubtful := map[int]string{} // ids, by their place in the record
+	d.note(func(r *record.Record) {
+		given := map[slot]bool{}
+		for _, deed := range r.Deeds {
+			if deed.Giver == k.nation && deed.Number > deedsBefore {
+				given[slot{deed.Satellite, deed.Hour}] = true
+			}
+		}
+		for i, o := range r.Orders {
+			if o.Nation != k.nation || !o.Granted() || o.State.Ended() {
+				continue
+			}
+			const slewS = 120 // the most that a charter allows
+			if given[slot{o.Satellite, (o.Start - slewS) / 3600}] || given[slot{o.Satellite, o.Start / 3600}] || given[slot{o.Satellite, o.End() / 3600}] {
+				doubtful[i] = o.ID
+			}
+		}
+	})
+	for i, id := range doubtful {
+		now, err := k.client.Order(ctx, id)
+		if err != nil {
+			return err
+		} else if now.State == client.Cancelled || now.State == client.Expired {
+			d.note(func(r *record.Record) { r.Orders[i] = recordedOrder(&now) })
+		}
+	}
+	return nil
 }
 
 // each reads from several nations at once.
