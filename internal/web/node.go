@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"accord.example/boreal/internal/node"
+	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/campaign"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/keeperset"
@@ -39,8 +40,16 @@ func (s *server) browse(ctx context.Context, read func(ledger.Archive) error) er
 		if archive.AwaitsCopy() {
 			return errReadingCopy
 		}
-		return read(archive)
+		return store.ReadUntil(archive.Reader, func() error { return hungUp(ctx) }, func(r store.Reader) error { return read(ledger.Archive{Reader: r}) })
 	})
+}
+
+// hungUp fails once a request's caller has gone. One that has only run out of time may still want its answer.
+func hungUp(ctx context.Context) error {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return ctx.Err()
+	}
+	return nil
 }
 
 func (s *server) catchUp(ctx context.Context) error {

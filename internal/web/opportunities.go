@@ -64,10 +64,13 @@ func (s *server) findOpportunities(ctx context.Context, wanted client.Request, d
 	within := escrow.Run{Start: max(int64(origin), from-escrow.HourS), End: min(to, now+s.charter.HorizonS)}
 	ranked := byStart(search, within, rank)
 	if request.Image.GetBestAngle() {
-		ranked = byAngle(search, within)
+		ranked = byAngle(ctx, search, within)
 	}
 	var listed []orbit.Opportunity
 	for at, o := range ranked {
+		if hungUp(ctx) != nil {
+			break
+		}
 		if o.End-max(o.Start, from) < request.DurationS || at < rank || at == rank && uint64(o.Satellite) < satellite {
 			continue
 		}
@@ -78,6 +81,9 @@ func (s *server) findOpportunities(ctx context.Context, wanted client.Request, d
 		}
 		o.Start = max(o.Start, from)
 		listed, cursors = append(listed, o), append(cursors, cursor)
+	}
+	if err := hungUp(ctx); err != nil {
+		return page, nil, err
 	}
 	offers, err := s.node.Weigh(ctx, request, listed)
 	for i, offer := range offers {
@@ -99,7 +105,7 @@ func byStart(search imaging.Search, within escrow.Run, fromRank uint64) iter.Seq
 }
 
 // byAngle yields opportunities steepest first. A rank has the angle in hundredths of a degree, and then the start.
-func byAngle(search imaging.Search, within escrow.Run) iter.Seq2[uint64, orbit.Opportunity] {
+func byAngle(ctx context.Context, search imaging.Search, within escrow.Run) iter.Seq2[uint64, orbit.Opportunity] {
 	type ranked struct {
 		rank uint64
 		orbit.Opportunity
@@ -107,6 +113,9 @@ func byAngle(search imaging.Search, within escrow.Run) iter.Seq2[uint64, orbit.O
 	return func(yield func(uint64, orbit.Opportunity) bool) {
 		var all []ranked
 		for o := range search.Sightings(within.Start, within.End) {
+			if hungUp(ctx) != nil {
+				return
+			}
 			_, deg := search.Sky.Nearest(o, search.LonDeg, search.LatDeg)
 			all = append(all, ranked{uint64(math.Round(deg*100))<<34 + uint64(o.Start), o})
 		}

@@ -17,14 +17,15 @@ import (
 //
 // That one is Ed25519, which browsers don't speak, so they couldn't connect at
 // all. They get a self-signed P-256 one instead. It is new at each start, and
-// its fingerprint is for a person to compare with the one that the browser shows.
+// its fingerprint is for a person to compare with the one that the browser shows. Like the replica's it never
+// expires, so neither a long run nor a wrong clock shuts a desk out.
 func ForBrowsers(config *tls.Config) (_ *tls.Config, fingerprint string, _ error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, "", err
 	}
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Boreal console"}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(1, 0, 0),
+		Subject: pkix.Name{CommonName: "Boreal console"}, NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's date for none
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)

@@ -3,11 +3,13 @@ package console_test
 import (
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/security"
 	"github.com/chromedp/chromedp"
@@ -44,4 +46,20 @@ func TestBrowsersCanConnectAndClientsStillSeeTheReplicasKey(t *testing.T) {
 	check(t, err)
 	b.do(t, chromedp.Navigate("https://"+listener.Addr().String()+console.Path))
 	b.see(t, "form", "Sign in")
+}
+
+func TestTheBrowsersCertificateOutlastsAnyRunAndAnyClock(t *testing.T) {
+	config, _, err := console.ForBrowsers(new(tls.Config))
+	check(t, err)
+	shown, err := config.GetCertificate(new(tls.ClientHelloInfo))
+	check(t, err)
+	certificate, err := x509.ParseCertificate(shown.Certificate[0])
+	check(t, err)
+	trusted := x509.NewCertPool()
+	trusted.AddCert(certificate)
+	for _, years := range []int{-1, 0, 2, 50} {
+		if _, err := certificate.Verify(x509.VerifyOptions{Roots: trusted, CurrentTime: time.Now().AddDate(years, 0, 0)}); err != nil {
+			t.Errorf("%d years from the start: %v", years, err)
+		}
+	}
 }

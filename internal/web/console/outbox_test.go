@@ -164,3 +164,12 @@ func TestADeskThatTurnsToAnotherReplicaOrdersNothingTwice(t *testing.T) {
 	b.expect(t, "import('./api.js').then(api => api.list('orders')).then(all => all.map(order => order.id))", b.eval(t, "document.body.dataset.sent"))
 	b.expect(t, "trouble", "")
 }
+
+func TestWhatAReplicaSaidOutlastsItsSilence(t *testing.T) {
+	b := signedIn(t)
+	b.eval(t, "location.hash = 'map?lon=15&lat=82'")
+	b.eval(t, `(real => window.fetch = (path, options) => options.method !== 'POST' || !/orders$/.test(path) ? real(path, options) : Promise.resolve(
+		window.said ? new Response('Bad Gateway', { status: 502 }) : Response.json({ detail: window.said = 'stations 0 and 2 are missing' }, { status: 503 })))(fetch)`)
+	b.press(t, "tr.own button", kb.Enter)
+	b.see(t, ".outbox", "a proxy says 502. A moment ago it said: stations 0 and 2 are missing")
+}

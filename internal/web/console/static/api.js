@@ -21,6 +21,15 @@ export class Problem extends Error {
 
 let unanswered; // the last write, until it has a final answer
 
+// What the replica last said was wrong with it. That tells more than a later silence.
+let complaint;
+const complaintLastsMs = 30000;
+
+function silence(response) {
+  const what = response?.status >= 400 ? `this replica does not answer, and a proxy says ${response.status}` : 'this replica does not answer';
+  return new Problem(0, performance.now() - complaint?.atMs < complaintLastsMs ? `${what}. A moment ago it said: ${complaint.detail}` : what);
+}
+
 export const newWriteId = () => crypto.getRandomValues(new Uint32Array(4)).join('-');
 
 const describe = (method, path, text) => `${method} ${path} ${text}`;
@@ -40,8 +49,10 @@ async function call(path, options, { id, timeoutMs = 8000, read = response => re
     });
     body = await (response.ok ? read(response) : response.json());
   } catch {
-    throw new Problem(0, 'this replica does not answer');
+    throw silence(response);
   }
+  if (response.status === 503 && body.detail) complaint = { detail: body.detail, atMs: performance.now(), path };
+  else if (response.status < 429 && path === complaint?.path) complaint = undefined;
   if (unanswered?.request === request && response.status < 429) unanswered = undefined;
   if (response.status === 401 && secret === token.get()) dispatchEvent(new Event('unauthorized'));
   if (response.ok || body.state === 'refused') return body; // a refusal is an answer
