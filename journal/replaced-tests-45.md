@@ -249,3 +249,11 @@ By default a centre can [no longer remove a dead majority of its keepers](who-go
 `TestAmongManyLendersCanStillGrantAloneUntilTheHourIsNearlyFull` demanded cushions among 32 nations, which [cost more than they gave](proofs-among-many.md). It is now `TestAmongThirteenLendersCanStillGrantAloneUntilTheHourIsNearlyFull`, with the same orders among the most nations that keep one.
 Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFewDeeds` allows half as many deeds as it did.
 - the scripts of bugs 505, 801, 1151 and 1160, `keepers_fuzz.py` and `dead_stations_fuzz.py`. The last two were not run again.
+## Late copies, receipts, mirrors and files (not yet checked)
+
+| test | why | now |
+|---|---|---|
+| `TestALateCopyOfAWriteWithNoIDLiftsNoLaterBlackout` | [No design can pass it](bugs/bug-500-a-late-copy-of-a-write.md#no-design-can-do-the-rest) | `TestOnlyAnIDTellsALateCopyOfAWriteFromANewOne` holds the limit's bound |
+| `TestASatelliteRunsOnlyWhatItCanDoAndSaysWhyNot` | A receipt has [a position, and no angle](what-a-partner-learns.md) | It works the angle out, with the same limits |
+| `TestSiblingsThatCannotCopyDoNotKeepAMirrorFromFilling` | A mirror is copied by a new call | Both cases run against the new call, and against the old |
+| the case "too large" of `TestBadFilesSayWhatIsWrong` | The limit is 256 MiB | `TestAFileMayBeTooLarge` |

@@ -16,7 +16,6 @@ import (
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/launch/launchtest"
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/orbit"
@@ -274,11 +273,9 @@ func TestAChangeOfClosuresThatTookEffectGetsNo401(t *testing.T) {
 	succeed(t, err)
 }
 
-func TestALateCopyOfAWriteWithNoIDLiftsNoLaterBlackout(t *testing.T) {
+// A copy with no id has the very bytes of a new request, which must take effect.
+func TestOnlyAnIDTellsALateCopyOfAWriteFromANewOne(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 500, `the copy took effect`) {
-		return
-	}
 	const announce, lift = `POST /v1/satellites/0/close {"reason":"burn"}`, `POST /v1/satellites/0/open {}`
 	d := startLoneNation(t, charter.Size{Nations: 1, Stations: 4, Satellites: 2}, 0)
 	closeAs := func(id string) {
@@ -287,11 +284,18 @@ func TestALateCopyOfAWriteWithNoIDLiftsNoLaterBlackout(t *testing.T) {
 		}
 	}
 	closeAs("first")
-	d.sendWrite(t, "", lift)
+	d.sendWrite(t, "lift", lift)
 	closeAs("second")
 	decided := d.decisions(t)
-	d.sendWrite(t, "", lift)
+	d.sendWrite(t, "lift", lift)
 	if now := d.decisions(t); !slices.Equal(now, decided) {
-		t.Errorf("the copy took effect: %+v", now[0])
+		t.Errorf("the copy with an id took effect: %+v", now[0])
+	}
+	for _, id := range []string{"third", "fourth"} {
+		closeAs(id)
+		decided = d.decisions(t)
+		if w := d.sendWrite(t, "", lift); w.Code != http.StatusOK || slices.Equal(d.decisions(t), decided) {
+			t.Errorf("after the %s blackout, a lift with no id gets %d and is not in the audit trail", id, w.Code)
+		}
 	}
 }

@@ -1,6 +1,6 @@
 # Bug 500: a late copy of a write undid a later decision
 
-Fixed for writes that have an id. Found by models that tested the API's doors and a desk's commands.
+Fixed for writes that have an id, and a limit for others. Found by models that tested the API's doors and a desk's commands.
 
 ## How it showed
 `boreal open` was run once, and its replica was paused as the request arrived. The client sent a copy to another replica, and succeeded. A blackout was then announced.
@@ -27,8 +27,21 @@ At first each call drew a new id. But a call that timed out and was made again w
 - *The header `Idempotency-Key`.* Go's HTTP transport takes it as leave to resend a request silently, which would hide an attempt in doubt from the client, and repeat a write at a replica of an earlier release.
 - *Require the id.* Programs written for earlier releases would stop working. A copy of a request without one can't be told from a new request, so it is taken for one.
 
-## Left
-A late copy of a request without the header still undoes a later decision. `TestALateCopyOfAWriteWithNoIDLiftsNoLaterBlackout` is expected to fail. Only requiring the id could end that.
+## No design can do the rest
+Take two runs. In both, a program lifts a blackout with no id, and another desk then announces a second one.
+In the first run a proxy now delivers a copy of the lift. In the second, the program sends the same lift again, on purpose, through the same proxy.
+The replicas get the same bytes at the same times in both, so whatever they do in one, they do in the other. The lift must not take effect in the first. It must in the second, since the manual of ledger 44 allows a write with no id, and its programs must go on working.
+
+These were weighed again for ledger 45, and not built:
+
+| idea | why it is no fix |
+|---|---|
+| Take the same bytes within some minutes for a copy | It ignores the second run's lift and answers 200, which is a wrong answer too. To refuse it is a needless refusal |
+| Drop a request whose caller has hung up, or that has waited long in its socket | That covers a paused replica, but a proxy's copy comes fresh on a live connection |
+| Refuse a request whose `Date` is old | Those who send no id send no date |
+| A policy that requires ids | It is an option, and a nation can have that at its proxy |
+
+`TestOnlyAnIDTellsALateCopyOfAWriteFromANewOne` holds the bound: a copy with an id changes nothing, and one without is in the audit trail.
 
 ## Cost
 About 200 bytes for each write, for as long as an order's id is kept, counted in the token's room. A write that is refused or changes nothing takes one more commit. Orders pay nothing.
