@@ -256,4 +256,5 @@ Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFe
 | `TestALateCopyOfAWriteWithNoIDLiftsNoLaterBlackout` | [No design can pass it](bugs/bug-500-a-late-copy-of-a-write.md#no-design-can-do-the-rest) | `TestOnlyAnIDTellsALateCopyOfAWriteFromANewOne` holds the limit's bound |
 | `TestASatelliteRunsOnlyWhatItCanDoAndSaysWhyNot` | A receipt has [a position, and no angle](what-a-partner-learns.md) | It works the angle out, with the same limits |
 | `TestSiblingsThatCannotCopyDoNotKeepAMirrorFromFilling` | A mirror is copied by a new call | Both cases run against the new call, and against the old |
+| a case of `TestAMistypedCharterNamesTheCause` | It wanted a time with a space for its `T` refused, and that is now taken | It gives a time that is still wrong |
 | the case "too large" of `TestBadFilesSayWhatIsWrong` | The limit is 256 MiB | `TestAFileMayBeTooLarge` |

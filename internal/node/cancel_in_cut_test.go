@@ -1,12 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
-	"cmp"
 
 	"accord.example/boreal/internal/lab/links"
 	"accord.example/boreal/internal/platform/store"

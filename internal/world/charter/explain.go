@@ -3,9 +3,9 @@ package charter
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
-	"regexp"
 )
 
 // explainYAML adds the likely cause to an error of the YAML library's, where that is one which an editor doesn't show.
