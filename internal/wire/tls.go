@@ -127,9 +127,9 @@ func (e *Endpoint) shakeHands(ctx context.Context, raw net.Conn, to Identity, fo
 		}
 		return e.versions.admit(peer.Identity, state)
 	}
-	conn := tls.Client(raw, &tls.Config{
+	inTurn := &turnTaker{Conn: raw}
+	config := &tls.Config{
 		Certificates:       []tls.Certificate{e.certificate},
-		ServerName:         e.ticket(e.Self(), peer.key),
 		NextProtos:         []string{"h2", protocolFor(rosters)},
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // there is no chain; verify checks the key
@@ -139,10 +139,15 @@ func (e *Endpoint) shakeHands(ctx context.Context, raw net.Conn, to Identity, fo
 			}
 			return verify(state)
 		},
-	})
+	}
+	conn := tls.Client(inTurn, config)
 	c := &connection{Conn: conn, raw: raw, peer: peer.Identity, heads: rosters.Heads()}
 	inTime := context.AfterFunc(ctx, func() { raw.Close() })
-	if err = conn.Handshake(); err == nil && mustExchange(conn.ConnectionState()) {
+	err = inTurn.during(e.handshakes, func() error {
+		config.ServerName = e.ticket(e.Self(), peer.key)
+		return conn.Handshake()
+	})
+	if err == nil && mustExchange(conn.ConnectionState()) {
 		if c.heads, err = x.offer(conn); err == nil {
 			err = verify(conn.ConnectionState())
 		}
