@@ -126,7 +126,7 @@ func (ln *line) run(ctx context.Context) {
 				n.log.Debug("the line to a station ended", "station", ln.station, "error", err)
 			})
 		})
-		better := ln.awaitBetter(ctx, conn.Detour)
+		better := ln.awaitBetter(ctx, conn)
 		detach()
 		attaching.Wait()
 		n.peers.Stations.Switch(ln.station, conn, better)
@@ -136,9 +136,9 @@ func (ln *line) run(ctx context.Context) {
 
 // awaitBetter looks for another connection whenever the station is not Up. It returns one, or nil once ctx has ended.
 // From a detour it also goes back to this replica's own link, though not so soon that a bad link could make it flap.
-func (ln *line) awaitBetter(ctx context.Context, onDetour bool) (better *peers.StationConn) {
+func (ln *line) awaitBetter(ctx context.Context, conn *peers.StationConn) (better *peers.StationConn) {
 	var own *peers.StationConn
-	if onDetour {
+	if conn.Detour {
 		own, _ = ln.node.peers.DialStation(ln.station)
 		ln.node.metrics.stationDetours.Inc()
 		defer ln.node.metrics.stationDetours.Dec()
@@ -161,7 +161,7 @@ func (ln *line) awaitBetter(ctx context.Context, onDetour bool) (better *peers.S
 			case <-ctx.Done():
 			}
 		}
-		if ctx.Err() != nil || ln.up() {
+		if ctx.Err() != nil || ln.up() || conn.Greeting() {
 			continue
 		}
 		silent, stop := context.WithCancel(ctx)

@@ -47,7 +47,7 @@ type Peers struct {
 	unwitnessed atomic.Bool   // at the last tick
 	// followersDetours paces those of a replica that has no calls to make. Each takes several handshakes, and a starved replica loses all routes at once.
 	followersDetours *rate.Limiter
-	// stationSearches lets a leader look for all stations at once, but not again and again, as it would if it were only starved.
+	// stationSearches lets a leader look for all partners' stations at once, but not again and again, as it would if it were only starved.
 	stationSearches *rate.Limiter
 	digest          atomic.Pointer[[]byte]   // see Advertise
 	ownWord         lapsing[StationSet]      // see Vouch
@@ -64,7 +64,7 @@ func New(config Config) (*Peers, error) {
 	p := &Peers{config: config, self: config.Endpoint.Self(), began: time.Now(), stopped: make(chan struct{}), elected: make(chan struct{})}
 	p.Stations = &StationPool{dial: p.DialStation, pooled: map[int]*pooled{}}
 	p.followersDetours = rate.NewLimiter(1, 6)
-	p.stationSearches = rate.NewLimiter(30, config.Charter.StationNumbers())
+	p.stationSearches = rate.NewLimiter(5, config.Charter.StationNumbers())
 	p.detector = health.NewDetector(0, len(config.Charter.Nations), health.PartnerBeat)
 	for nation, members := range config.Charter.Nations {
 		partner := &partner{peers: p, nation: nation, routed: make(chan struct{}), wordChanged: make(chan struct{})}

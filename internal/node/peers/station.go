@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/wire"
 )
 
@@ -18,6 +20,14 @@ type StationConn struct {
 	*grpc.ClientConn
 	Inflow wire.Inflow
 	Detour bool // it goes through a sibling
+
+	reachedAt atomic.Pointer[time.Time] // when its path last led to the station
+}
+
+// Greeting reports whether the connection has just reached the station, and is in its handshake. A search would only add more of those.
+func (c *StationConn) Greeting() bool {
+	at := c.reachedAt.Load()
+	return at != nil && time.Since(*at) < health.UnknownAtMost && c.GetState() == connectivity.Connecting
 }
 
 // DialStation returns a connection without a go-between. It connects at first use.
@@ -28,7 +38,13 @@ func (p *Peers) DialStation(station int) (*StationConn, error) {
 
 func (p *Peers) dialStation(path wire.Path, to wire.Identity) (conn *StationConn, err error) {
 	conn = new(StationConn)
-	conn.ClientConn, err = p.config.Endpoint.DialOver(path, to, &conn.Inflow)
+	conn.ClientConn, err = p.config.Endpoint.DialOver(func(ctx context.Context) (net.Conn, error) {
+		raw, err := path(ctx)
+		if err == nil {
+			conn.reachedAt.Store(new(time.Now()))
+		}
+		return raw, err
+	}, to, &conn.Inflow)
 	return conn, err
 }
 
@@ -36,7 +52,7 @@ func (p *Peers) dialStation(path wire.Path, to wire.Identity) (conn *StationConn
 // and returns the first connection that then completes its handshake. It returns nil once ctx has ended.
 func (p *Peers) FindStation(ctx context.Context, station int, answered func()) (found *StationConn) {
 	const knockEvery, headStart = time.Second, 20 * time.Millisecond
-	if p.stationSearches.Wait(ctx) != nil {
+	if own := p.config.Endpoint.Charter().Station(station).Nation == p.self.Nation; !own && p.stationSearches.Wait(ctx) != nil {
 		return nil
 	}
 	to := wire.Identity{Role: wire.Station, Index: station}
