@@ -11,7 +11,7 @@
  *   - No station waits in vain for a leader that rests: once nothing is on its way, the station rests too.
  *
  * Each of these takes a rule out:
- *   NO_NUMBER    any agreement counts, and not only one to the last heartbeat
+ *   NO_NUMBER    any agreement counts, and not only one to the last wish
  *   BOOK_AT_REST sending a booking does not end the rest
  *   NO_AGREEMENT any answer counts, as that of a station of wire 13
  *   HEAR_AT_REST a report does not end the leader's rest
@@ -33,11 +33,12 @@ end:
 	do
 	:: atomic { beats < 4 && nfull(up) ->
 		beats++;
-		leaderRests = false;
 		if
-		:: asked = beats /* the owner vouches for the station */
+		:: asked = beats
+		:: asked != 0 && !leaderRests /* it repeats its wish */
 		:: asked = 0
 		fi;
+		leaderRests = false;
 		sendUp(beat, asked) }
 	:: atomic { sent < 2 && nfull(up) ->
 		sent++;
@@ -66,7 +67,7 @@ end:
 		:: kind == booking -> taken++
 		:: kind == beat && number != 0 -> stationRests = true; sendDown(beat, number)
 		:: kind == beat -> sendDown(beat, 0)
-		:: kind == beat /* it has only just answered one */
+		:: kind == beat && number == 0 /* it has only just answered one */
 		fi }
 	:: atomic { nfull(down) -> stationRests = false; if :: sendDown(report, 0) :: sendDown(beat, 0) fi }
 	:: upLost = true

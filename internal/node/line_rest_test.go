@@ -12,6 +12,7 @@ import (
 	"accord.example/boreal/internal/lab/memnet"
 	"accord.example/boreal/internal/rules/health"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/wire"
 )
 
 // A stationHost is a station's side of the network. It numbers its connections from 1, and can silently lose all that crosses some.
@@ -94,6 +95,33 @@ func TestALostConnectionThatRestsIsReplacedAsSoonAsItIsUsed(t *testing.T) {
 			if a.wantStation(health.Up, within); host.callers.Load() == callers {
 				a.Fatalf("in round %d, the leader still trusts its connection after %v", round, within)
 			}
+		}
+	})
+}
+
+// The leader has a word of none of 500 stations, each 0.9 s away, as if it were starved.
+func TestManyLinesRestWithoutAWordAndNoneIsInDoubtMeanwhile(t *testing.T) {
+	watching(t, new(ledger.Tick), 0, func(t *testing.T, w termRig) {
+		const roundTrip = 900 * time.Millisecond
+		ln, beats, answers := w.lines[1], 0, map[int]uint64{}
+		w.detector.Measured(1, roundTrip)
+		for tick := range 600 {
+			time.Sleep(tickInterval)
+			if number, due := answers[tick]; due {
+				ln.hear(&wire.FromStation{About: &wire.FromStation_Heartbeat{}, RestNumber: number}, nil)
+			}
+			if ln.watch(time.Now(), restWithoutWord(500), 0); len(ln.due) > 0 {
+				<-ln.due
+				beat := &wire.ToStation{About: &wire.ToStation_Heartbeat{}}
+				ln.sending(beat)
+				beats, answers[tick+int(roundTrip/tickInterval)] = beats+1, beat.RestNumber
+			}
+			if tick > 10 && !ln.up() {
+				t.Fatalf("the station is in doubt at tick %d", tick)
+			}
+		}
+		if beats > 33 { // one in 2 s, and a few before the first answer
+			t.Errorf("it was sent %d heartbeats in a minute", beats)
 		}
 	})
 }

@@ -29,6 +29,7 @@ type stations struct {
 
 	mu       sync.Mutex // guards all below, and each line's news
 	detector *health.Detector
+	wordless int // partners' stations that were neither vouched for nor Down, at the detector's last tick
 	sealings []*ledger.Sealing
 }
 
@@ -104,6 +105,8 @@ func (s *stations) watch() {
 	at := time.Now()
 	now := at.Sub(s.began)
 	s.detector.Tick(now)
+	shortRest := min(restWithoutWord(s.wordless), rest)
+	s.wordless = 0
 	for station, listed := range n.Rosters().Charter().Sites() {
 		line := s.lines[station]
 		s.detector.Measured(station, partners[listed.Nation].RoundTrip)
@@ -112,7 +115,13 @@ func (s *stations) watch() {
 				s.detector.Heard(now, station, at.Sub(heardAt)+news.unheard)
 			}
 		}
-		line.watch(at, words[listed.Nation], rest)
+		if word := words[listed.Nation]; listed.Nation == n.Nation() || !listed.HasAntenna() {
+			line.watch(at, 0, 0)
+		} else if word.OnTime.Has(station) {
+			line.watch(at, rest, at.Sub(word.At))
+		} else if line.watch(at, shortRest, 0); s.detector.State(now, station) != health.Down {
+			s.wordless++
+		}
 		if s.detector.State(now, station) != health.Up {
 			line.overdue.Ring()
 		} else if listed.Nation == n.Nation() && line.news.inflow != nil && s.detector.OnTime(now, station) {

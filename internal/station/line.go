@@ -37,12 +37,13 @@ type line struct {
 	inflow *wire.Inflow
 
 	// These are guarded by the station's mu.
-	heardAt    time.Time           // its last whole message
-	away       bool                // it has been silent for so long that its owner counts as absent
-	echoedAt   time.Time           // when its heartbeat was last answered
-	restsUntil time.Time           // no heartbeat is sent or expected before then; see rest.go
-	later      []*wire.FromStation // these go with the next message
-	turnedDown bool                // a message, which may have been too far ahead only by the station's own clock, or for a satellite that it had yet to hear of
+	heardAt     time.Time           // its last whole message
+	away        bool                // it has been silent for so long that its owner counts as absent
+	echoedAt    time.Time           // when its heartbeat was last answered
+	restsUntil  time.Time           // no heartbeat is sent or expected before then; see rest.go
+	restsBeside bool                // the station's own nation was present when that was agreed
+	later       []*wire.FromStation // these go with the next message
+	turnedDown  bool                // a message, which may have been too far ahead only by the station's own clock, or for a satellite that it had yet to hear of
 }
 
 // Attach serves one owner until its line fails or is replaced.
@@ -134,7 +135,7 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 			l.hangUp(errKeyReplaced)
 		}
 		s.steer(l.nation, about.Heartbeat)
-		if time.Since(l.echoedAt) > health.StationBeat/2 { // an answer at once shows the owner soonest that it is heard
+		if message.RestNumber != 0 || time.Since(l.echoedAt) > health.StationBeat/2 { // an answer at once shows the owner soonest that it is heard
 			l.echoedAt = time.Now()
 			s.answer(l, message)
 		}

@@ -11,24 +11,24 @@ import (
 // is there. Neither end then sends heartbeats, and the owner still counts as present. Whatever either end sends ends the rest.
 // spec/rest.pml is the model.
 
-// answer answers an owner's heartbeat, and agrees to the rest that it asks for, unless there is news to watch for:
-// the station's own nation is away, or the two clocks differ, so that the station needs each of this owner's readings. It needs mu.
+// answer answers an owner's heartbeat, and agrees to the rest that it asks for, unless the two clocks differ,
+// so that the station needs each of this owner's readings. It needs mu.
 func (s *Station) answer(l *line, heard *wire.ToStation) {
 	beat, own := s.heartbeat(), s.endpoint.Self().Nation
 	toleranceS := max(5, s.clock.Seconds(health.StationBeat))
 	lowest, highest := beat.GetHeartbeat()-toleranceS, beat.GetHeartbeat()+toleranceS
 	rest := time.Duration(heard.RestMs) * time.Millisecond
-	if l.nation != own && s.present(own) && rest <= health.LongestRest && lowest <= heard.GetHeartbeat() && heard.GetHeartbeat() <= highest {
+	if l.nation != own && rest <= health.LongestRest && lowest <= heard.GetHeartbeat() && heard.GetHeartbeat() <= highest {
 		beat.RestNumber = heard.RestNumber
 	}
 	if s.tell(l.nation, beat); beat.RestNumber != 0 {
-		l.restsUntil = time.Now().Add(rest + health.StationBeat) // by when the next heartbeat has come
+		l.restsUntil, l.restsBeside = time.Now().Add(rest+health.StationBeat), s.present(own) // by then the next heartbeat has come
 	}
 }
 
-// rests reports whether a line may go without a heartbeat now. It needs mu.
+// rests reports whether a line may go without a heartbeat now. One has news if the station's own nation has come or gone. It needs mu.
 func (s *Station) rests(l *line) bool {
-	return time.Now().Before(l.restsUntil) && len(l.later) == 0 && s.present(s.endpoint.Self().Nation)
+	return time.Now().Before(l.restsUntil) && len(l.later) == 0 && l.restsBeside == s.present(s.endpoint.Self().Nation)
 }
 
 // wake ends a rest. It needs the station's mu.

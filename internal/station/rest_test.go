@@ -10,7 +10,7 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-func TestAStationLetsALineRestOnlyWhileItsNationIsThereAndTheClocksAgree(t *testing.T) {
+func TestAStationLetsALineRestOnlyWhileTheClocksAgreeAndItsNationStays(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, r *rig) {
 		r.startStation(r.clock)
 		conn := r.dial(wire.Identity{Role: wire.Replica, Nation: 1}, r.keys.Replicas[1][0], wire.Identity{Role: wire.Station})
@@ -36,9 +36,6 @@ func TestAStationLetsALineRestOnlyWhileItsNationIsThereAndTheClocksAgree(t *test
 			}
 			_, last := listen(10 * time.Millisecond)
 			return last.GetRestNumber() == 7
-		}
-		if ask(0, health.LongestRest) {
-			t.Error("it agreed, though its nation was away")
 		}
 		own := r.attach(0, nil)
 		if ask(60, health.LongestRest) || ask(0, time.Hour) || !ask(0, health.LongestRest) {
