@@ -12,20 +12,15 @@ import (
 // ignores reports whether an order counts another's booking as granted. It doesn't on a satellite where
 // a booking has fallen through meanwhile, since the latecomer may have taken the very window that it was waiting for.
 func (b *broker) ignores(w, other *waiter) bool {
-	return w.foundNoneIn != 0 && other.bookedIn > w.foundNoneIn && b.fellThroughIn[other.booking.Satellite] < w.foundNoneIn
+	return w.foundNoneIn != 0 && !w.heedsAll && other.bookedIn > w.foundNoneIn && b.fellThroughIn[other.booking.Satellite] < w.foundNoneIn
 }
 
 // lessLatecomers returns a market, of which nothing has been taken, without the seconds that an order's latecomers will close to it.
 func (p *pass) lessLatecomers(w *waiter, m *lending.Market) *lending.Market {
-	if w.foundNoneIn == 0 || w.foundNoneIn == p.broker.reading {
+	if !p.mayHaveLatecomers(w) {
 		return m
 	}
-	// A silent partner's seconds might make up a window with a latecomer's. The refusal must then name that partner.
-	someSilent := false
-	for nation, lenders := 0, p.lenders(w, expected); nation < len(p.Partners); nation++ {
-		someSilent = someSilent || nation != p.Ledger.Nation() && !lenders.Has(nation)
-	}
-	return m.Less(someSilent, func(satellite int) (closed escrow.Runs) {
+	return m.Less(func(satellite int) (closed escrow.Runs) {
 		for _, other := range p.booked(satellite).waiters {
 			if claim := other.booking.Claim(); other.state == booked && p.broker.ignores(w, other) {
 				if other.movesLane() && !w.request.Urgent {
@@ -36,4 +31,20 @@ func (p *pass) lessLatecomers(w *waiter, m *lending.Market) *lending.Market {
 		}
 		return closed
 	})
+}
+
+func (p *pass) mayHaveLatecomers(w *waiter) bool {
+	return w.foundNoneIn != 0 && w.foundNoneIn != p.broker.reading && !w.heedsAll
+}
+
+// mustHeedAll reports whether an order should search again, and wait for latecomers too, before it is refused for good.
+// It should if a partner is silent, since that partner's seconds might make up a window with a latecomer's.
+func (p *pass) mustHeedAll(w *waiter) bool {
+	lenders := p.lenders(w, expected)
+	for nation := range p.Partners {
+		if p.mayHaveLatecomers(w) && nation != p.Ledger.Nation() && !lenders.Has(nation) {
+			return true
+		}
+	}
+	return false
 }

@@ -89,10 +89,6 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 			p.park(w, nil, ForSilentLender)
 			return
 		}
-		if w.foundNoneIn != 0 && p.quoted.Covers(booking, p.lenders(w, expected)) { // a latecomer has it, so it shows no silent partner's seconds
-			p.park(w, chances, ForOtherOrders)
-			return
-		}
 	}
 	switch {
 	case w.request.Target != nil && (w.prospect == unsearched || w.prospect > silentLender):
@@ -102,6 +98,9 @@ func (p *pass) judgeShortage(w *waiter, chances []ledger.Demand) {
 		p.park(w, nil, ForNews)
 	case possible:
 		p.refuse(w, p.silent(w, hoped, booking), msg.Reason_NO_REASON)
+	case p.mustHeedAll(w):
+		w.heedsAll = true
+		p.search(w)
 	default:
 		if missing := p.perhapsReinstated(chances); missing != nil {
 			p.refuse(w, missing, msg.Reason_NO_REASON)
