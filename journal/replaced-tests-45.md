@@ -258,3 +258,9 @@ Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFe
 | `TestSiblingsThatCannotCopyDoNotKeepAMirrorFromFilling` | A mirror is copied by a new call | Both cases run against the new call, and against the old |
 | a case of `TestAMistypedCharterNamesTheCause` | It wanted a time with a space for its `T` refused, and that is now taken | It gives a time that is still wrong |
 | the case "too large" of `TestBadFilesSayWhatIsWrong` | The limit is 256 MiB | `TestAFileMayBeTooLarge` |
+
+## Home seconds that another order borrows (not yet checked)
+
+| test | why | now |
+|---|---|---|
+| The auditor's `needless` | **The auditor changed after it had counted refusals.** It took a lender's home seconds for free throughout a routine order's span, if any other order borrowed them during it. [They were closed to that order](a-cheap-no.md#the-needless-refusals) until then | Home seconds are judged by who held them as the span began. `TestNeedlessAllowsForTheHomeHalfOnlyAgainstRoutineOrders` has a case on either side |

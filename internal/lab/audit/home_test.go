@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/world/charter"
@@ -33,6 +34,9 @@ func TestNeedlessAllowsForTheHomeHalfOnlyAgainstRoutineOrders(t *testing.T) {
 	needing := func(energyJ int64) func(refusal) {
 		return func(r refusal) { r.byPlace(0, 50_000); r.EnergyJ = 2*r.share.EnergyJ + energyJ }
 	}
+	borrowedAt := func(debited time.Duration) func(refusal) {
+		return func(r refusal) { r.byPlace(0, 50_000); r.moveWindow(0, debited, debited+sec) }
+	}
 	tryClauses(t, []clause{
 		{name: "due in over 12 hours", from: home, needless: worded(0, now+12*3600), innocent: worded(0, now+12*3600+1)},
 		{name: "not to start yet", from: home, needless: worded(now+2*3600, 9500), innocent: worded(now+2*3600+1, 9500)},
@@ -41,6 +45,7 @@ func TestNeedlessAllowsForTheHomeHalfOnlyAgainstRoutineOrders(t *testing.T) {
 			needless: func(r refusal) { r.byPlace(0, 50_000); r.Priority = "urgent" }, innocent: worded(0, 50_000)},
 		{name: "for a satellite", from: home,
 			needless: func(r refusal) { r.byPlace(0, 50_000); r.Satellite, r.Target = new(0), nil }, innocent: worded(0, 50_000)},
+		{name: "borrowed for another order meanwhile", from: home, needless: borrowedAt(10 * sec), innocent: borrowedAt(20005 * milli)},
 		{name: "half of each partner's energy", from: other, needless: needing(0), innocent: needing(1)},
 	})
 }

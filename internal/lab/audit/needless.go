@@ -198,9 +198,6 @@ func (q *windowSearch) searchHour(satellite int, side []bool, within run) *chanc
 	slewS := q.slewS(satellite)
 	within.start -= slewS
 	holders := q.holders(satellite, side, within)
-	if q.isRoutine() {
-		q.withoutHomeSeconds(satellite, within, holders)
-	}
 	var c *chance
 	reserves := map[int64][]reserve{}
 	reservesIn := func(hour int64) []reserve {
@@ -332,6 +329,9 @@ func (q *windowSearch) holders(satellite int, side []bool, within run) []int16 {
 					fill(part(r.start, r.end), nation)
 				}
 			}
+		}
+		if q.isRoutine() { // by who held them as the span began, since they were closed to the order until another had borrowed them
+			q.withoutHomeSeconds(satellite, within, holders)
 		}
 		for _, c := range s.changesAfter(q.span) {
 			if c.transfer == nil || c.sign > 0 {
