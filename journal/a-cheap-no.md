@@ -75,6 +75,7 @@ The six examples of the latter that we read were routine orders, and the auditor
 
 The auditor counts a loan as its receiver's for all of a refusal's span, so that nobody is excused by asking and not waiting. It did so for home seconds too, which a pressing order of the same burst had borrowed, and which the routine one never could have.
 That would explain why the count rose with the home half. It now judges home seconds by who held them as the span began.
+One slowed drill (`--speed 25 --ends 2400`, on a busy host) was audited both ways: the two needless refusals of places went, and three of `no_pass` stayed.
 
 ## What stands in the way
 - **A loan in a burst takes 185 to 230 ms on real processes, and no one step is to blame.** In the slow seconds, the request's commit took 5 to 10 ms, the controller up to 20, the ask 92 to 112, witnesses 35 to 45, the decision's commit 10 to 30 and stations 10.
