@@ -38,6 +38,7 @@ In virtual time, with a queue that is never full (`TestATransferFillsTheLinkAndN
 | the copy | 600 ms, 384 kbit/s | over 90% | 1.4 to 1.8 s |
 
 With real processes on a busy machine, one run each: the ledger of 5.1 MB crosses in 45 s, of which the link needs 41. A copy of about 13 MB is read over 600 ms and 10 Mbit/s in 12 s, and took 24 (before the last change below).
+A backup of 1.8 MB crosses 600 ms and 384 kbit/s in 65 s, of which the link needs 37, though its connection is reset every 12 s.
 
 ## A try that failed
 The reading first checked that a keeper still had the same disk by fetching its last answer again. With pieces of 180 kB and a break every 10 s at 384 kbit/s, it did little else, and had 2,071 of 2,500 orders after 90 s.

@@ -257,6 +257,7 @@ Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFe
 | `TestASatelliteRunsOnlyWhatItCanDoAndSaysWhyNot` | A receipt has [a position, and no angle](what-a-partner-learns.md) | It works the angle out, with the same limits |
 | `TestSiblingsThatCannotCopyDoNotKeepAMirrorFromFilling` | A mirror is copied by a new call | Both cases run against the new call, and against the old |
 | a case of `TestAMistypedCharterNamesTheCause` | It wanted a time with a space for its `T` refused, and that is now taken | It gives a time that is still wrong |
+| `TestNoAnswerThatIsCutShortBehindNginxPassesForWhole` | **Its fault changed after a failure.** It wanted a backup to fail after one cut, and the backup is now resumed, and whole | After the same cuts the path gives no more answers, and the checks are the same. A new step wants a whole backup after three cuts |
 | the case "too large" of `TestBadFilesSayWhatIsWrong` | The limit is 256 MiB | `TestAFileMayBeTooLarge` |
 
 ## Home seconds that another order borrows (not yet checked)

@@ -56,6 +56,7 @@ func startNginx(t *testing.T, upstream string) (endpoint string) {
 type cutter struct {
 	address string
 	next    atomic.Pointer[cut]
+	final   atomic.Bool // after its cuts, a path gets no answer at all
 }
 
 type cut struct {
@@ -100,8 +101,12 @@ func (c *cutter) relay(caller net.Conn, upstream string) {
 	n, _ := caller.Read(head)
 	_, _ = replica.Write(head[:n])
 	go func() { _, _ = io.Copy(replica, caller); replica.Close(); close(gone) }()
-	if cut := c.next.Load(); cut.path == "" || !strings.HasPrefix(string(head), "GET "+cut.path) || cut.times.Add(-1) < 0 {
+	if cut := c.next.Load(); cut.path == "" || !strings.HasPrefix(string(head), "GET "+cut.path) {
 		_, _ = io.Copy(caller, replica)
+	} else if cut.times.Add(-1) < 0 {
+		if !c.final.Load() {
+			_, _ = io.Copy(caller, replica)
+		}
 	} else if _, err := io.CopyN(caller, replica, cut.bytes); err == nil {
 		if cut.made <- struct{}{}; cut.stall {
 			<-gone
@@ -170,6 +175,7 @@ func TestNoAnswerThatIsCutShortBehindNginxPassesForWhole(t *testing.T) {
 	p := startProxied(t)
 	for line, path := range downloads {
 		check := p.keep(t, line)
+		p.final.Store(true)                                 // or a backup would be resumed
 		for _, bytes := range []int64{1000, 1300, 20_000} { // some are among a note's empty lines
 			p.cut(path, bytes, 1, false)
 			if out, err := p.command(t, line).CombinedOutput(); err == nil || !strings.Contains(string(out), "cut short") {
@@ -177,9 +183,15 @@ func TestNoAnswerThatIsCutShortBehindNginxPassesForWhole(t *testing.T) {
 			}
 			check()
 		}
+		p.final.Store(false)
 	}
 
-	made := p.cut("/v1/orders?", 20_000, 2, false)
+	made := p.cut("/v1/backup", 20_000, 3, false)
+	if p.keep(t, "backup kept"); p.command(t, "backup --check kept").Run() != nil || len(made) != 3 {
+		t.Errorf("after %d cuts, a backup that was resumed is not whole", len(made))
+	}
+
+	made = p.cut("/v1/orders?", 20_000, 2, false)
 	if out, err := p.command(t, "order list --json --limit 1000").Output(); err != nil || strings.Count(string(out), "\n") != proxiedOrders || len(made) != 2 {
 		t.Errorf("after %d cuts, a list has %d orders (%v)", len(made), strings.Count(string(out), "\n"), err)
 	}
