@@ -53,3 +53,16 @@ func TestOnlyAStreakMakesOrdersWithLongRangesBorrow(t *testing.T) {
 		}
 	}
 }
+
+func TestOrdersForADistantHourAreExpectedAgainOnlyOnceItsShareIsHalfUsed(t *testing.T) {
+	a := lendingtest.New(t, 3)
+	a.Slot.Hour++
+	n, shareJ := a.Nations[0], a.FreeJ(0)
+	for tenths := range 9 {
+		submit := &ledger.Submit{Request: a.Request(5, shareJ/10)}
+		outcome := n.Ledger.Apply(n.Store, &ledger.Batch{Now: a.Now, Commands: []*ledger.Command{{Does: &ledger.Command_Submit{Submit: submit}}}})
+		if expected := len(outcome.Demand) > 0; outcome.Results[0].Order.Start == 0 || expected != (tenths > 5) {
+			t.Errorf("with %d tenths used, whether the forecast hears of %v is %v", tenths, outcome.Results[0].Order, expected)
+		}
+	}
+}
