@@ -3,7 +3,7 @@
 **The problem.** A grant must fit its owner's part of its last contact, with every deed that it rests on. Among 32 equal nations that part is some 55 kB, or 135 deeds, and a hot hour had 110 to 260.
 Orders then borrowed windows that the ledger turned down, up to eight each, and every try lengthened the next proofs. With ten times the uplink, `wide` 9880 gained 8 points of hot fill, so that was the cause.
 
-All figures are single runs of `bench/lending`. It has no satellites, so no deed is ever on board already, and its proofs are longer than real ones. No drill of so many nations was played.
+All figures are single runs of `bench/lending`. It has no satellites, so no deed is ever on board already, and its proofs are longer than real ones.
 
 ## Fewer deeds
 
@@ -39,5 +39,18 @@ It costs nothing while all the hour's deeds would fit.
 | **passed over, and no cushions** | 98.3, 96.4, 94.8 | 3,076 | 128 | 8 |
 
 The borrowed grants' p99 in the latter rose from 164 ms to 206. `crisis-unequal` 9880, where two shares lose their cushions, did not change.
+
+These runs are touchy. After other changes to lending, none of which we could blame, `wide` 9880 had 97.5, 94.5, 92.7, and `large` 9881 had 98.1, 96.1, 94.3.
+
+## A plan that comes an order at a time
+
+The worst nation of `world-tenth` 9880 is small, and orders exact seconds all through one hour, one a second. Each took a deed, and after a third of the hour none fitted.
+So once an hour's deeds take a quarter of the nation's part of a contact, such an order asks for its lender's whole hour. That nation's fill went from 81.0% to 85.7%. Seeds 9721 and 9882 moved by 0.3 points or less.
+
+Our first try did so for any order, and beside other borrowers. They took whole hours from each other, and the hot fill of `wide` 9880 fell to 55%. It is the commit "Try borrowing a lender's whole hour once deeds crowd the uplink".
+
+## On real processes
+
+One drill of 32 nations with one replica each, on eight shared cores, starved from its 60th second and broke three promises about time, so it proves nothing. It had 27 needless `no_pass` among 4,147 orders, so long proofs seem not to be only the model's.
 
 Bugs 515 and 981 are as they were, though fewer deeds put the second further off.

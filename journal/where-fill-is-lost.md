@@ -35,6 +35,23 @@ The model loses 3.4 points where the drill lost 9.2. We have not explained the r
 - **Two partners' contacts.** Once only one partner's station could take an order up in time, the next `now` order goes after a later contact, and the lane passes the rest of the hour. With any one contact trusted, the model fills 98.6%. That rule is a guarantee, so it stays.
 - **The first orders take the nation's own blocks,** 140 s apart, until the lane is ten minutes late or a guess has brought loans. In service a loan takes three times as long, which at 60 times the real speed is some 25 mission seconds. We think that this is most of the other 2.6 points, and did not show it.
 
+## A day's plan, sent singly
+
+A plan that comes in batches, or has ranges of over 12 hours, already set off no borrowing. One with hourly ranges, sent an order at a time, did: the forecast expects its latest orders again, for the same hours.
+Now an order that can't start for three hours is not told to the forecast until half of that hour's share is used.
+
+| deeds for 35,200 orders over 22 hours, all within the share | before | with three hours | with two |
+|---|---|---|---|
+| `in_turn`, hour by hour | 3,204 | 2,400 | 1,200 |
+| `now`, hour by hour | 1,852 | 1,052 | 252 |
+| `in_turn`, satellite by satellite | 9,932 | 2,400 | 1,200 |
+
+With two hours, the fill of `crisis` 9883 did not fall. But the forecast's own tests stage their crises three hours ahead, and we kept what they demand. The plan's first hours look just like a crisis, and still borrow.
+
+## Own grants in `long-ranges`
+
+Their p99 is a loan's wait because just over 1% of them wait, 1.4% in seed 9880. Most belong to the nations that are not hungry, which seem to ask for their own lent share back. That is the price of the 99% fill, and bug 986 stays open.
+
 ## A blanket with hourly deadlines
 
 It [still shuts a partner out](the-home-half.md) on two seeds of five, through its orders for the first two hours. When those come, they are just like a crisis's, and a grant is firm.

@@ -33,3 +33,14 @@ func TestAnOrderThatNoProvableLoanCoversTriesOnlyOne(t *testing.T) {
 		t.Errorf("after %d asks, the order is %v", a.asks, d.Order)
 	}
 }
+
+// Nearly all lie in partners' seconds, and the nation's part of a contact has no room for a deed for each.
+func TestAPlanThatComesAnOrderAtATimeIsBorrowedInFewEnoughDeeds(t *testing.T) {
+	a := newAccordOf(t, many)
+	hour := escrow.Hour(a.Slot.Hour)
+	for start := hour.Start; start < hour.End; start += 20 {
+		if d := a.order(0, a.requestFor(start, 2)); !d.granted() {
+			t.Fatalf("after %d deeds, the order is %v", a.deeds(), d.Order)
+		}
+	}
+}

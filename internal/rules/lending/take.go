@@ -74,7 +74,7 @@ func (m *Market) Take(b Booking, lenders Nations, wants Wants) {
 // The rest of a plan may fall anywhere in the hour, and would take a deed for nearly every order. So its margin is the whole hour.
 func (m *Market) withMargin(slot escrow.Slot, b Booking) escrow.Run {
 	v := m.supply.view
-	if m.takesPlan(slot) || v.outgrowsUplink(slot) {
+	if m.takesPlan(slot) || b.ForAMoment() && v.outgrowsUplink(slot) {
 		return escrow.Run{Start: v.Ledger.LaneEnd(b.Satellite), End: escrow.Hour(slot.Hour).End}
 	}
 	if !m.supply.ahead && !(m.Surge && b.Sighted) && aheadS*v.Memory.rate(b.Satellite, v.Ledger.Now()) < busyOrders {
@@ -94,12 +94,13 @@ func (m *Market) takesPlan(slot escrow.Slot) bool {
 	return m.Upload && spare >= 0
 }
 
-// outgrowsUplink reports whether a slot's deeds take so much of the nation's part of a contact that the rest of its hour
-// could not be borrowed a window at a time.
+// outgrowsUplink reports whether the nation borrows alone in a slot, and has had so many deeds there that the rest
+// of the hour, borrowed a window at a time, would not fit its part of a contact. Rivals would take whole hours from each other.
 func (v View) outgrowsUplink(slot escrow.Slot) bool {
-	const contactS, part = 480, 4 // a short contact, and how little of it they may take
-	c := v.Ledger.Charter()
-	return int64(v.Ledger.Book().MostProofBytes(slot)) > c.Part(v.Ledger.Nation(), c.UplinkBytes(contactS))/part
+	const contactS, part = 480, 4 // a short contact, and how little of it the deeds may take
+	l := v.Ledger
+	return int64(l.Book().MostProofBytes(slot)) > l.Charter().Part(l.Nation(), l.Charter().UplinkBytes(contactS))/part &&
+		!slices.ContainsFunc(l.Book().Deeds(slot.Satellite, slot.Hour), func(d *escrow.Deed) bool { return d.Receiver != l.Nation() })
 }
 
 func (m *Market) takeTime(slot escrow.Slot, b Booking, lenders Nations, wants Wants) {
