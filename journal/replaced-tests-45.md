@@ -265,3 +265,6 @@ Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFe
 | test | why | now |
 |---|---|---|
 | The auditor's `needless` | **The auditor changed after it had counted refusals.** It took a lender's home seconds for free throughout a routine order's span, if any other order borrowed them during it. [They were closed to that order](a-cheap-no.md#the-needless-refusals) until then | Home seconds are judged by who held them as the span began. `TestNeedlessAllowsForTheHomeHalfOnlyAgainstRoutineOrders` has a case on either side |
+## Bug 1161 (not yet checked)
+
+`TestALossThatLostNothingRevivesNoLiftOfAFolder` now gives the ledger what the leader finds at the station, since the fix needs that. Its check is the same. The leader's part is in `TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss`, whose second life now runs for two minutes.

@@ -37,13 +37,16 @@ func TestTheStreamToAStation(t *testing.T) {
 
 func TestRemovalsAndTheEndOfAFolder(t *testing.T) {
 	checkModel(t, "removals.pml", []check{
-		{},
-		{defines: "PRESENT_ONLY", violates: "kept"},
-		{defines: "ONLY_REFUSES", violates: "kept"},
-		{defines: "SPARES_UNCHECKED", violates: "kept"},
-		{defines: "IN_ROSTER", violates: "kept"},
-		{defines: "ANY_REMOVAL", violates: "dropped"},
-		{defines: "REMOVES_IN_HALT", violates: "dropped"},
+		{long: true},
+		{defines: "PRESENT_ONLY", violates: "kept", long: true},
+		{defines: "ONLY_REFUSES", violates: "kept", long: true},
+		{defines: "SPARES_UNCHECKED", violates: "kept", long: true},
+		{defines: "IN_ROSTER", violates: "kept", long: true},
+		{defines: "ANY_REMOVAL", violates: "dropped", long: true},
+		{defines: "ANY_LOSS", violates: "dropped", long: true},
+		{defines: "ANY_PIECE", violates: "kept", long: true},
+		{defines: "AFTER_REMOVAL", violates: "kept", long: true},
+		{defines: "REMOVES_IN_HALT", violates: "dropped", long: true},
 	})
 }
 

@@ -15,6 +15,9 @@
  *   SPARES_UNCHECKED a ledger that may be old calls a station spared
  *   IN_ROSTER        the word "spared" goes with the roster, and not in the copy
  *   ANY_REMOVAL      every removal since the folder keeps the write
+ *   ANY_LOSS         every life that began at a loss keeps the write, though the stations had lost nothing (bug 1161)
+ *   ANY_PIECE        a station counts as having kept the folder's life if any life has made it whole
+ *   AFTER_REMOVAL    most of the stations that are left show that such a life lost nothing
  *   REMOVES_IN_HALT  a halted nation removes a station, and doesn't call it spared
  */
 
@@ -31,15 +34,17 @@ byte listed = ALL;
 /* The stations' disks. */
 byte holds;       /* the write */
 byte whole = ALL; /* all that the station has ever confirmed */
+byte own = ALL;   /* those whose last piece from the folder's life, before any later life's, was such */
 byte tell_loss;   /* those whose copy says that a life began at a loss */
 byte tell_spared[N];
 
 /* The ledger that runs. */
-bool has, checked = true, halted, loss;
+bool has, checked = true, halted, loss, first_life = true;
 byte spared;
 
 byte ever_spared;
-bool blind; /* a ledger that could not read a majority has removed a station or begun a life, or has lost a removal before it was copied */
+bool at_loss; /* a ledger that could not read a majority has begun a life */
+bool blind;   /* such a ledger has removed a station, or any has lost a removal before it was copied */
 
 inline choose(set) {
 	select(set : 0 .. ALL);
@@ -61,7 +66,12 @@ inline copy_to(i) {
 	holds = holds | (has -> BIT(i) : 0);
 	tell_loss = tell_loss | (loss -> BIT(i) : 0);
 	tell_spared[i] = tell_spared[i] | spared;
-	whole = whole | (checked -> BIT(i) : 0)
+	whole = whole | (checked -> BIT(i) : 0);
+#ifndef ANY_PIECE
+	own = (first_life && !HAS(tell_loss, i) -> own & ~BIT(i) | whole & BIT(i) : own)
+#else
+	own = own | whole & BIT(i)
+#endif
 }
 
 inline lose_ledger() {
@@ -82,6 +92,7 @@ active proctype nation() {
 		lose_ledger();
 		if
 		:: halted = false
+		:: halted = false; first_life = true
 		:: halted = true
 		fi;
 		i = 0; some = 0
@@ -92,7 +103,7 @@ active proctype nation() {
 		choose(some);
 		if
 		:: !has && (holds & some) != 0 || !loss && (tell_loss & some) != 0 -> halted = true
-		:: else -> checked = MOST(some & whole)
+		:: else -> checked = MOST(some & whole) || some == listed && loss && !first_life
 		fi;
 		for (i : 0 .. N - 1) {
 			halted = halted || HAS(some, i) && (tell_spared[i] & ~spared) != 0
@@ -110,7 +121,7 @@ active proctype nation() {
 	}
 	:: atomic { /* a station loses its disk */
 		select(i : 0 .. N - 1);
-		holds = holds & ~BIT(i); whole = whole & ~BIT(i); tell_loss = tell_loss & ~BIT(i); tell_spared[i] = 0;
+		holds = holds & ~BIT(i); whole = whole & ~BIT(i); own = own & ~BIT(i); tell_loss = tell_loss & ~BIT(i); tell_spared[i] = 0;
 		i = 0
 	}
 	:: atomic { /* a removal */
@@ -137,7 +148,7 @@ active proctype nation() {
 		choose(some);
 		read_copy(some);
 		checked = MOST(some & whole);
-		loss = loss || !checked; blind = blind || !checked; halted = false;
+		loss = loss || !checked; at_loss = at_loss || !checked; halted = false; first_life = false;
 		whole = whole & ~some; /* a station that is sealed counts again once it has the new life's copy */
 		i = 0; some = 0
 	}
@@ -154,11 +165,16 @@ active proctype nation() {
 		spared = ever_spared;
 #elif defined(ANY_REMOVAL)
 		spared = 0;
+#elif defined(ANY_LOSS)
+		has = has || loss;
 #endif
-		has = has || !MOST(some & whole) || loss || (listed | spared) != ALL;
+#ifndef AFTER_REMOVAL
+		has = has || loss && listed != ALL;
+#endif
+		has = has || !MOST(some & whole) || loss && !MOST(some & own) || (listed | spared) != ALL;
 		bool kept = has || !confirmed;
 		assert(kept);
-		bool dropped = !has || confirmed || blind || some != listed || whole != ALL;
+		bool dropped = !has || confirmed || blind || at_loss && (own & listed) != ALL || some != listed || whole != ALL;
 		assert(dropped)
 	}
 }

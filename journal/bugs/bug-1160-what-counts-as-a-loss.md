@@ -25,11 +25,11 @@ Life 3 is restored from that leader's folder with all stations up, and lists no 
 
 **Cause,** from reading. An accepted loss clears `ReadWhole` whatever has been read, so `beginLife` (`ledger/life.go`) sets `LossBefore`. Nothing takes that back when the life goes on to read the stations whole.
 
-**Script.** `bench/bugs/1161-an-accepted-loss-revives-a-lift/run`, with `DOWN=0` for the second form.
+**Script.** `bench/bugs/1161-an-accepted-loss-revives-a-lift/run`, which now holds, with `DOWN=0` for the second form.
 
-## Open
+**Options.** The life that accepted the loss could take its word back, once it had read its stations whole. But it refills them as it reads, and its word would be one more record to copy and merge.
 
-Bug 1161 is open. No fix was tried, since two fixes in this place had just brought new bugs. The fix of 1132 stays: 1161 needs a loss to be accepted needlessly, and 1132 lost confirmed writes when the runbook was followed.
-A life that goes on to read the stations whole could take its word of a loss back.
+**Fix.** The restored ledger looks for itself. If most of the folder's keepers were whole at the last piece that the folder's own life sent them, no life since has lost any of that. Such pieces age out after 40 days, and the log's end is then taken as before.
+`spec/removals.pml` has the rule, with `ANY_LOSS` for the bug. Its first form could not fail `ANY_PIECE`, since no life at a loss ever made its stations whole there. It now can, and it then broke our first fix: a life at a loss removes the two stations that had the write, and the third is a majority. So the rule holds only if no station has been removed.
 
-**Expected to fail.** `TestALossThatLostNothingRevivesNoLiftOfAFolder`.
+**Tests.** The last three cases of `TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss`, and `TestALossThatLostNothingRevivesNoLiftOfAFolder`.

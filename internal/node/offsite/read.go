@@ -42,6 +42,8 @@ type reading struct {
 	// ended has the keepers that were read to the end, and says of each whether it is whole. They are listed under
 	// the mandate that they had been sealed with, and under 0 for their first reading.
 	ended map[uint32]map[wire.Identity]bool
+	// keptOwn has, under the same numbers, the whole stations whose last piece from the ledger's own life left them whole.
+	keptOwn map[uint32][]int32
 }
 
 // Unread counts the keepers that a new life has yet to read to the end.
@@ -76,7 +78,7 @@ func (c *Copy) ArrivingBytes() int64 {
 // readBack follows each keeper for as long as the ledger wants its copy. It tells a halted ledger once each has been read or has failed,
 // and again once a quorum is sealed and read. That is a quorum of the newest set that the reading has given the ledger.
 func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
-	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}, ended: map[uint32]map[wire.Identity]bool{}}
+	r := &reading{Copy: c, taken: map[[sha256.Size]byte]bool{}, ended: map[uint32]map[wire.Identity]bool{}, keptOwn: map[uint32][]int32{}}
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for _, k := range keepers {
@@ -115,7 +117,7 @@ func (c *Copy) readBack(ctx context.Context, keepers []*keeper) {
 		}
 		mandate, asked := c.Life()
 		if sealed := r.endedUnder(mandate); mandate != 0 && asked != saidSealed && sealed.hasQuorum() &&
-			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}, Whole: sealed.whole}) == nil {
+			c.recover(ctx, &ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: asked}, Whole: sealed.whole, KeptOwn: r.keptOwnUnder(mandate)}) == nil {
 			saidSealed = asked
 		}
 	}
@@ -125,6 +127,12 @@ func (r *reading) endedUnder(mandate uint32) tally {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.tally(r.ended[mandate])
+}
+
+func (r *reading) keptOwnUnder(mandate uint32) []int32 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.keptOwn[mandate])
 }
 
 // noteEnd follows the reading of a keeper to its end. One with pieces under a key that the replica lacks counts once that is found.
@@ -138,6 +146,9 @@ func (r *reading) noteEnd(k *keeper, newest *wire.Newest, mark *bookmark, mandat
 		r.ended[mandate] = map[wire.Identity]bool{}
 	}
 	r.ended[mandate][k.Identity] = newest.Whole() && len(mark.unopened) == 0 && mark.leftBytes > 0
+	if r.ended[mandate][k.Identity] && mark.keptOwn && !slices.Contains(r.keptOwn[mandate], k.number()) {
+		r.keptOwn[mandate] = append(r.keptOwn[mandate], k.number())
+	}
 }
 
 func (c *Copy) recover(ctx context.Context, steps ...*ledger.Recover) error {
@@ -154,6 +165,8 @@ type bookmark struct {
 	leftBytes int
 	// unopened has the keys of pieces that did not open. Each is true if the replica lacked the key, and false if the piece was damaged.
 	unopened map[string]bool
+	keptOwn  bool           // see reading
+	sawLater bool           // a piece of a later life than the ledger's
 	landmark *wire.Landmark // just before the cursor, if the keeper gave one
 }
 
@@ -255,7 +268,8 @@ func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClien
 	if !goesOn() {
 		return nil
 	}
-	end := uint64(0)
+	end, own := uint64(0), chain.Ballot{}
+	r.View(func(s store.Reader) { own = ledger.Archive{Reader: s}.Ballot() })
 	for kept, err := range wire.ReadKept(ctx, client, mark.cursor, mark.landmark, pieceWithin) {
 		if status.Code(err) == codes.NotFound {
 			return errStartOver
@@ -264,6 +278,10 @@ func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClien
 		}
 		var opened [][]byte
 		for _, piece := range kept.Pieces {
+			life := chain.BallotOf(piece.Head).Life
+			if mark.sawLater = mark.sawLater || life > own.Life; life == own.Life && !mark.sawLater {
+				mark.keptOwn = !piece.Refilling
+			}
 			if r.isOurs(piece) {
 				continue
 			}

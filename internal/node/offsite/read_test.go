@@ -231,8 +231,11 @@ func TestAKeeperIsSentADamagedPieceAgain(t *testing.T) {
 
 // A folder's last order is in no piece. So it was never confirmed, unless the life between began without the whole copy.
 func TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss(t *testing.T) {
-	for _, c := range []struct{ lost, replacedLater, want int }{{0, 0, 2}, {1, 0, 2}, {0, 3, 2}, {2, 0, 3}, {3, 0, 3}, {3, 3, 3}} {
-		t.Run(fmt.Sprintf("%d lost and %d replaced", c.lost, c.replacedLater), func(t *testing.T) {
+	for _, c := range []struct{ lost, away, replacedLater, want int }{
+		{0, 0, 0, 2}, {1, 0, 0, 2}, {0, 0, 3, 2}, {2, 0, 0, 3}, {3, 0, 0, 3}, {3, 0, 3, 3},
+		{0, 2, 0, 2}, {0, 2, 1, 2}, {0, 2, 2, 3}, // a loss is accepted, and the stations then return with their disks
+	} {
+		t.Run(fmt.Sprintf("%d lost, %d away and %d replaced", c.lost, c.away, c.replacedLater), func(t *testing.T) {
 			withRig(t, func(r *rig) {
 				folder := r.loseDisks(2).Clone()
 				end, _ := ledger.ChangeLog(0).End(folder)
@@ -243,10 +246,19 @@ func TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss(t *testing.T) {
 				for station := range c.lost {
 					r.wipe(station)
 				}
+				for station := range c.away {
+					r.stops[station]()
+				}
 				_, stop := r.start(r.restored())
-				r.pass(time.Minute)
-				r.newLife()
-				r.pass(time.Minute)
+				if r.pass(time.Minute); c.away > 0 {
+					r.newLifeAtALoss()
+				} else {
+					r.newLife()
+				}
+				for station := range c.away {
+					r.restart(station)
+				}
+				r.pass(2 * time.Minute)
 				for station := range c.replacedLater {
 					r.wipe(station)
 					r.pass(time.Minute)

@@ -193,7 +193,7 @@ func (l *Ledger) recover(r *Recover, by string) error {
 		}
 	case *Recover_Sealed:
 		if step.Sealed == l.life.Asked {
-			l.life.Sealed, l.life.ReadWhole = step.Sealed, r.Whole
+			l.life.Sealed, l.life.ReadWhole, l.life.KeptOwn = step.Sealed, r.Whole, r.KeptOwn
 		}
 	}
 	l.life.save(l.store)

@@ -534,6 +534,7 @@ type Recover struct {
 	Step          isRecover_Step `protobuf_oneof:"step"`
 	AcceptLoss    bool           `protobuf:"varint,1321,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`    // with ask: an administrator's word that the life may begin without that majority
 	LacksQuorum   bool           `protobuf:"varint,1323,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // with read_from: too few stations are among those
+	KeptOwn       []int32        `protobuf:"varint,281,rep,packed,name=kept_own,json=keptOwn,proto3" json:"kept_own,omitempty"`       // with sealed: those stations that have lost nothing of what the ledger's own life sent them
 	Whole         bool           `protobuf:"varint,1322,opt,name=whole,proto3" json:"whole,omitempty"`                                // with sealed: most of the stations had lost nothing, so all that was ever confirmed has been read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -644,6 +645,13 @@ func (x *Recover) GetLacksQuorum() bool {
 	return false
 }
 
+func (x *Recover) GetKeptOwn() []int32 {
+	if x != nil {
+		return x.KeptOwn
+	}
+	return nil
+}
+
 func (x *Recover) GetWhole() bool {
 	if x != nil {
 		return x.Whole
@@ -704,6 +712,7 @@ type LifeState struct {
 	Drained        []int32 `protobuf:"zigzag32,7,rep,packed,name=drained,proto3" json:"drained,omitempty"`                      // as in Recover: a station's index, or -1 less a partner's
 	Sealed         uint64  `protobuf:"fixed64,1320,opt,name=sealed,proto3" json:"sealed,omitempty"`                             // as in Recover
 	LacksQuorum    bool    `protobuf:"varint,1324,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"` // as in Recover
+	KeptOwn        []int32 `protobuf:"varint,281,rep,packed,name=kept_own,json=keptOwn,proto3" json:"kept_own,omitempty"`       // as in Recover
 	ReadWhole      bool    `protobuf:"varint,1321,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"`       // as Recover.whole
 	// The nation's voice before its last new keys, until a tick shows that the ledger is current. An old ledger's lost heads bear no newer one.
 	FormerVoice     *FormerVoice `protobuf:"bytes,1325,opt,name=former_voice,json=formerVoice,proto3" json:"former_voice,omitempty"`
@@ -813,6 +822,13 @@ func (x *LifeState) GetLacksQuorum() bool {
 		return x.LacksQuorum
 	}
 	return false
+}
+
+func (x *LifeState) GetKeptOwn() []int32 {
+	if x != nil {
+		return x.KeptOwn
+	}
+	return nil
 }
 
 func (x *LifeState) GetReadWhole() bool {
@@ -1130,7 +1146,7 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\areached\x18\x02 \x01(\x05R\areached\x12\x17\n" +
 	"\x06unread\x18\x88\t \x01(\bR\x06unread\x12\x19\n" +
 	"\amissing\x18\x94\n" +
-	" \x03(\x05R\amissing\"\xa3\x02\n" +
+	" \x03(\x05R\amissing\"\xbf\x02\n" +
 	"\aRecover\x122\n" +
 	"\arecords\x18\x01 \x01(\v2\x16.boreal.ledger.RecordsH\x00R\arecords\x12\x1d\n" +
 	"\tread_from\x18\x02 \x01(\x05H\x00R\breadFrom\x12\x12\n" +
@@ -1143,10 +1159,11 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"acceptLoss\x12\"\n" +
 	"\flacks_quorum\x18\xab\n" +
-	" \x01(\bR\vlacksQuorum\x12\x15\n" +
+	" \x01(\bR\vlacksQuorum\x12\x1a\n" +
+	"\bkept_own\x18\x99\x02 \x03(\x05R\akeptOwn\x12\x15\n" +
 	"\x05whole\x18\xaa\n" +
 	" \x01(\bR\x05wholeB\x06\n" +
-	"\x04step\"\xa4\x06\n" +
+	"\x04step\"\xc0\x06\n" +
 	"\tLifeState\x12\x18\n" +
 	"\amandate\x18\x01 \x01(\rR\amandate\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
@@ -1158,7 +1175,8 @@ const file_internal_rules_ledger_life_proto_rawDesc = "" +
 	"\x06sealed\x18\xa8\n" +
 	" \x01(\x06R\x06sealed\x12\"\n" +
 	"\flacks_quorum\x18\xac\n" +
-	" \x01(\bR\vlacksQuorum\x12\x1e\n" +
+	" \x01(\bR\vlacksQuorum\x12\x1a\n" +
+	"\bkept_own\x18\x99\x02 \x03(\x05R\akeptOwn\x12\x1e\n" +
 	"\n" +
 	"read_whole\x18\xa9\n" +
 	" \x01(\bR\treadWhole\x12>\n" +

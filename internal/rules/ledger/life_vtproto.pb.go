@@ -669,6 +669,15 @@ func (m *Recover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
+	if len(m.KeptOwn) > 0 {
+		end := i
+		i = protohelpers.EncodePackedVarints(dAtA, i, m.KeptOwn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(end-i))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xca
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -952,6 +961,15 @@ func (m *LifeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x24
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.KeptOwn) > 0 {
+		end := i
+		i = protohelpers.EncodePackedVarints(dAtA, i, m.KeptOwn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(end-i))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.Site != 0 {
 		i -= 8
@@ -1411,6 +1429,13 @@ func (m *Recover) SizeVT() (n int) {
 	if vtmsg, ok := m.Step.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if len(m.KeptOwn) > 0 {
+		l = 0
+		for _, e := range m.KeptOwn {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if m.AcceptLoss {
 		n += 3
 	}
@@ -1520,6 +1545,13 @@ func (m *LifeState) SizeVT() (n int) {
 	}
 	if m.Site != 0 {
 		n += 10
+	}
+	if len(m.KeptOwn) > 0 {
+		l = 0
+		for _, e := range m.KeptOwn {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Displaced != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Displaced))
@@ -3622,6 +3654,82 @@ func (m *Recover) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Step = &Recover_Site{Site: v}
+		case 281:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.KeptOwn = append(m.KeptOwn, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.KeptOwn) == 0 {
+					m.KeptOwn = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.KeptOwn = append(m.KeptOwn, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptOwn", wireType)
+			}
 		case 1320:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
@@ -4003,6 +4111,82 @@ func (m *LifeState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Site = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 281:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.KeptOwn = append(m.KeptOwn, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.KeptOwn) == 0 {
+					m.KeptOwn = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.KeptOwn = append(m.KeptOwn, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptOwn", wireType)
+			}
 		case 580:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"accord.example/boreal/internal/lab/rostertest"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/flight"
@@ -66,10 +65,7 @@ func TestARemovalOfStationsInAHaltDropsNoOrderOfTheFolder(t *testing.T) {
 
 // The second life accepts a loss, though it has read all of the copy.
 func TestALossThatLostNothingRevivesNoLiftOfAFolder(t *testing.T) {
-	if knownbug.Open(t, 1161, `the blackout is gone`) {
-		return
-	}
-	w := acquainted(t)
+	w := keptAtAStation(t)
 	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
 	old, copied := w.nations[0].store.Clone(), w.copyOf(0)
 	w.setAside(func() { w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_BLACKOUTS})) })
@@ -81,7 +77,10 @@ func TestALossThatLostNothingRevivesNoLiftOfAFolder(t *testing.T) {
 	copied = w.copyOf(0)
 	w.restoreMarked(0, folder)
 	w.takePieces(0, copied)
-	if w.thirdLife(); len(w.nations[0].Closures(msg.Closures_BLACKOUTS)) == 0 {
+	motion := w.askForLife(0, lifeNumber+1)
+	w.must(w.do(0, recovery(&ledger.Recover{Step: &ledger.Recover_Sealed{Sealed: lifeNumber + 1}, Whole: true, KeptOwn: []int32{0}})).Err)
+	motion.Key = w.newKey(0)
+	if w.voteLife(0, motion); len(w.nations[0].Closures(msg.Closures_BLACKOUTS)) == 0 {
 		t.Error("the blackout is gone")
 	}
 }

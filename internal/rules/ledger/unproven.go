@@ -4,6 +4,7 @@ package ledger
 // therefore applies only those that the leader had reported to be at most stations, and sets the records of the others aside.
 // Any of those that was confirmed is in the copy too. So a new life takes them only if it can't read the whole copy,
 // or if a life since the folder's could not: the stations are whole again once that has filled them, but lack what it lacked.
+// That life lost nothing if no station has been removed, and most of the folder's keepers still have all that the folder's own life sent them.
 //
 // The stations that are read need not be those that confirmed the folder's writes. A removal loses nothing if the ledger that made it
 // was current, and its copy reached the keepers that are left. The copy then names the station as spared. After any other
@@ -34,8 +35,10 @@ func (a Archive) Unproven() []*Records {
 // settleUnproven is the last step before a life begins.
 func (l *Ledger) settleUnproven() {
 	unspared := func(station int32) bool { return !slices.Contains(l.life.Spared, station) }
-	if !l.life.ReadWhole || l.life.LossBefore > l.life.Mandate || slices.ContainsFunc(l.life.Removed, unspared) {
-		for _, piece := range l.archive().Unproven() {
+	keptOwn := func(station int32) bool { return slices.Contains(l.life.KeptOwn, station) }
+	for _, piece := range l.archive().Unproven() {
+		lostSince := l.life.LossBefore > l.life.Mandate && (len(l.life.Removed) > 0 || !piece.Keepers.Quorum(l.charter, l.self).MetBy(keptOwn))
+		if !l.life.ReadWhole || lostSince || slices.ContainsFunc(l.life.Removed, unspared) {
 			l.takeRecords(piece)
 		}
 	}
