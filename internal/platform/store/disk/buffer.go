@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -70,29 +71,36 @@ func lookUp(it *pebble.Iterator, key []byte) found {
 
 // ReadAhead looks up keys that will soon be wanted, in order and on several cores. It changes the slice.
 func (b *Buffer) ReadAhead(keys [][]byte) {
-	const mostReaders = 4
+	const mostReaders, each = 4, 16
 	if len(keys) < store.LeastReadAhead {
 		return
 	}
 	keys = slices.DeleteFunc(keys, func(key []byte) bool { return b.entries().find(key) != nil })
 	slices.SortFunc(keys, bytes.Compare)
 	results := make([]found, len(keys))
-	var readers sync.WaitGroup
-	for from, each := 0, max(len(keys)/mostReaders+1, store.LeastReadAhead); from < len(keys); from += each {
-		it := newLookups(b.to.from) // here, since making one may write to the batch
-		read := func() {
-			for i := from; i < min(from+each, len(keys)); i++ {
+	// The caller does whatever no helper has begun, since on busy cores a helper may wait for milliseconds to start.
+	parts := (len(keys) + each - 1) / each
+	var taken atomic.Int64
+	var unread sync.WaitGroup
+	unread.Add(parts)
+	read := func(it *pebble.Iterator) {
+		for part := int(taken.Add(1)) - 1; part < parts; part = int(taken.Add(1)) - 1 {
+			for i := part * each; i < min((part+1)*each, len(keys)); i++ {
 				results[i] = lookUp(it, keys[i])
 			}
-			must(it.Close())
-		}
-		if from+each < len(keys) {
-			readers.Go(read)
-		} else {
-			read()
+			unread.Done()
 		}
 	}
-	readers.Wait()
+	for helpers := min(max(len(keys)-1, 0)/store.LeastReadAhead, mostReaders-1); helpers >= 0; helpers-- {
+		it := newLookups(b.to.from) // here, since making one may write to the batch
+		defer func() { must(it.Close()) }()
+		if helpers > 0 {
+			go read(it)
+		} else {
+			read(it)
+		}
+	}
+	unread.Wait()
 	for i, key := range keys {
 		b.entries().put(key, results[i].value, results[i].ok)
 	}
