@@ -42,6 +42,7 @@ type flow struct {
 	open          int        // requests that have not been closed
 	pendingOrders int        // their orders that have yet to go to work
 	served        int        // orders that have
+	working       int        // those of them that have yet to finish
 	nextStart     int        // the virtual time at which its next request is due
 }
 
@@ -98,7 +99,7 @@ func (r *Request) Do(ctx context.Context, orders int, work func() (taken int)) e
 func (r *Request) await(ctx context.Context, orders int) (err error) {
 	q, l := r.queue, r.flow
 	q.mu.Lock()
-	if r.part = orders; !q.full() || r.alone {
+	if r.part = orders; !q.full() || r.alone || q.withinShare(l, orders) {
 		q.start(r)
 		q.mu.Unlock()
 		return nil
@@ -139,12 +140,17 @@ func (l *flow) find(r *Request) (place int, found bool) {
 
 func (q *Queue) full() bool { return q.working >= q.limit.orders() }
 
+// withinShare lets a modest token go on while the queue is full. After the limit has fallen, no line moves until others' orders have drained.
+func (q *Queue) withinShare(l *flow, orders int) bool {
+	return len(l.waiting) == 0 && l.working+orders <= q.limit.orders()/(2*len(q.flows))
+}
+
 func (q *Queue) start(r *Request) {
 	l := r.flow
 	q.virtualTime = max(q.virtualTime, l.nextStart)
 	l.nextStart = q.virtualTime + r.part
 	r.pendingOrders, l.pendingOrders, l.served = r.pendingOrders-r.part, l.pendingOrders-r.part, l.served+r.part
-	q.working += r.part
+	q.working, l.working = q.working+r.part, l.working+r.part
 }
 
 // finish records that a part is done, but for some orders that are left, and starts the waiting requests that now fit.
@@ -152,6 +158,7 @@ func (q *Queue) finish(done *Request, left int, began, now time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	done.pendingOrders, done.flow.pendingOrders, done.flow.served = done.pendingOrders+left, done.flow.pendingOrders+left, done.flow.served-left
+	done.flow.working -= done.part
 	q.limit.observe(now, now.Sub(began), q.working)
 	for q.working -= done.part; q.waiting > 0 && !q.full(); q.waiting-- {
 		var next *flow
