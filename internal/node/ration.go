@@ -1,8 +1,6 @@
 package node
 
 import (
-	"accord.example/boreal/internal/platform/trial"
-
 	"context"
 	"sync"
 	"sync/atomic"
@@ -78,7 +76,7 @@ func (r *ration) observe(batch *ledger.Batch, took time.Duration) {
 
 // batchOrders is how many orders a batch may have now.
 func (r *ration) batchOrders() int {
-	return int(min(max(batchTakes.Nanoseconds()/max(r.orderNs.Load(), 1), leastBatch), map[bool]int64{false: batchCommands, true: 160}[trial.On("b")]))
+	return int(min(max(batchTakes.Nanoseconds()/max(r.orderNs.Load(), 1), leastBatch), batchCommands))
 }
 
 // countSent notes more orders from desks, and returns how many have lately come in a bulkSpan.

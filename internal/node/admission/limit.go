@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"accord.example/boreal/internal/platform/trial"
-
 	"cmp"
 	"math"
 	"time"
@@ -42,15 +40,7 @@ type adaptiveLimit struct {
 
 func newAdaptiveLimit() adaptiveLimit { return adaptiveLimit{value: maxLimit} }
 
-func (l *adaptiveLimit) orders() int {
-	trial.Limit.Store(int64(l.value))
-	if trial.On("y") && trial.Leads.Load() {
-		return 192
-	} else if trial.On("r") {
-		return maxLimit
-	}
-	return int(l.value)
-}
+func (l *adaptiveLimit) orders() int { return int(l.value) }
 
 // observe records a piece of work that has ended, and how many orders were in progress then.
 func (l *adaptiveLimit) observe(now time.Time, took time.Duration, working int) {
@@ -61,7 +51,7 @@ func (l *adaptiveLimit) observe(now time.Time, took time.Duration, working int) 
 	if now.Sub(l.began) < interval {
 		return
 	}
-	allowed := map[bool]time.Duration{false: targetDelay, true: 20 * time.Millisecond}[trial.On("d")] + max(2*min(l.quickest, l.quickestBefore), syncsPerCommit*l.disk.mean)
+	allowed := targetDelay + max(2*min(l.quickest, l.quickestBefore), syncsPerCommit*l.disk.mean)
 	// By Little's law the delay is proportional to the limit. The square root damps each correction,
 	// since its effect shows only later.
 	gradient := min(max(math.Sqrt(float64(allowed)*float64(l.samples)/float64(l.delay)), 0.5), 2)

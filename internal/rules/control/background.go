@@ -1,8 +1,6 @@
 package control
 
 import (
-	"accord.example/boreal/internal/platform/trial"
-
 	"maps"
 	"slices"
 	"time"
@@ -131,7 +129,7 @@ func (g *background) lookAhead(s *step, b *broker) {
 	case len(g.stirred) > 0:
 		satellite := g.stirred[0]
 		g.topUps = append(g.topUps, s.rules.TopUps(satellite)...)
-		g.short = g.short || !(trial.On("l") && len(s.Partners) == 1) && !b.asks.guessing(satellite, b.arrived) && s.rules.RunsShort(satellite, lenders)
+		g.short = g.short || !b.asks.guessing(satellite, b.arrived) && s.rules.RunsShort(satellite, lenders)
 		if g.stirred = g.stirred[1:]; len(g.stirred) == 0 {
 			g.give(s, b, g.topUps)
 			if g.topUps = nil; g.short { // the asks go anyway, so they may as well speak for every satellite that is busy

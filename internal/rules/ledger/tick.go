@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	try "accord.example/boreal/internal/platform/trial"
-
 	"maps"
 	"slices"
 
@@ -77,9 +75,6 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 		each = max(tickOrders/int(t.Orders), 1)
 	}
 	canWait := rest{basis: basis, looksTo: maxTime, unpressed: moment{l.Now(), l.delayS}}
-	if try.On("t") {
-		work = max(work, int(t.Orders))
-	}
 	for i := 0; i < len(l.lanes) && pressing > 0; i++ {
 		ln := &l.lanes[(first+i)%len(l.lanes)]
 		if l.Now() < ln.rest.until && ln.rest.basis == basis {
