@@ -5,10 +5,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"accord.example/boreal/internal/platform/bubble"
 )
 
 func TestAModestTokenDoesNotWaitForAFloodToDrainAfterTheLimitHasFallen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q, commit := New(), make(chan struct{})
 		var desks sync.WaitGroup
 		send := func(token string, orders int) int64 {
