@@ -35,6 +35,8 @@ The model loses 3.4 points where the drill lost 9.2. We have not explained the r
 - **Two partners' contacts.** Once only one partner's station could take an order up in time, the next `now` order goes after a later contact, and the lane passes the rest of the hour. With any one contact trusted, the model fills 98.6%. That rule is a guarantee, so it stays.
 - **The first orders take the nation's own blocks,** 140 s apart, until the lane is ten minutes late or a guess has brought loans. In service a loan takes three times as long, which at 60 times the real speed is some 25 mission seconds. We think that this is most of the other 2.6 points, and did not show it.
 
+The same drill to second 7,200 filled 98.2, 96.3 and 96.3%, though its cores were full and thousands of orders waited. So the loss thins out as a crisis goes on, but the hot target of 97% was not shown.
+
 ## A day's plan, sent singly
 
 A plan that comes in batches, or has ranges of over 12 hours, already set off no borrowing. One with hourly ranges, sent an order at a time, did: the forecast expects its latest orders again, for the same hours.
