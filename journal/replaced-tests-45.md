@@ -248,6 +248,7 @@ By default a centre can [no longer remove a dead majority of its keepers](who-go
 
 `TestAmongManyLendersCanStillGrantAloneUntilTheHourIsNearlyFull` demanded cushions among 32 nations, which [cost more than they gave](proofs-among-many.md). It is now `TestAmongThirteenLendersCanStillGrantAloneUntilTheHourIsNearlyFull`, with the same orders among the most nations that keep one.
 Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFewDeeds` allows half as many deeds as it did.
+- `TestWithMostStationsDeadTheConsoleNamesThemAndHasTheWayOut`, which chooses on the Roster page
 - the scripts of bugs 505, 801, 1151 and 1160, `keepers_fuzz.py` and `dead_stations_fuzz.py`. The last two were not run again.
 ## Late copies, receipts, mirrors and files (not yet checked)
 

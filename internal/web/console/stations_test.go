@@ -24,6 +24,11 @@ func TestWithMostStationsDeadTheConsoleNamesThemAndHasTheWayOut(t *testing.T) {
 			}
 		}
 	}
+	b.eval(t, `location.hash = 'roster'`)
+	b.see(t, ".members", "The keepers may go on without the centre.")
+	b.press(t, ".members p button", kb.Enter)
+	b.see(t, ".members", "The centre may go on without the keepers.")
+	b.press(t, "main", "1")
 	kill("Aldmark-2")
 	b.see(t, ".alarm", "Our own Aldmark-2 can’t be reached. The loss of one more stops the nation.")
 	kill("Aldmark-3")

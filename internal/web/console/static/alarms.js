@@ -26,7 +26,9 @@ export function alarms() {
     raised.push({
       level: 'grave', title: 'Too few stations',
       what: [`${us} can’t reach ${together(status.copy.missing.map(stationName))}, so it confirms no order and sends none up. Start them, or mend their links. `,
-        'Remove any that are gone for good on the ', h('a', { href: '#roster' }, 'Roster page'), '.'],
+        ...live.status.keepers?.goes_alone === 'centre' && !live.status.keepers.alone_waits
+          ? ['Remove any that are gone for good on the ', h('a', { href: '#roster' }, 'Roster page'), '.']
+          : ['If they are gone for good, ask the partners for others with ', h('code', 'boreal keepers appeal'), '.']],
       works: 'commands that are on board. No saved order is lost. Leave the replicas running.',
     });
   } else if (!status.ready) {
