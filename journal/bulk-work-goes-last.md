@@ -45,3 +45,22 @@ That is 40% less, and no cure. What is left is reading every partner's stock for
 
 ## A restart
 `Load` took 5 to 7 s on those cores. A third of its one thread went on inserting 1.4 million contacts one by one, and it now sorts each lane's once. The runs differ by more than that gains.
+Larger parcels for the shards gained nothing in `BenchmarkLoad`: 3.0 and 3.1 s at 64 KiB, 2.7 and 2.9 at 256, and 3.5 and 2.9 at 1,024.
+
+## On real processes
+`reunion --own 2500000 --percent 1 --cores 8 --claims-only --restart` at a62bff12, **once,** on 32 cores that the host held back for 40 s in all. We did not run the earlier code.
+
+| with 2.5 million bookings, and 100 orders a second | | target |
+|---|---|---|
+| p99 with all stations up; once a fifth had died, ms | 12; 19 | 25 |
+| all three replicas are killed, and the nation grants again after, s | 4.0 | 5 |
+
+Its stations bring no reports, and we did not count what was sealed. So this says nothing of the spell when they return, which only the full `world` can show.
+
+A small world, with 7 nations, 280 satellites and seed 9869, is too small to gain. It lost nothing either, in three runs each on those 32 cores, and every promise held:
+
+| p99, ms | before | after |
+|---|---|---|
+| on quota held | 22, 14, 17 | 17, 16, 18 |
+| borrowed | 1,245, 1,302, 1,242 | 1,243, 1,270, 1,239 |
+| refused | 1,902, 2,117, 2,077 | 2,015, 2,104, 2,200 |
