@@ -79,7 +79,7 @@ One slowed drill (`--speed 25 --ends 2400`, on a busy host) was audited both way
 
 ## What stands in the way
 - **A loan in a burst takes 185 to 230 ms on real processes, and no one step is to blame.** In the slow seconds, the request's commit took 5 to 10 ms, the controller up to 20, the ask 92 to 112, witnesses 35 to 45, the decision's commit 10 to 30 and stations 10.
-  The model has no Raft, signatures or HTTP, and shows none of that. We did not find where an ask's extra 10 to 30 ms go.
+  The model has no Raft, signatures or HTTP, and shows none of that. We did not find where an ask's extra 10 to 30 ms go. One suspect is untested: a lender with no waiting orders of its own stays on two threads until it uses 1.2 cores.
 - A refusal in a full area waits for one such loan, and then searches once more.
 - 20 ms on quota held is still out of reach while a `now` order waits behind an earlier window's loan in its lane.
 - The most places and loans a second on ten cores were not measured.
