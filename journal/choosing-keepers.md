@@ -117,3 +117,20 @@ By hand, we also upgraded one of two nations of `39a8fefa` under stations of wir
 - The thief of the nation's key and a replica's can write a set into the copy, and so shrink a recovery's quorum to one of the nation's own stations, for as long as that piece is kept. The recovery still reads all that are within reach. The model has no thief.
 - Nobody but the leader measures distance, so a change of leader between far replicas may change the keepers.
 - The simulator has no keepers.
+
+## Nine again, where five are no nearer
+
+Five keepers bear two deaths at once, and nine bore four. Where all stations are as near, shrinking gains no time. So we built a rule that keeps the largest odd number up to nine,
+unless five bring the majority a quarter and 10 ms nearer, and that grows again if that costs under 5 ms. It was to stay only if it did not slow the crisis at no distance.
+
+`crisis --seed 9751 --ends 1800 --score 900,1800`, one run each, in this order, on 8 cores of a crowded machine, with disks in memory. Every promise held.
+
+| | five | up to nine |
+|---|---|---|
+| own quota: p50, p99 in ms | 7.6, 82 | 16.4, 216 |
+| borrowed: p50, p99 | 7.6, 141 | 21.4, 542 |
+| an order's ms in replicas; in stations | 9.5; 2.4 | 9.0; 2.7 |
+| cores | 5.6 | 5.6 |
+
+**That doesn't settle it.** The processor time is the same, so the longer waits may be the machine's, and no quiet one was free. But nothing shows the condition met, and nine flush twice as often (above), which disks in memory hide.
+So five stay, and the commit "Keep up to nine keepers unless five are clearly nearer" is reverted. Time it on a quiet machine with real disks before bringing it back. A nation that wants nine has `boreal keepers choose`.

@@ -8,15 +8,6 @@ import (
 	"accord.example/boreal/internal/world/charter"
 )
 
-const (
-	usualKeepers = 5
-	// A nation takes more keepers only if its majority is then at most this much further away.
-	sameMs = 5
-)
-
-// clearlyUnder returns what a round trip must be under to be worth a change, so that noise changes nothing.
-func clearlyUnder(ms uint32) int64 { return int64(ms)*3/4 - 10 }
-
 // Preferred returns those of a nation's stations that are keepers whenever they can be, and how many keepers there should be in all.
 // Unless an administrator has chosen, they are those that have no antenna. Two or three of those make the nation independent of
 // its stations, so it then has three keepers. Any other has five, and so bears the loss of two at once.
@@ -28,7 +19,7 @@ func (s *Set) Preferred(c *charter.Charter, own []int32) (stations []int32, size
 	if len(stations) == 2 || len(stations) == 3 || len(own) < 5 { // a fourth keeper would bear no more loss, and a spare does
 		return stations, min(3, len(own))
 	}
-	return stations, usualKeepers
+	return stations, 5
 }
 
 // Find returns what a survey says of a station. One that it lacks is not in service, unless there has been no survey.
@@ -46,7 +37,6 @@ func (s *Survey) Find(station int32) *Site {
 
 // Plan returns the group that the leader should change to, or nil. Only a spare that is level can become a keeper. A keeper
 // that is down or behind gives way to any such spare. Otherwise it gives way only to a settled one that is preferred or clearly nearer.
-// A nation that would have five has up to nine, which bear more loss, unless five bring the majority clearly nearer.
 // The caller says which stations are settled: they have been level for a while.
 func (s *Set) Plan(c *charter.Charter, nation int, survey *Survey, settled func(station int32) bool) []int32 {
 	q := s.Quorum(c, nation)
@@ -58,9 +48,8 @@ func (s *Set) Plan(c *charter.Charter, nation int, survey *Survey, settled func(
 	}
 	keepers := q.Groups[0]
 	preferred, size := s.Preferred(c, Stations(c, nation))
-	mayHaveMore := size == usualKeepers && len(s.GetChoice().GetStations()) == 0
 	if !q.MetBy(settled) { // as under a new leader, which can't tell yet which are nearest
-		size, mayHaveMore = len(keepers), false
+		size = len(keepers)
 	}
 	tier := func(station int32) int {
 		switch level, keeps := in(Site_LEVEL)(station), q.Has(station); {
@@ -74,28 +63,17 @@ func (s *Set) Plan(c *charter.Charter, nation int, survey *Survey, settled func(
 		return 0
 	}
 	distance := func(station int32) int64 {
-		ms := survey.Find(station).RoundTripMs
-		if q.Has(station) {
-			return clearlyUnder(ms)
+		ms := int64(survey.Find(station).RoundTripMs)
+		if q.Has(station) { // so that noise changes nothing
+			return ms*3/4 - 10
 		}
-		return int64(ms)
+		return ms
 	}
 	candidates := slices.DeleteFunc(Stations(c, nation), func(station int32) bool { return !q.Has(station) && !in(Site_LEVEL)(station) })
 	slices.SortStableFunc(candidates, func(a, b int32) int {
 		return cmp.Or(cmp.Compare(tier(a), tier(b)), cmp.Compare(distance(a), distance(b)))
 	})
-	best := func(size int) Quorum {
-		return Quorum{Groups: [][]int32{slices.Sorted(slices.Values(candidates[:min(size, len(candidates))]))}}
-	}
-	next := best(size)
-	sound := len(slices.DeleteFunc(slices.Clone(candidates), func(station int32) bool { return tier(station) > 1 }))
-	if most := (min(sound, MostKeepers) - 1) | 1; mayHaveMore && most > size { // an even number would bear no more loss
-		fewMs, _ := next.RoundTripMs(survey)
-		manyMs, _ := best(most).RoundTripMs(survey)
-		if len(keepers) > size && int64(fewMs) >= clearlyUnder(manyMs) || manyMs <= fewMs+sameMs {
-			next = best(most)
-		}
-	}
+	next := Quorum{Groups: [][]int32{slices.Sorted(slices.Values(candidates[:min(size, len(candidates))]))}}
 	if slices.Equal(next.Groups[0], keepers) || !next.MetBy(in(Site_LEVEL)) {
 		return nil
 	}
