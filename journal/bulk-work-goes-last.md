@@ -64,3 +64,13 @@ A small world, with 7 nations, 280 satellites and seed 9869, is too small to gai
 | on quota held | 22, 14, 17 | 17, 16, 18 |
 | borrowed | 1,245, 1,302, 1,242 | 1,243, 1,270, 1,239 |
 | refused | 1,902, 2,117, 2,077 | 2,015, 2,104, 2,200 |
+
+A longer one, with seed 9868, was played on eight cores that other work shared. Its runs follow that work, so they show nothing of scarce cores. Every promise held in these three. A fourth, larger one was stopped at four minutes, before its audit.
+
+| | the cores were idle for | on quota held, ms: typical; p99 | p99 in the calm first seconds |
+|---|---|---|---|
+| before | 28% | 17; 2,292 | 790 |
+| after | 9% | 47; 1,834 | 2,342 |
+| after | 52% | 9; 1,683 | 1,085 |
+
+We did not trace why its first seconds are slow.
