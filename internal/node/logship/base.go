@@ -33,7 +33,11 @@ type openBase struct {
 
 // fresh reports whether a base is of this release, and under the newest key. If so, a ledger can be rebuilt from it with no other.
 func (s *Shipper) fresh(base *wire.Base) bool {
-	return base.GetLedger() == release.Ledger && s.Keys.Newest().Public().(ed25519.PublicKey).Equal(ed25519.PublicKey(base.Key))
+	return base.GetLedger() == release.Ledger && s.underNewestKey(base)
+}
+
+func (s *Shipper) underNewestKey(base *wire.Base) bool {
+	return s.Keys.Newest().Public().(ed25519.PublicKey).Equal(ed25519.PublicKey(base.GetKey()))
 }
 
 // baseFrom returns a base of this history, at or after an index. It makes one only if the replica's last won't do.

@@ -3,6 +3,7 @@ package logship
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -27,6 +28,14 @@ type reading struct {
 	keys   Keys
 	free   headroom.Gauge // of the disk that all this goes to
 	pace   pace
+	// believed has the public keys of the base that was opened, and of the entries that were applied. It may be nil.
+	believed map[string]bool
+}
+
+func (r *reading) believe(key ed25519.PublicKey) {
+	if r.believed != nil {
+		r.believed[string(key)] = true
+	}
 }
 
 func (r *reading) call(call func(context.Context) (moved int, _ error)) error {
@@ -69,7 +78,12 @@ func (b *baseReader) Read(into []byte) (int, error) {
 
 // openBase returns a keeper's base, as a backup.
 func (r *reading) openBase(base *wire.Base) (io.Reader, error) {
-	return r.keys.opener(&baseReader{reading: r, name: base.Name})
+	opened, err := r.keys.opener(&baseReader{reading: r, name: base.Name})
+	if err != nil {
+		return nil, err
+	}
+	r.believe(opened.key)
+	return opened, nil
 }
 
 // errGap means that a keeper lacks an entry.
@@ -99,11 +113,12 @@ func (r *reading) replay(at *wire.LogMark, through uint64, apply func(proposals 
 			if sealed = append(sealed, piece.Sealed...); piece.Unfinished || piece.End.GetIndex() <= at.Index || at.Index >= through {
 				continue
 			}
-			var entries *wire.LogEntries
-			if entries, passed = r.keys.openEntries(sealed); passed != nil {
+			entries, key, failure := r.keys.openEntries(sealed)
+			if passed = failure; passed != nil {
 				continue
 			}
 			if proposals := advance(at, entries, through); len(proposals) > 0 {
+				r.believe(key)
 				if err := apply(proposals); err != nil {
 					return err
 				}
@@ -113,20 +128,20 @@ func (r *reading) replay(at *wire.LogMark, through uint64, apply func(proposals 
 	return nil
 }
 
-func (k Keys) openEntries(sealed []byte) (*wire.LogEntries, error) {
+func (k Keys) openEntries(sealed []byte) (*wire.LogEntries, ed25519.PublicKey, error) {
 	opened, err := k.opener(bytes.NewReader(sealed))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	encoded, err := io.ReadAll(opened)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	entries := new(wire.LogEntries)
 	if entries.UnmarshalVT(encoded) != nil || entries.Through == 0 { // which is their last field
-		return nil, errForged
+		return nil, nil, errForged
 	}
-	return entries, nil
+	return entries, opened.key, nil
 }
 
 // advance moves a mark over those of some entries that follow it, up to an index, and returns their proposals.

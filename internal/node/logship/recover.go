@@ -3,6 +3,7 @@ package logship
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"slices"
 
@@ -29,6 +30,13 @@ type Rebuilt struct {
 	at      *wire.LogMark
 	keys    Keys
 	free    headroom.Gauge
+	// believed has the public keys that sealed all this. Those of an earlier history, which keepers may still hold, are not among them.
+	believed map[string]bool
+}
+
+// AllUnder reports whether the base and every entry that has been applied were sealed under one key.
+func (b *Rebuilt) AllUnder(key ed25519.PublicKey) bool {
+	return len(b.believed) == 1 && b.believed[string(key)]
 }
 
 func load(machine replica.Machine, db *pebble.DB) (*Rebuilt, error) {
@@ -38,7 +46,7 @@ func load(machine replica.Machine, db *pebble.DB) (*Rebuilt, error) {
 // Rebuild loads a machine from a keeper's base, and has finish take it on from there. Only if that succeeds does dir get a replica's disk.
 // finish returns the Raft term in which the replicas are to go on.
 func Rebuild(ctx context.Context, dir string, keys Keys, from Source, machine replica.Machine, finish func(*Rebuilt) (term uint64, _ error)) error {
-	r := &reading{ctx: ctx, keeper: from, keys: keys, free: headroom.Of(dir), pace: pace{greedy: true}}
+	r := &reading{ctx: ctx, keeper: from, keys: keys, free: headroom.Of(dir), pace: pace{greedy: true}, believed: map[string]bool{}}
 	backup, err := r.openBase(from.Held.Base)
 	if err != nil {
 		return err
@@ -49,7 +57,7 @@ func Rebuild(ctx context.Context, dir string, keys Keys, from Source, machine re
 			return err
 		}
 		defer machine.Unload()
-		rebuilt.keys, rebuilt.free = keys, r.free
+		rebuilt.keys, rebuilt.free, rebuilt.believed = keys, r.free, r.believed
 		term, err := finish(rebuilt)
 		if err != nil {
 			return err
@@ -78,7 +86,7 @@ func (b *Rebuilt) CatchUp(ctx context.Context, sources []Source) (missed, err er
 	for from := uint64(0); b.at.Index > from; {
 		from, missed = b.at.Index, nil
 		for i, source := range sources {
-			r := &reading{ctx: ctx, keeper: source, keys: b.keys, free: b.free, pace: pace{greedy: true}}
+			r := &reading{ctx: ctx, keeper: source, keys: b.keys, free: b.free, pace: pace{greedy: true}, believed: b.believed}
 			failure := r.replay(b.at, source.Held.GetLast().GetEnd().GetIndex(), apply)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return nil, err

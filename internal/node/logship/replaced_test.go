@@ -2,6 +2,7 @@ package logship
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"sync/atomic"
@@ -77,6 +78,50 @@ func TestAKeeperOfAnotherHistoryIsNotLevelAndNoSignOfDamage(t *testing.T) {
 		first.resign()
 		if _, err := second.Verify(t.Context(), new(notebook)); !errors.Is(err, ErrNoneLevel) {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+// A new life's log begins at a lower index than the former's, whose pieces the keeper still has in the same file.
+func TestAFormerHistorysKeyIsNotCountedAsOneThatALedgerRestsOn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newLink(t, 20*time.Millisecond, 100e6)
+		former := newCentre(t, l, 0)
+		former.lead()
+		for range 10 {
+			time.Sleep(time.Second)
+			former.write('b', 10)
+		}
+		former.resign()
+		c := newCentre(t, l, 0)
+		c.keys = append(c.keys, keyOf(2))
+		c.lead()
+		time.Sleep(5 * time.Second)
+		c.write('c', 10)
+		time.Sleep(2 * time.Second)
+		from := Source{l, l.held()}
+		must(t, Rebuild(t.Context(), t.TempDir(), c.Keys, from, new(notebook), func(b *Rebuilt) (uint64, error) {
+			_, err := b.CatchUp(t.Context(), []Source{from})
+			if b.Entries != 1 || !b.AllUnder(keyOf(2).Public().(ed25519.PublicKey)) {
+				t.Errorf("%d entries and their base are under %d keys", b.Entries, len(b.believed))
+			}
+			return 1, err
+		}))
+	})
+}
+
+func TestAKeeperWhoseBaseIsUnderAReplacedKeyDoesNotCountAsHavingTheLog(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newLink(t, 20*time.Millisecond, 100e6)
+		c := newCentre(t, l, 0)
+		c.lead()
+		time.Sleep(5 * time.Second)
+		c.resign()
+		tail, err := c.Follow(t.Context(), 7, l.held())
+		must(t, err)
+		before := tail.Rebuilds()
+		if c.keys = append(c.keys, keyOf(2)); !before || tail.Rebuilds() {
+			t.Errorf("it counted before the change: %v, and after it: %v", before, tail.Rebuilds())
 		}
 	})
 }

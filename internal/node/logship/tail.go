@@ -47,8 +47,10 @@ func (s *Shipper) Follow(ctx context.Context, station int32, held *wire.LogHoldi
 func (t *Tail) CatchingUp() bool { return t.catchingUp.Load() }
 
 // Rebuilds reports whether the keeper has a base that its log goes on from, and that log keeps up.
+// The base must be under the newest key, since a nation that has had a new life recovers from no other.
 func (t *Tail) Rebuilds() bool {
-	return t.base.Load().GetRun().GetId() == t.last.Load().Run.Id && !t.CatchingUp()
+	base := t.base.Load()
+	return base.GetRun().GetId() == t.last.Load().Run.Id && t.shipper.underNewestKey(base) && !t.CatchingUp()
 }
 
 // Lacks reports whether the keeper has yet to be sent all of the log up to an index.

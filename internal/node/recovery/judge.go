@@ -89,7 +89,7 @@ func (a *attempt) openedWithKeyOf(signed *msg.Signed) bool {
 	if head.UnmarshalVT(signed.Body) != nil || head.Life == 0 || len(head.Endorsements) == 0 {
 		return true
 	}
-	return len(a.keys) == 1 && a.keys[string(head.Endorsements[0].Key)]
+	return a.rebuilt.AllUnder(head.Endorsements[0].Key)
 }
 
 func tooFew(keepers []int32, sure map[int32]bool, why map[int32]string) error {

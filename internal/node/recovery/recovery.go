@@ -36,6 +36,7 @@ import (
 )
 
 // termsAhead puts the new replicas' Raft terms beyond those of earlier ones, so that partners and stations prefer their leader.
+// It is added for each recovery that the ledger lacks too, so that replicas which were all recovered choose the last one's disk.
 const termsAhead = 1 << 20
 
 // A Machine is a ledger as Raft sees it.
@@ -74,8 +75,7 @@ type attempt struct {
 	keepers *keepers
 	machine Machine
 	rebuilt *logship.Rebuilt
-	keys    map[string]bool // the public halves of those that have opened the base and the log
-	claim   *msg.Signed     // nil until the keepers are claimed
+	claim   *msg.Signed // nil until the keepers are claimed
 	result  Result
 }
 
@@ -89,11 +89,11 @@ func Recover(ctx context.Context, config Config) (Result, error) {
 	answers := keepers.ask(ctx)
 	var failure error
 	for _, from := range basesIn(answers) {
-		a := &attempt{Config: config, keepers: keepers, machine: config.NewMachine(), keys: map[string]bool{}}
+		a := &attempt{Config: config, keepers: keepers, machine: config.NewMachine()}
 		a.result = Result{Station: from.station, BaseBytes: from.Log.Base.Bytes}
 		config.Log.Info("reading a keeper's base", "station", from.station, "bytes", from.Log.Base.Bytes)
 		accord := config.Charter.Fingerprint()
-		err := logship.Rebuild(ctx, config.Dir, logship.Keys{Salt: accord[:], Find: a.findKey}, keepers.source(from), a.machine, func(rebuilt *logship.Rebuilt) (uint64, error) {
+		err := logship.Rebuild(ctx, config.Dir, logship.Keys{Salt: accord[:], Find: config.FindKey}, keepers.source(from), a.machine, func(rebuilt *logship.Rebuilt) (uint64, error) {
 			a.rebuilt = rebuilt
 			return a.finish(ctx)
 		})
@@ -123,14 +123,6 @@ func basesIn(answers []answer) []answer {
 		return cmp.Or(cmp.Compare(other.Life, one.Life), cmp.Compare(other.Site, one.Site), cmp.Compare(otherIndex, index))
 	})
 	return found
-}
-
-func (a *attempt) findKey(public ed25519.PublicKey) (ed25519.PrivateKey, error) {
-	key, err := a.FindKey(public)
-	if err == nil {
-		a.keys[string(public)] = true
-	}
-	return key, err
 }
 
 // finish takes the ledger from its base to a new site.
@@ -168,7 +160,7 @@ func (a *attempt) finish(ctx context.Context) (term uint64, err error) {
 		return 0, err
 	}
 	clock.Pause(ctx, a.NoticedWithin)
-	return seen.term + termsAhead, ctx.Err()
+	return seen.term + termsAhead*ledger.RecoveriesBetween(seen.ballot.Site, ballot.Site), ctx.Err()
 }
 
 // round asks the stations, applies what their logs add, and judges the ledger by their answers. Only those that were claimed count, if any are given.

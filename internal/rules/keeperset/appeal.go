@@ -57,7 +57,10 @@ func (st *State) Granted(s store.Store, c *charter.Charter, nation int, mandate 
 }
 
 // Recovered must follow a recovery from the keepers' log. The new site then doesn't take an answer to the old one's appeal for its own.
+// Nor does it repeat the old one's word that the keepers have the log.
 func (st *State) Recovered(s store.Store) {
+	st.Survey = new(Survey)
+	s.Delete([]byte{surveyPrefix})
 	if st.Set.GetAppeal() != 0 {
 		next := st.Set.clone()
 		next.Appeal = 0

@@ -31,6 +31,7 @@ type Unsigned struct {
 
 // pleas yields the pending deeds, oldest first. An Unsigned has no body if the deed can't be pleaded for now.
 // Within a slot each deed comes after the last, and so fares no better.
+// A halted ledger pleads for none: its keepers may lack the debit, and a ledger that was recovered from them would spend that quota again.
 func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
 	return func(yield func(*escrow.Deed, Unsigned) bool) {
 		barred, stalled := map[escrow.Slot]bool{}, map[escrow.Slot]bool{}
@@ -42,7 +43,7 @@ func (l *Ledger) pleas() iter.Seq2[*escrow.Deed, Unsigned] {
 				stalled[d.Slot()] = true
 			}
 			u := Unsigned{d.ID.Number, d.Signed.Body, key, mandate, pleaKey, stalled[d.Slot()], d.Slot(), d.Receiver}
-			if barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour > l.horizon()/escrow.HourS+witness.SlackHours {
+			if l.halted() || barred[d.Slot()] || !live || !held || !pleaHeld || d.Hour > l.horizon()/escrow.HourS+witness.SlackHours {
 				barred[d.Slot()], u = true, Unsigned{}
 			}
 			if !yield(d, u) {
@@ -86,10 +87,10 @@ func (l *Ledger) pendingIn(slot escrow.Slot) []*escrow.Deed {
 	return slices.DeleteFunc(l.book.Deeds(slot.Satellite, slot.Hour), func(d *escrow.Deed) bool { return d.ID.Giver != l.self || !d.Pending() })
 }
 
-// UnsignedIn returns the pending deeds of a slot up to a number, oldest first, each with only its body and key.
+// UnsignedIn returns the pending deeds of a slot up to a number, oldest first, each with only its body and key. A halted ledger shows none.
 func (l *Ledger) UnsignedIn(slot escrow.Slot, last uint64) (unsigned []Unsigned) {
 	for _, d := range l.pendingIn(slot) {
-		if key, _ := l.signingKey(d.Satellite, d.ID.Mandate); d.ID.Number <= last {
+		if key, _ := l.signingKey(d.Satellite, d.ID.Mandate); d.ID.Number <= last && !l.halted() {
 			unsigned = append(unsigned, Unsigned{Number: d.ID.Number, Body: d.Signed.Body, Key: key})
 		}
 	}

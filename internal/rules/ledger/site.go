@@ -40,6 +40,9 @@ func SiteAfter(site uint64, noise uint32) uint64 {
 	return (site>>siteNoiseBits+1)<<siteNoiseBits | uint64(noise)
 }
 
+// RecoveriesBetween counts those that lead from one site to a later one.
+func RecoveriesBetween(site, later uint64) uint64 { return later>>siteNoiseBits - site>>siteNoiseBits }
+
 // NewSite returns the entry with which a ledger that has been rebuilt goes on, once a quorum of its keepers has been claimed.
 func NewSite(site uint64) *Command {
 	return &Command{Does: &Command_Recover{Recover: &Recover{Step: &Recover_Site{Site: site}}}}
@@ -50,7 +53,7 @@ func beginSite(l *Ledger, site uint64) error {
 		return ErrHalted
 	}
 	clock := l.totals.clock()
-	clock.LostEras += site>>siteNoiseBits - l.life.Site>>siteNoiseBits // so that stations prefer its segments to any earlier site's
+	clock.LostEras += RecoveriesBetween(l.life.Site, site) // so that stations prefer its segments to any earlier site's
 	l.totals.setClock(clock)
 	l.life.Site = site
 	l.life.save(l.store)
