@@ -26,7 +26,7 @@ func TestReplacedReplicasPassOnNoGiftThatTheirKeepersLack(t *testing.T) {
 		var pending int
 		old.look(func(l *ledger.Ledger) { pending = len(l.Pending()) })
 		if received, _ := d.deedsOf(0, 1); pending != 1 || received != 0 {
-			d.Errorf("the earlier replica has %d deeds pending, and the partner has %d", pending, received)
+			d.Errorf("the earlier replica has %d deeds that no witness has countersigned, and the partner has %d", pending, received)
 		}
 		d.expectAll(n)
 	})

@@ -39,6 +39,8 @@ func (s *server) browse(ctx context.Context, read func(ledger.Archive) error) er
 		}
 		if archive.AwaitsCopy() {
 			return errReadingCopy
+		} else if err := archive.CheckNotReplaced(); err != nil {
+			return err
 		}
 		return store.ReadUntil(archive.Reader, func() error { return hungUp(ctx) }, func(r store.Reader) error { return read(ledger.Archive{Reader: r}) })
 	})

@@ -87,7 +87,7 @@ func (o *Order) Answers(r *Request) bool {
 func (l *Ledger) answered(r *Request) (*Order, error) {
 	earlier := l.archive().Find(r.Id)
 	// The copy may have a later state of the order, or the revocation of the caller's token.
-	if earlier != nil && l.halted() && (l.unconfirmed.Has(earlier) || l.AwaitsCopy()) {
+	if earlier != nil && l.halted() && (l.unconfirmed.Has(earlier) || l.AwaitsCopy() || replaced(l.totals, l.life)) {
 		return nil, l.Ready()
 	}
 	if earlier != nil && !earlier.Request.withSources(l.charter).SameOrder(r) {

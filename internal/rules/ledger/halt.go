@@ -84,7 +84,11 @@ func (l *Ledger) checkOwnHead(head *msg.Signed) {
 	}
 	if l.archive().LacksChanges(l.charter, l.self, head, l.mandates.Voices().Of(l.self)) {
 		if own, shown := l.archive().Ballot(), chain.BallotOf(head); shown.Life == own.Life && shown.Site > own.Site {
-			l.halt("the nation has been recovered from its keepers since these disks were current")
+			if !l.totals.Restored && l.copier.progress.Position != 0 { // a restore or a founding is meant to begin a new life
+				l.halt(haltOfReplaced)
+				l.totals.Halted = haltOfReplaced // whatever it saw first
+			}
+			l.halt("a station holds the claim of a recovery that this ledger lacks")
 			l.totals.Restored = true // so it books nothing in the place of that site's segments
 		}
 		l.halt("a station or a partner holds records of this nation that its ledger lacks: it is an old copy, or its key is stolen")

@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"fmt"
 
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/charter"
@@ -30,6 +31,22 @@ func (a Archive) LacksChanges(c *charter.Charter, nation int, head *msg.Signed, 
 		return log.Lost(a.Reader, c, head, voice...) || own.Below(claimed) && log.Endorsed(c, head, voice...)
 	}
 	return lacks(voice) || life.FormerVoice != nil && claimed.Life <= own.Life && lacks(life.FormerVoice.voice())
+}
+
+const haltOfReplaced = "the nation has been recovered from its keepers since these disks were current"
+
+// replaced reports whether a recovery has taken a ledger's place, and nobody has asked for a new life since.
+// Such a ledger tells of no order, so that desks turn to the replicas that know.
+func replaced(totals *Totals, life *LifeState) bool {
+	return totals.GetHalted() == haltOfReplaced && life.Asked == 0
+}
+
+// CheckNotReplaced fails with ErrHalted for such a ledger.
+func (a Archive) CheckNotReplaced() error {
+	if replaced(ReadTotals(a.Reader), loadLife(a.Reader)) {
+		return fmt.Errorf("%w: %s", ErrHalted, haltOfReplaced)
+	}
+	return nil
 }
 
 // A site's number counts recoveries in its high bits. The low ones are random, so that one of two recoveries at once is the higher.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"testing"
 
 	"accord.example/boreal/internal/platform/store"
@@ -117,5 +118,29 @@ func TestTheLossOfAQuorumIsItselfAChange(t *testing.T) {
 	}
 	if before, lost, still := tick(), tick(0), tick(0); lost != before+1 || still != lost {
 		t.Errorf("the log of changes ended at %d, %d and %d", before, lost, still)
+	}
+}
+
+func TestALedgerThatARecoveryHasReplacedTellsOfNoOrderUntilItAsksForANewLife(t *testing.T) {
+	w := newWorld(t)
+	o := w.order(0, w.inHour(1, 1))
+	end, _ := ledger.ChangeLog(0).End(w.nations[0].store)
+	w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{Copy: &ledger.CopyProgress{Position: end}}}})
+	first := w.nations[0]
+	w.recoverSite(0, first.store.Clone())
+	head := w.headOfCopy(0)
+	w.nations[0] = first
+	w.do(0, &ledger.Command{Does: &ledger.Command_OwnHead{OwnHead: head}})
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Recover{Recover: &ledger.Recover{Step: new(ledger.Recover_ReadFrom)}}}).Err)
+	tells := func() (repeat, read error) {
+		return w.do(0, &ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: o.Request}}}).Err,
+			ledger.Archive{Reader: w.nations[0].store}.CheckNotReplaced()
+	}
+	if repeat, read := tells(); w.nations[0].AwaitsCopy() || !errors.Is(repeat, ledger.ErrHalted) || !errors.Is(read, ledger.ErrHalted) {
+		t.Errorf("a repeat got %v, and a read %v", repeat, read)
+	}
+	w.must(w.do(0, &ledger.Command{Does: &ledger.Command_Recover{Recover: &ledger.Recover{Step: &ledger.Recover_Ask{Ask: 7}}}}).Err)
+	if repeat, read := tells(); repeat != nil || read != nil {
+		t.Errorf("once it had asked, a repeat got %v, and a read %v", repeat, read)
 	}
 }
