@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -27,6 +28,9 @@ func TestReplacedReplicasPassOnNoGiftThatTheirKeepersLack(t *testing.T) {
 		old.look(func(l *ledger.Ledger) { pending = len(l.Pending()) })
 		if received, _ := d.deedsOf(0, 1); pending != 1 || received != 0 {
 			d.Errorf("the earlier replica has %d deeds that no witness has countersigned, and the partner has %d", pending, received)
+		}
+		if _, err := old.Watch(d.Context(), false, func(ledger.Archive) error { return nil }); !errors.Is(err, ledger.ErrHalted) {
+			d.Errorf("a watch at the earlier replica got %v", err)
 		}
 		d.expectAll(n)
 	})

@@ -40,7 +40,11 @@ func (m *machine) watch(ctx context.Context, data bool, begin func(ledger.Archiv
 	snapshot, changes := m.db.NewSnapshot(), among.add(ctx, awaitSafe)
 	m.untold.RUnlock()
 	defer snapshot.Close()
-	return changes, begin(ledger.Archive{Reader: disk.Reader(snapshot)})
+	archive := ledger.Archive{Reader: disk.Reader(snapshot)}
+	if err := archive.CheckNotReplaced(); err != nil {
+		return nil, err
+	}
+	return changes, begin(archive)
 }
 
 // A watcher may fall behind by so many batches, and so many orders. All watchers share the same
