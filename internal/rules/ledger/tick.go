@@ -13,7 +13,7 @@ import (
 
 const (
 	// tickOrders bounds the orders that one tick changes, since new orders wait
-	// behind it. A tick may ask for fewer of those that must be read from the store.
+	// behind it. A tick may ask for fewer of those that must be read from the store, or for more beside a flood.
 	tickOrders = 512
 	// pressingOrders bounds the further orders that a tick changes because they can't wait for the
 	// next one. It is more than a nation's replicas let into the log between two ticks, so that no
@@ -69,7 +69,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	}
 	moreSpoiled := l.tendSpoilage()
 	l.tendQueue()
-	work, pressing, first, basis := tickOrders, pressingOrders, int(l.totals.NextLane), l.restBasis()
+	work, pressing, first, basis := max(tickOrders, min(int(t.Orders), pressingOrders)), pressingOrders, int(l.totals.NextLane), l.restBasis()
 	each := 1 // the work of an order that is read
 	if t.Orders > 0 {
 		each = max(tickOrders/int(t.Orders), 1)
