@@ -43,6 +43,7 @@ type reading struct {
 	// the mandate that they had been sealed with, and under 0 for their first reading.
 	ended map[uint32]map[wire.Identity]bool
 	// keptOwn has, under the same numbers, the whole stations whose last piece from the ledger's own life left them whole.
+	// Under 0 it has only those that a later life has sealed already.
 	keptOwn map[uint32][]int32
 }
 
@@ -132,7 +133,7 @@ func (r *reading) endedUnder(mandate uint32) tally {
 func (r *reading) keptOwnUnder(mandate uint32) []int32 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Clone(r.keptOwn[mandate])
+	return slices.Concat(r.keptOwn[0], r.keptOwn[mandate])
 }
 
 // noteEnd follows the reading of a keeper to its end. One with pieces under a key that the replica lacks counts once that is found.
@@ -146,7 +147,7 @@ func (r *reading) noteEnd(k *keeper, newest *wire.Newest, mark *bookmark, mandat
 		r.ended[mandate] = map[wire.Identity]bool{}
 	}
 	r.ended[mandate][k.Identity] = newest.Whole() && len(mark.unopened) == 0 && mark.leftBytes > 0
-	if r.ended[mandate][k.Identity] && mark.keptOwn && !slices.Contains(r.keptOwn[mandate], k.number()) {
+	if r.ended[mandate][k.Identity] && mark.keptOwn && (mandate != 0 || mark.sawLater) && !slices.Contains(r.keptOwn[mandate], k.number()) {
 		r.keptOwn[mandate] = append(r.keptOwn[mandate], k.number())
 	}
 }
