@@ -35,6 +35,11 @@ The rest is at most a mission minute, so it is 1 s in a crisis at speed 60, and 
 | cores: all replicas; relays; stations | 2.49; 0.72; 0.83 | 2.20; 0.49; 0.52 |
 | files: the median replica; the most | 225; 402 | 224; 403 |
 
+`boreal drill crisis --seed 9842 --ends 2400`, once each on the same cores, took 5.44 cores before and 5.18 with the first four changes. Every promise held in both.
+Other changes came between those builds, and one run can't tell 5% from noise. The aim was to halve it.
+
+A `smoke` drill held every promise with three of its six stations, and one of its three nations, at 39a8fefa.
+
 ## The start of `world`
 `boreal workload world --seed 9840 --ends 120`, without its history, was played once with the first four changes, on 32 cores. **It was not ready after 370 s.**
 The host withheld 4,855 processor seconds, so the machine had about 19 cores. Reading the charter in 870 processes took the first minute. Then nothing settled:
@@ -44,10 +49,27 @@ The host withheld 4,855 processor seconds, so the machine had about 19 cores. Re
 | cores | 9 to 15 | 3.3 to 5.4 | 2.4 to 5.7 | 0.6 | one a second, 323 in all |
 
 Our wrong guess was that a cheaper idle state would do. But a word counts only while it is on time, and on a starved machine none is. So every line was awake, as before, which is what the stations' cores suggest.
-That run's profiles were lost, so this is inferred. The last two changes above answer it.
+That run's profiles were lost, so this is inferred. The last two changes above were meant to answer it.
+
+With those it was played once more, and the host withheld only 176 processor seconds. **It was not ready after 340 s either.** The machines differ, so the two runs measure no change.
+
+| from second 75 on | replicas | relays | stations | satellites | new terms |
+|---|---|---|---|---|---|
+| cores | 15 to 20 | 5 | 4.7 to 5.7 | 0.8 | 0.6 a second, 199 in all |
+
+Only about three replicas stopped in time to save their profiles, and those cover their whole lives:
+
+| part of the profile | |
+|---|---|
+| replicas: gRPC's writers; the collector; following logs and asking relays | 16%; 13%; 11% |
+| replicas: `Apply`; handshakes; encoding the charter at the start; **check-outs** | 5% each, and **0.7%** |
+| stations: reading the charter; handshakes; `LastStart` | 29%; 8%; 6% |
+
+So the start's own work hardly ran. `LastStart` is worked out only while a station's own nation is away, so starved leaders often lost even their own stations. The profile is still flat, and the cost still follows the messages.
 
 ## What stands in the way
 - **A starved replica still sends more.** Followers' pings and claims rest only while their leader is on time, and a lost route has all three of a partner's replicas pinged.
 - **About 34,000 messages a second pass between the nodes of `world`,** by the last entry's count. At 12 nations one cost some 0.1 ms in a relay alone. Pings, idle logs' heartbeats and asking the time could share one message.
 - **A replica of 7 nations already takes 0.04 cores,** mostly with its siblings. That profile is flat: system calls 21%, the scheduler 18%, flushes 4%, signatures 2%. Failover in 150 ms and ten ticks a second set it.
+- **The launcher starts all nations at once,** so the machine is saturated before any line rests. Starting a few at a time was not tried. It needs absent partners to be dialled seldom.
 - **Files** are as they were.
