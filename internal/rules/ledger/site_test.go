@@ -90,7 +90,7 @@ func TestNoPublishedLogGrowsUnlessTheLogOfChangesDoes(t *testing.T) {
 		changes, _ = ledger.ChangeLog(0).End(w.nations[0].store)
 		return published, changes
 	}
-	o := w.order(0, w.inHour(2, 1))
+	w.order(0, w.inHour(2, 1))
 	w.must(w.give(1, &ledger.Give{Id: "gift", Receiver: 0, Hour: w.start/hourS + 10, EnergyJ: 1}).Err)
 	steps := []func(){func() { w.must(w.hear(0, 1, false)) }}
 	for range 12 {
@@ -103,7 +103,7 @@ func TestNoPublishedLogGrowsUnlessTheLogOfChangesDoes(t *testing.T) {
 			t.Errorf("step %d published an entry that no keeper must have", i)
 		}
 	}
-	if o = w.orders(0)[0]; o.State != msg.State_EXECUTED {
+	if o := w.orders(0)[0]; o.State != msg.State_EXECUTED {
 		t.Errorf("the order is %s", o.State.Word())
 	}
 }
