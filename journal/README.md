@@ -11,6 +11,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [hard-workloads](hard-workloads.md): four kinds of traffic that we handled badly, and why the PostgreSQL peer deadlocked.
 - [figures-after-the-six-causes](figures-after-the-six-causes.md): each hard workload on a quiet machine, and the rate flat out, which fell.
 - [the-world-after-the-six-causes](the-world-after-the-six-causes.md): `world` on 18 and on 27 machines, with its history and its faults, and the next bottleneck.
+- [the-world-a-third-time](the-world-a-third-time.md): `world` on 27 machines again, with bulk work and returns mended.
 
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
@@ -39,6 +40,11 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-lane-follows-demand](the-lane-follows-demand.md): orders with long ranges borrow on a satellite that is in a streak, and a plan no longer swells the forecast.
 - [the-home-half](the-home-half.md): routine orders for places leave half of each share, and the floor is counted in groups.
 - [a-search-follows-its-answer](a-search-follows-its-answer.md): an index of taken seconds, and one booking at a time in a burst.
+- [a-cheap-no](a-cheap-no.md): orders that sleep until the bookings in their way end, and what a burst still waits for.
+- [a-nearly-best-angle](a-nearly-best-angle.md): five degrees of slant spare most loans.
+- [proofs-among-many](proofs-among-many.md): asking no lender whose deeds would not fit the uplink.
+- [second-asks-at-the-floor](second-asks-at-the-floor.md): quotes that show a lender's floor.
+- [where-fill-is-lost](where-fill-is-lost.md): the floor in `world`, and the first hour of a crisis in service.
 
 ## A nation's ledger and its disks
 - [ledger-as-a-machine](ledger-as-a-machine.md): replicas share commands, and each works out their effects.
@@ -60,6 +66,10 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-ledger-in-parts](the-ledger-in-parts.md): five parts have packages of their own, and what stayed behind.
 - [choosing-keepers](choosing-keepers.md): a nation waits for a few stations, and spares stand in for them.
 - [keepers-hold-the-log](keepers-hold-the-log.md): the committed log and its bases go to the keepers, and every drill rebuilds a ledger from them.
+- [a-recovery-needs-no-partner](a-recovery-needs-no-partner.md): a nation goes on from that log under its own mandate, and the copy's heads prove that it may.
+- [a-recovery-reviewed](a-recovery-reviewed.md): what a second reader found in that design.
+- [who-goes-on-alone](who-goes-on-alone.md): the centre or the keepers, and the other's appeal to the partners.
+- [long-transfers](long-transfers.md): snapshots, readings and backups that go on from where they broke.
 - [a-starved-leader](a-starved-leader.md): a follower's patience follows its leader's lateness.
 
 ## Partners' logs
@@ -112,6 +122,8 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-console-in-an-outage](the-console-in-an-outage.md): the frame needs only the status, and sets and campaigns go through the outbox.
 - [finding-orders](finding-orders.md): an index lets a filtered list skip blocks of orders.
 - [what-a-desk-met](what-a-desk-met.md): replacements that inherit, sheets that are sent again, and caps on borrowing.
+- [what-a-partner-learns](what-a-partner-learns.md): what a claim and a receipt tell of a target.
+- [loose-ends-at-the-doors](loose-ends-at-the-doors.md): certificates, repeats, files, and two limits with their proofs.
 
 ## Speed and size
 - [Remembering good signatures](remembering-signatures.md): a third of the simulator's time, by checking each once.
@@ -126,6 +138,10 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [scale](scale.md): the figures of those runs, how costs grew, and 100 nations on paper.
 - [the-large-tail](the-large-tail.md): among 32 nations, slow orders wait for lenders and behind deeds, so loans are fewer and larger.
 - [being-there](being-there.md): what an idle replica costs, and which heartbeats rest.
+- [lines-that-rest](lines-that-rest.md): idle lines to partners' stations, and why 36 nations still don't start on one machine.
+- [bulk-work-goes-last](bulk-work-goes-last.md): sealing, reports and forecasts keep out of desks' way.
+- [five-million-claims](five-million-claims.md): a return in under ten seconds.
+- [flat-out-again](flat-out-again.md): the leader's roofline, and overload.
 - [loading-lanes-at-once](loading-lanes-at-once.md): a quicker start for a large ledger.
 
 ## Trying it out, and judging it

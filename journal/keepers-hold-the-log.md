@@ -41,6 +41,8 @@ The test plays 384 kbit/s and 10 Mbit/s at 600 ms, with a cut every ten seconds 
 
 ## What the gate will need
 
+[The next step](a-recovery-needs-no-partner.md) says what became of these.
+
 - **Spares get no log.** One must be level with it before it can stand in.
 - **A round is one call a second.** Orders can wait only for a stream.
 - **A leader whose log differs begins another run,** and its base replaces the keeper's. Only the copy's checks, which halt an old ledger first, keep it from replacing a better one. Ballots must take their place.

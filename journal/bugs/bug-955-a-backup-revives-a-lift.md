@@ -14,6 +14,9 @@ If it had read the whole copy, and the partners had voted another life since its
 But that [also undid confirmed settings](bug-1130-what-a-new-life-undoes.md), which is worse. A backup does not record exactly what was confirmed, and a whole copy may be one that a later life has refilled.
 A sound fix needs both of those facts, and must forget the ids of the writes that it undoes.
 
+The fix of [bug 1161](bug-1160-what-counts-as-a-loss.md#bug-1161) now tells a restored ledger whether most keepers kept all that its own life sent them, which is the second of those facts. We have not put the undoing back on top of it.
+A [recovery from the keepers' log](../a-recovery-needs-no-partner.md) uses no backup, so the bug needs a new life from an old one.
+
 **Designs that were dropped.**
 - A new life could date all that it inherits as its own. But if that life had lost a confirmed blackout, no backup could then bring it back.
 - A restore could set the backup's last settings aside, as it does a folder's last entries. But the daily copy of every setting may be among those, and every first recovery would change.
