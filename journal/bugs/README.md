@@ -314,6 +314,11 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1334](bug-1330-keepers-and-their-log.md#bug-1334) | A verification took a former life's log for a ledger that differs |
 | [1355](bug-1355-hearsay-of-forgotten-hours.md#bug-1355) | A forger that was found out as an hour turned could leave replicas with different stores |
 | [1356](bug-1355-hearsay-of-forgotten-hours.md#bug-1356) | A forgery hid a true deed whose receiver was heard after the hour was forgotten |
+| [1460](../a-recovery-tested.md#what-broke) | Replicas that a recovery had replaced passed on a deed that their keepers lacked |
+| [1461](../a-recovery-tested.md#what-broke) | A recovery after a new life was refused |
+| [1462](../a-recovery-tested.md#what-broke) | A nation whose replicas were each recovered halted |
+| [1463](../a-recovery-tested.md#what-broke) | Replaced replicas showed confirmed orders as `unknown` |
+| [1464](../a-recovery-tested.md#what-broke) | The status said too soon that the keepers had the log |
 | [1375](bug-1375-two-more-seeds.md) | A log that lagged for ever kept an order in a blackout |
 | [1376](bug-1375-two-more-seeds.md) | One simulator seed had no order that could be granted |
 | [985](bug-985-a-whole-copy-needs-partners.md) | A nation whose stations have its whole copy still needs its partners' vote |
