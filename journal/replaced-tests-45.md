@@ -269,3 +269,7 @@ Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFe
 ## Bug 1161 (not yet checked)
 
 `TestALossThatLostNothingRevivesNoLiftOfAFolder` now gives the ledger what the leader finds at the station, since the fix needs that. Its check is the same. The leader's part is in `TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss`, whose second life now runs for two minutes.
+
+## The steepest window (not yet checked)
+
+`TestADeskGetsAnImageThatIsOfUse` got 1.06 degrees against its limit of 1, since `best_angle` now takes a window of the nation's own that slants by up to 5 degrees more. Its orders now prefer `steepest`, which has the old rule, and keep their limits. One more order prefers `best_angle`: it may slant by 5 degrees more, but only if it borrows nothing.

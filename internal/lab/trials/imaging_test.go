@@ -55,11 +55,11 @@ func startPhysical(t *testing.T, speed float64) trial {
 func TestADeskGetsAnImageThatIsOfUse(t *testing.T) {
 	tr := startPhysical(t, 1)
 	hour := tr.hour(5)
-	best := tr.beneath("best", optical, hour, true, client.Image{Prefer: client.BestAngle})
+	best := tr.beneath("best", optical, hour, true, client.Image{Prefer: client.Steepest})
 
 	tr.step("light and angle", func(tr trial) {
 		found, err := tr.desks[0].Opportunities(tr.ctx(), client.Search{
-			Target: *best.Target, From: best.NotBefore, To: best.NotAfter, Image: client.Image{Sensor: client.Optical, MaxOffNadirDeg: new(10.0), Prefer: client.BestAngle},
+			Target: *best.Target, From: best.NotBefore, To: best.NotAfter, Image: client.Image{Sensor: client.Optical, MaxOffNadirDeg: new(10.0), Prefer: client.Steepest},
 		})
 		if tr.must(err); len(found.Items) == 0 {
 			tr.Fatal("there is no opportunity")
@@ -69,6 +69,10 @@ func TestADeskGetsAnImageThatIsOfUse(t *testing.T) {
 		}
 		if o := tr.granted(0, best); o.View.OffNadirDeg > 1 || o.View.SunElevationDeg < 14 || o.SlewS != 3 {
 			tr.Errorf("the best angle is %+v, for %+v", o.View, o)
+		}
+		nearly := tr.beneath("nearly", optical, hour.Add(-2*time.Hour), true, client.Image{Prefer: client.BestAngle})
+		if o := tr.granted(0, nearly); o.View.OffNadirDeg > 1+5 || o.Borrowed && o.View.OffNadirDeg > 1 {
+			tr.Errorf("an order that may slant by 5 degrees more to spare a loan looks %+v: %+v", o.View, o)
 		}
 		if o := tr.granted(1, tr.beneath("earliest", radar, hour, false, client.Image{MaxOffNadirDeg: new(20.0)})); o.View.OffNadirDeg > 20 || o.View.SunElevationDeg > 0 {
 			tr.Errorf("radar at night looks %+v", o.View)
@@ -82,7 +86,7 @@ func TestADeskGetsAnImageThatIsOfUse(t *testing.T) {
 	tr.step("each nation gets the best angle, whoever holds it", func(tr trial) {
 		borrowed := 0
 		for nation := range 6 {
-			o := tr.granted(nation%3, tr.beneath(fmt.Sprint("steep", nation), radar, hour.Add(time.Duration(3+nation)*time.Hour), true, client.Image{Prefer: client.BestAngle}))
+			o := tr.granted(nation%3, tr.beneath(fmt.Sprint("steep", nation), radar, hour.Add(time.Duration(3+nation)*time.Hour), true, client.Image{Prefer: client.Steepest}))
 			if o.Borrowed {
 				borrowed++
 			}
