@@ -29,6 +29,7 @@ The machine was crowded, and the first runs stalled for most of their time, so w
 | A recovery, a new life and a recovery | 2, and 2 controls | 1461, and then no order lost. Three checks broke, as below |
 | Two stations, one of them the nation's, on 39a8fefa | 2 | Both recovered. One held, and in the other a satellite missed a third nation's orders from before the loss on, which is [a lead](bugs/leads.md) |
 
+One more run each of `recovery` and `old-site`, on new seeds and with all the mends, held.
 A recovery took 7 to 10 s, of which 7 s is its wait, and 16 s with a paused keeper on the stalled machine.
 
 The first runs of `recovery` and `hard-recovery` broke `campaigns` and `scenes`. Campaigns that were sent during the outage were saved after their `not_before`, and so had fewer rounds than the checker counts from the request.
