@@ -321,6 +321,7 @@ These have neither a whole fix nor a test that is expected to fail.
 | [1464](../a-recovery-tested.md#what-broke) | The status said too soon that the keepers had the log |
 | [1375](bug-1375-two-more-seeds.md) | A log that lagged for ever kept an order in a blackout |
 | [1376](bug-1375-two-more-seeds.md) | One simulator seed had no order that could be granted |
+| [1485](bug-1485-elections-put-off-a-refusal.md) | Elections put off a refusal that waited for news |
 | [985](bug-985-a-whole-copy-needs-partners.md) | A nation whose stations have its whole copy still needs its partners' vote |
 | [885](bug-885-a-former-stand-in-closes.md) | A former stand-in that lies can close a satellite |
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |

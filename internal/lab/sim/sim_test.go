@@ -52,7 +52,7 @@ func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) { play(t, 730051
 
 // Every seed that has ever failed is pinned here for good. A change of rules gives it another run, so an open bug needs a test of its own.
 func TestSeedsThatShowedBugs(t *testing.T) {
-	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1124": 7501835, "1240": 60007056, "1241": 60007665, "1375": 71002420, "1376": 71008666} {
+	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1124": 7501835, "1240": 60007056, "1241": 60007665, "1375": 71002420, "1376": 71008666, "1485": 86000239} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			play(t, seed, 1)

@@ -13,9 +13,10 @@ func (p *pass) mayBeLifted(w *waiter) (unheard *ledger.Missing, waits bool) {
 	if w.turn == 0 {
 		return nil, false
 	}
+	seen := p.past.firstSeen(w.turn) // also as a follower, so that no change of leader starts the wait afresh
 	var partners []int32
 	for nation, partner := range p.Partners {
-		if p.now-partner.NewsAge < w.read {
+		if p.now-partner.NewsAge < seen {
 			partners = append(partners, int32(nation))
 		}
 	}
@@ -26,7 +27,7 @@ func (p *pass) mayBeLifted(w *waiter) (unheard *ledger.Missing, waits bool) {
 			awaited = append(awaited, int32(c.Nation))
 		}
 	}
-	return unheard, p.now-w.read <= patience/2 && slices.ContainsFunc(awaited, func(nation int32) bool {
+	return unheard, p.now-seen <= patience/2 && slices.ContainsFunc(awaited, func(nation int32) bool {
 		return slices.Contains(partners, nation) && !p.Partners[nation].Unread
 	})
 }
