@@ -47,6 +47,7 @@ Replaced replicas that are asked for a new life do send their votes and assents,
 
 With 240 satellites, a whole recovery of 2,234 entries took 0.49 processor seconds, so an entry takes at most 0.2 ms. A log may reach 131,000 entries before its base is renewed, or more beside a base of over 32 MiB.
 By extrapolation that is up to 28 s beside the 7 s of waiting, so **a recovery may miss 30 s**. Counting an entry as 4 kB and not 256 bytes would bound that, and send bases up to 16 times as often. Neither was measured.
+An entry now counts as 512 bytes, which halves that for a ledger whose base is under 32 MiB.
 
 ## Not played
 

@@ -44,4 +44,4 @@ The systemd units, a loss of power in an upgrade, and filling a real disk to tes
 - Seen once: `boreal up` doesn't start after `change-replica` with a key that is kept elsewhere, and gives up after 120 s if such a station is one of its nation's two.
 - Seen once: a queued order for a place keeps its first `satellite` when its reason changes, so it can show `behind_lane` beside a satellite on which the nation is only revoked.
 - Read: the fix of bug 1122 doesn't apply while the queue is full. That of 1104 gives no date for an offset such as `2h`.
-- Seen once, after a stall at a trial's start: one satellite ended all 25 loaded orders of one nation as `missed`, over four mission hours, and ran the others' 250. It began before any fault. That nation was the last to check it out, so its bounds on the time (`vouchedFor`) are the suspect.
+- Seen once, after a stall at a trial's start: one satellite ended all 25 loaded orders of one nation as `missed`, over four mission hours, and ran the others' 250. It began before any fault. That nation was the last to check it out, so its bounds on the time (`vouchedFor`) are the suspect. As the trial's clock began to run, all three of its replicas logged that the nation's time was 185 to 324 s ahead of their machines', at speed 240. It had twelve contacts meanwhile. We don't know whether ledger 44 does this.

@@ -17,7 +17,7 @@ import (
 )
 
 // entryBytes is what an entry counts for beyond its size, since even a small one takes time to apply again.
-const entryBytes = 256
+const entryBytes = 512
 
 var errMayBeOld = errors.New("the keeper has another history's base, which may be newer than this ledger")
 
