@@ -175,7 +175,7 @@ func TestNoAnswerThatIsCutShortBehindNginxPassesForWhole(t *testing.T) {
 	p := startProxied(t)
 	for line, path := range downloads {
 		check := p.keep(t, line)
-		p.final.Store(true)                                 // or a backup would be resumed
+		p.final.Store(path == "/v1/backup")                 // or a backup would be resumed
 		for _, bytes := range []int64{1000, 1300, 20_000} { // some are among a note's empty lines
 			p.cut(path, bytes, 1, false)
 			if out, err := p.command(t, line).CombinedOutput(); err == nil || !strings.Contains(string(out), "cut short") {
@@ -186,12 +186,14 @@ func TestNoAnswerThatIsCutShortBehindNginxPassesForWhole(t *testing.T) {
 		p.final.Store(false)
 	}
 
-	made := p.cut("/v1/backup", 20_000, 3, false)
-	if p.keep(t, "backup kept"); p.command(t, "backup --check kept").Run() != nil || len(made) != 3 {
-		t.Errorf("after %d cuts, a backup that was resumed is not whole", len(made))
+	for _, bytes := range []int64{1000, 1300, 20_000} {
+		made := p.cut("/v1/backup", bytes, 3, false)
+		if p.keep(t, "backup kept"); p.command(t, "backup --check kept").Run() != nil || len(made) != 3 {
+			t.Errorf("after %d cuts at %d bytes, a backup that was resumed is not whole", len(made), bytes)
+		}
 	}
 
-	made = p.cut("/v1/orders?", 20_000, 2, false)
+	made := p.cut("/v1/orders?", 20_000, 2, false)
 	if out, err := p.command(t, "order list --json --limit 1000").Output(); err != nil || strings.Count(string(out), "\n") != proxiedOrders || len(made) != 2 {
 		t.Errorf("after %d cuts, a list has %d orders (%v)", len(made), strings.Count(string(out), "\n"), err)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"accord.example/boreal/internal/platform/bubble"
 	"accord.example/boreal/internal/platform/clock"
+	"accord.example/boreal/internal/platform/knownbug"
 )
 
 func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {
@@ -38,13 +39,25 @@ func TestOnlyAStallThatCouldMissAWindowIsAPause(t *testing.T) {
 
 // Most of a window of one second goes by in the freeze.
 func TestABriefFreezeThatSendsNoSignalCutsAnOrderShort(t *testing.T) {
+	expectPauseAfter(t, 900*time.Millisecond)
+}
+
+// Nearly half of such a window goes by, and the satellite's look at the clock is 200 ms late.
+func TestAFreezeThatMakesALookLateDoesNotGoUnreported(t *testing.T) {
+	if knownbug.Open(t, 163, `will be reported executed`) {
+		return
+	}
+	expectPauseAfter(t, 450*time.Millisecond)
+}
+
+func expectPauseAfter(t *testing.T, freeze time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
 		s, _ := launch(t)
 		defer s.disk.Close()
 		s.config.Clock.Set(clock.Setting{Mission: s.config.Charter.Start, Wall: time.Now(), Speed: 1})
 		s.stalls.looked = time.Now() // and nothing looks again
 		s.moment()
-		clock.Pause(t.Context(), 900*time.Millisecond)
+		clock.Pause(t.Context(), freeze)
 		if m, _ := s.moment(); !m.Paused {
 			t.Error("the rules hear of no pause, so a running order will be reported executed")
 		}

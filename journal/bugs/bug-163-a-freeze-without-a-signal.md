@@ -39,3 +39,7 @@ At real speed any gap in which a whole look was missed is now a pause, which is 
 Looking more often lowers the bound, at the cost of processor time, but never to nothing, and below a busy host's gaps it would cut short orders that nothing had frozen.
 
 **Cost.** At real speed, a host that starves a satellite for half a second cuts its order short.
+
+## The rest is still open
+A model that wrote none of this checked the proof. It holds for a freeze between two looks, and that is a limit. A freeze of 250 to 499 ms always makes a look late, so the satellite has seen it, and passes over it only to spare orders on a busy host.
+An ending that gave the gap would be true in both cases, and a new field is a cost, not a proof. `TestAFreezeThatMakesALookLateDoesNotGoUnreported` is expected to fail.

@@ -8,6 +8,8 @@ import (
 	"accord.example/boreal/internal/rules/ledger"
 )
 
+const noGrantUntilMended = "runs with no grant until all was mended"
+
 // insist is for a run whose faults are mended, and whose desks have had no grant. By bad luck none of their orders
 // may have been grantable, so each now asks for the least that there is. The auditor still wants a grant, and judge
 // wants none of the run's refusals to have been needless.
@@ -15,7 +17,7 @@ func (w *world) insist() {
 	if slices.ContainsFunc(w.record.Exchanges, func(x record.Exchange) bool { return x.Order != nil && x.Order.Start != 0 }) {
 		return
 	}
-	w.Tally["runs with no grant until all was mended"]++
+	w.Tally[noGrantUntilMended]++
 	w.record.Run.ScoreTo = w.closing
 	for _, n := range w.nations {
 		for satellite := range w.charter.Founders() {

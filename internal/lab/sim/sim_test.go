@@ -36,6 +36,9 @@ func (s series) play(t *testing.T, count int) (tally map[string]int) {
 			t.Errorf("%s: %s\nreplay it with: %s\nand pin it in TestSeedsThatShowedBugs", result.Failures[0].Check, result.Failures[0].What, result.Replay())
 		}
 	}
+	if idle := tally[noGrantUntilMended]; idle > count/newSeeds { // bad luck does that to one run in 20,000
+		t.Errorf("%d of %d runs granted nothing while their faults lasted, and so show little", idle, count)
+	}
 	return tally
 }
 

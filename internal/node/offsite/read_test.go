@@ -258,7 +258,9 @@ func TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss(t *testing.T) {
 				for station := range c.away {
 					r.restart(station)
 				}
-				r.pass(2 * time.Minute)
+				if r.pass(time.Minute); c.away > 0 {
+					r.pass(time.Minute) // for those that have only just returned
+				}
 				for station := range c.replacedLater {
 					r.wipe(station)
 					r.pass(time.Minute)

@@ -30,6 +30,18 @@ func TestAmongManyAnHourIsBorrowedInFewDeeds(t *testing.T) {
 	}
 }
 
+// Their shares are too small for a cushion, so a lender that has been emptied must borrow in its turn.
+func TestAmongManyEveryLenderStillGetsAnOrderOfItsOwnInAHotHour(t *testing.T) {
+	a := newAccordOf(t, many)
+	a.flood(160)
+	for lender := 1; lender < many; lender++ {
+		r := a.Request(8, 1600)
+		if a.deliver(lender, a.asksFor(lender, r)); !a.Submit(lender, r) {
+			t.Errorf("nation %d is refused", lender)
+		}
+	}
+}
+
 // Thirteen are the most whose equal shares each have a cushion.
 func TestAmongThirteenLendersCanStillGrantAloneUntilTheHourIsNearlyFull(t *testing.T) {
 	const nations = 13

@@ -138,11 +138,13 @@ func TestWhatWasReadAheadNeverHidesAWrite(t *testing.T) {
 	} {
 		write(memory)
 		write(buffer)
-		buffer.ReadAhead(slices.Clone(keys))
-		for _, key := range keys {
-			if got, want := fmt.Sprint(buffer.Get(key)), fmt.Sprint(memory.Get(key)); got != want {
-				t.Fatalf("after step %d, key %v is %s, not %s", step, key, got, want)
+		for range 2 { // with what was read ahead before the write, and then after it
+			for _, key := range keys {
+				if got, want := fmt.Sprint(buffer.Get(key)), fmt.Sprint(memory.Get(key)); got != want {
+					t.Fatalf("after step %d, key %v is %s, not %s", step, key, got, want)
+				}
 			}
+			buffer.ReadAhead(slices.Clone(keys))
 		}
 	}
 }
