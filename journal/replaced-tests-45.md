@@ -1,6 +1,59 @@
 # Replaced tests: ledger 45
 
-There are two reviews, [since `5fe0ea4c`](#since-5fe0ea4c) and [before it](#from-39a8fefa-to-cdb37b84). Between them are the authors' lists for the later one.
+There are three reviews: [since `b96ac982`](#since-b96ac982), [since `5fe0ea4c`](#since-5fe0ea4c) and [before it](#from-39a8fefa-to-cdb37b84). The authors' lists for the first are at the end, and those for the second follow it.
+
+## Since `b96ac982`
+A model that wrote none of these changes checked [the authors' lists](#the-authors-lists-since-b96ac982), and read the diff from `b96ac982` to `f636036d`: every test that lost or changed a line, `spec/`, the auditor, the simulator, the drill, the launcher, the workloads and the bugs' scripts.
+`.ci/` did not change. It read few of the wholly new tests, and ran no drill, trial or browser. Verdicts are by reading, unless they name a run. No other model has checked its mends, or its fix of [bug 1485](bugs/bug-1485-elections-put-off-a-refusal.md).
+
+### Weaker without need, and strict again
+Each passes as restored, so none hid a fault in the product.
+
+| test or check | what it had lost | now |
+|---|---|---|
+| `TestNoAnswerThatIsCutShortBehindNginxPassesForWhole` | The old test was wrong for a backup, which is now resumed. But exports got the new fault too, which would hide one that asks again and goes wrong. A resumed backup was tried at one cut of the three | Exports have the old fault, and a backup is resumed at all three |
+| the simulator's extra orders (bug 1376) | A run with no grant had failed. Now any number could, and pass, if the auditor found no refusal needless. It judges none for invented sightings or in an all-or-nothing batch | The orders stay, since bad luck is no fault. A test fails if more than one run in 300 needs them, so a pinned seed may not. Seed 71008666 now plays another run, which needs none |
+| `TestWhatWasReadAheadNeverHidesAWrite` | **No list named it.** It read ahead again before each check, so no longer checked what had been read before a write | It checks both |
+| `TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss` | Its six old cases were given two minutes for one | Only the new cases have two |
+| the script of bug 1040 | **No list named it.** It was deleted, and with it the only check of that fix on real processes | It is back, and held in one run |
+
+### Bugs that became limits
+| bug | verdict |
+|---|---|
+| 163 | **Open again in part.** The proof covers a freeze between two looks. One of 250 to 499 ms is seen and passed over, and an ending that gave the gap would fix that. It has an expected failure. The moved edge of `TestOnlyAStallThatCouldMissAWindowIsAPause` is stricter |
+| 500 | A limit. The two runs are the same to the replicas, given that earlier programs must go on working. Its new test holds the bound on both sides |
+| 520 | A limit where only the pilot knows, since the satellite hears the same in both runs. The rest is rightly open, with its expected failure |
+| 988 | A limit. A partner's disk is finite, and it may not stop another nation's orders. The old test passes unchanged. The proof gives no reason for 16 GiB rather than more |
+
+### Weaker, and left so
+| test or check | what it has lost, and why |
+|---|---|
+| `TestAmongManyLenders...`, from 32 nations to 13 | The product is weaker: a share under 7.5% has no cushion. No guarantee named the cushion, which a last call could always take, and the floor is as it was. The changelog said that it goes, and now says what that costs. `TestAmongManyEveryLenderStillGetsAnOrderOfItsOwnInAHotHour` has the old orders among 32, and lets them borrow |
+| bug 792's script, and `TestADeskGetsAnImageThatIsOfUse` | The latter was changed after it had failed. `steepest` has their old limits, but **promise P605 is weaker** for `best_angle`, as the upgrade steps say. The script no longer tries `best_angle` beside a silent station |
+| the tests and scripts that choose the centre | Their checks are the same. **The default is weaker:** a centre that has lost most keepers needs its partners. The upgrade steps and the limits say so |
+| bug 985's three tests | They hand the ledger its whole store, so they show only what follows a recovery. `node/recovery_test.go` has the loss. A new life keeps the old costs, as limits |
+| `TestALedgerThatMayBeOldReplacesNothingAtAKeeper`, `TestAKeeperIsMadeWholeAgain` | A keeper may now gain pieces or a base. What must be rebuilt is the same, and the first now checks that too |
+| the checks of `removals.pml` | **No list named it.** All are now long, so a quick `go test` skips them, and CI does not. The model excuses less than it did. All ten were run, and pass |
+
+### As strict
+| test or check | why |
+|---|---|
+| the auditor's `needless`, for home seconds | It counts fewer refusals, but only of routine orders, and only on seconds that the home half kept as the span began. What that keeps counts as claimed, and quota must be unclaimed throughout. A routine order can't ask for them, so it can't excuse itself by not waiting. Budgets were judged so already. Its new case fails with the old auditor. Figures from before and after can't be compared |
+| the drill's second reading | It takes only an ending, with that ending's dates, so the order is judged as if it had been listed a moment later. One that is still open stays |
+| the tests of bugs 885, 931, 982, 988, 1040, 1124, 1240 and 1375 | They have only lost their marks, or their seed is pinned. Bug 1375 has a test with no seed |
+| `TestALossThatLostNothingRevivesNoLiftOfAFolder` | It is told what the station has, and the test in `offsite` checks that the leader finds that |
+| `TestNoRefusalForABlackoutIsFinalJustAfterAShortStop` | It wants the same two refusals, and a wait besides |
+| the two set-ups that drop memos | They keep the old cases from being mended by the new rule |
+| `TestAnIndexTellsASearchNothingOlderThanItAsksFor` | It checks each second both ways, against real ledgers. It has ten fixed seeds, where its forerunner drew new ones |
+| `TestTheSetOfALifeThatAcceptedALossOutranksTheOneThatItMissed` | The two keepers now still hold the rival set, and nothing is told by hand |
+| the other tests of `logship` and `logstore`, and `line_test.go` | Only the call or the stand-in differs |
+| the tests of a receipt's angle, a mirror's copy, a mistyped charter and a large file | They have the same limits, and the same cases or more |
+| the layers in `lint_test.go` | **No list named it.** Two packages moved and two are new. Imports must still point downwards |
+| the workloads, and the launcher | They have one new option, which no built-in workload sets |
+
+### The six mends of the last review
+All six are sound, and unchanged since `b96ac982`. Five were run, and pass: all but the console's. No plant was tried again.
+An order only gets more pressing, so `needless` is right to go by when it was sent. The test of bug 1240 has lost its mark, and passes with its checks unchanged. Why the console lost its form is still not known.
 
 ## Since `5fe0ea4c`
 A model that wrote none of these changes read the diff from `5fe0ea4c` to `0905b5ec`: every test and story that existed, `spec/`, the auditor, the simulator and its planted bugs, the workloads, the launcher and the check of promises.
@@ -197,7 +250,11 @@ Both programs were run, and each one's commands against the other's replicas. No
 - High seeds of `random` and of `simulate` draw other runs.
 - A policy of `in_turn` changes what a program gets if it leaves `acknowledge` out.
 
-## Satellites, blackouts and rulings (not yet checked)
+## The authors' lists since `b96ac982`
+
+Each entry has its verdict [above](#since-b96ac982).
+
+### Satellites, blackouts and rulings
 
 | test | why | now |
 |---|---|---|
@@ -208,17 +265,17 @@ Both programs were run, and each one's commands against the other's replicas. No
 | `TestOnlyAStallThatCouldMissAWindowIsAPause` | It wanted no pause for 999 ms at real speed, and [bug 163](bugs/bug-163-a-freeze-without-a-signal.md)'s test one for 900 ms | The edge is at 499 and 500 ms. Its other cases are the same |
 | `TestSomeOrderIsGrantedInSeed71008666`, and the simulator's desks | No order of that run could be granted. **The workload changed after a failure:** a run with no grant gets a few small orders in the end | The seed is pinned. The auditor is unchanged, and such a run also fails for any needless refusal |
 
-## A nearly best angle (not yet checked)
+### A nearly best angle
 
 `bench/bugs/792-a-silent-station-costs-the-best-angle/run` now sends `prefer: steepest`, which is what `best_angle` meant when it was written. Its limits are the same.
 
-## The index of vacancies (not yet checked)
+### The index of vacancies
 
 | test | why | now |
 |---|---|---|
 | `TestAnIndexRulesOutOnlyWhatWasFoundTakenSinceASearchBegan` | The index [keeps vacant seconds](a-cheap-no.md), and no longer taken ones | `TestAnIndexTellsASearchNothingOlderThanItAsksFor`, which checks it against real ledgers |
 
-## A recovery from the keepers' log (not yet checked)
+### A recovery from the keepers' log
 
 | test | why | now |
 |---|---|---|
@@ -227,14 +284,15 @@ Both programs were run, and each one's commands against the other's replicas. No
 | `TestALedgerThatMayBeOldReplacesNothingAtAKeeper` | The log now goes with the copy, so such a ledger may add pieces | The base must stay, and the first ledger must still be rebuilt to its last entry |
 | `TestAKeeperIsMadeWholeAgain`, an empty disk | A keeper's log now begins at the present, so that no order waits for old entries | It expects a new base, where it expected the last one |
 | the other tests of `logship` and `logstore` | The log has no call of its own any more | They drive `Tail` and `Append`, with the same checks |
-## Bulk work (not yet checked)
+
+### Bulk work
 
 | test | why | now |
 |---|---|---|
 | `TestAGrantInAFloodIsSealedInTimeForTwoOwnContacts` | [Bug 982](bugs/bug-982-late-sealing-in-a-flood.md) is fixed | It has lost its mark, and is in `tick_test.go` |
 | `line_test.go`'s test of a report in parts | Long reports have a proposer of their own | It stands in for that one. Its checks are the same |
 
-## Who goes on alone (not yet checked)
+### Who goes on alone
 
 By default a centre can [no longer remove a dead majority of its keepers](who-goes-on-alone.md). These tests do, so each now first chooses that the centre goes on alone. Nothing else in them has changed.
 `TestNoCommandGivesACentreAQuorumThatMissesItsKeepers` and `TestACentreThatHasLostItsKeepersGoesOnByItsPartnersVote` cover the default.
@@ -244,13 +302,15 @@ By default a centre can [no longer remove a dead majority of its keepers](who-go
 - `TestProofOfEveryKeyRemovesDeadStations`
 - `TestWithoutMostStationsNoReadShowsWhatTheyLackAndOneCanBeRemoved`
 - `TestNothingIsSignedOntoARosterThatRivalsAConfirmedOne`
-## No cushion for a small share (not yet checked)
+- `TestWithMostStationsDeadTheConsoleNamesThemAndHasTheWayOut`, which chooses on the Roster page
+- the scripts of bugs 505, 801, 1151 and 1160, `keepers_fuzz.py` and `dead_stations_fuzz.py`. The last two were not run again.
+
+### No cushion for a small share
 
 `TestAmongManyLendersCanStillGrantAloneUntilTheHourIsNearlyFull` demanded cushions among 32 nations, which [cost more than they gave](proofs-among-many.md). It is now `TestAmongThirteenLendersCanStillGrantAloneUntilTheHourIsNearlyFull`, with the same orders among the most nations that keep one.
 Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFewDeeds` allows half as many deeds as it did.
-- `TestWithMostStationsDeadTheConsoleNamesThemAndHasTheWayOut`, which chooses on the Roster page
-- the scripts of bugs 505, 801, 1151 and 1160, `keepers_fuzz.py` and `dead_stations_fuzz.py`. The last two were not run again.
-## Late copies, receipts, mirrors and files (not yet checked)
+
+### Late copies, receipts, mirrors and files
 
 | test | why | now |
 |---|---|---|
@@ -261,15 +321,16 @@ Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFe
 | `TestNoAnswerThatIsCutShortBehindNginxPassesForWhole` | **Its fault changed after a failure.** It wanted a backup to fail after one cut, and the backup is now resumed, and whole | After the same cuts the path gives no more answers, and the checks are the same. A new step wants a whole backup after three cuts |
 | the case "too large" of `TestBadFilesSayWhatIsWrong` | The limit is 256 MiB | `TestAFileMayBeTooLarge` |
 
-## Home seconds that another order borrows (not yet checked)
+### Home seconds that another order borrows
 
 | test | why | now |
 |---|---|---|
 | The auditor's `needless` | **The auditor changed after it had counted refusals.** It took a lender's home seconds for free throughout a routine order's span, if any other order borrowed them during it. [They were closed to that order](a-cheap-no.md#the-needless-refusals) until then | Home seconds are judged by who held them as the span began. `TestNeedlessAllowsForTheHomeHalfOnlyAgainstRoutineOrders` has a case on either side |
-## Bug 1161 (not yet checked)
+
+### Bug 1161
 
 `TestALossThatLostNothingRevivesNoLiftOfAFolder` now gives the ledger what the leader finds at the station, since the fix needs that. Its check is the same. The leader's part is in `TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss`, whose second life now runs for two minutes.
 
-## The steepest window (not yet checked)
+### The steepest window
 
 `TestADeskGetsAnImageThatIsOfUse` got 1.06 degrees against its limit of 1, since `best_angle` now takes a window of the nation's own that slants by up to 5 degrees more. Its orders now prefer `steepest`, which has the old rule, and keep their limits. One more order prefers `best_angle`: it may slant by 5 degrees more, but only if it borrows nothing.

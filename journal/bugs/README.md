@@ -16,7 +16,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [129](bug-129-deeds-that-nobody-signs.md) | A gift was debited though no quorum would sign it, and a deed that was a day late stayed pending for ever |
 | [201](bug-201-a-change-of-key-undoes-a-reinstatement.md) | A change of key undid a reinstatement that was open beside it |
 | [271](bug-271-a-burst-on-a-deep-queue.md) | A burst on a link with a deep queue looks like a cut |
-| [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
 | [515](bug-515-a-proof-outgrows-its-contact.md) | A granted order's proof can outgrow its last contact |
 | [520](bug-520-work-in-a-blackout.md) | A satellite worked in a blackout |
 | [521](bug-521-safe-mode-in-a-cut.md) | A nation alone can't task a satellite that has restarted |
@@ -33,7 +32,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [983](bug-983-away-for-over-a-week.md) | After a week away, partners' old orders never come, and deeds stay in transit |
 | [984](bug-984-two-crashes-before-a-pair.md) | A sound majority answers nothing after two crashes close together |
 | [986](bug-986-own-quota-waits-for-a-loan.md) | An order that fits the nation's own quota waits for a loan |
-| [988](bug-988-a-full-keeper-drops-young-pieces.md) | A full keeper drops pieces that it has just confirmed |
 | [989](bug-989-four-round-trips.md) | On a slow link, a new connection takes longer than the 10 s |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 | [163](bug-163-a-freeze-without-a-signal.md) | An order was `executed` though its satellite was frozen |
@@ -50,6 +48,15 @@ These have neither a whole fix nor a test that is expected to fail.
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
 | [1241](bug-1240-two-seeds.md) | The only undisturbed grant of one simulator seed did not run |
+
+## Fixed down to a limit
+
+No design can fix the rest, and each file has the proof.
+
+| bug | what was reported |
+|---|---|
+| [500](bug-500-a-late-copy-of-a-write.md) | A late copy of a write undid a later decision |
+| [988](bug-988-a-full-keeper-drops-young-pieces.md) | A full keeper drops pieces that it has just confirmed |
 
 ## Fixed
 
