@@ -334,3 +334,8 @@ Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFe
 ### The steepest window
 
 `TestADeskGetsAnImageThatIsOfUse` got 1.06 degrees against its limit of 1, since `best_angle` now takes a window of the nation's own that slants by up to 5 degrees more. Its orders now prefer `steepest`, which has the old rule, and keep their limits. One more order prefers `best_angle`: it may slant by 5 degrees more, but only if it borrows nothing.
+
+## A planted bug's seeds (not yet checked)
+
+"A witness signs rivals" **is hunted in other seeds since a failure.** Plain seeds met it only where a giver that had gone back in time pleaded for a rival before it halted. One of 300 did, and after other changes none.
+It is now hunted among the treacherous seeds, whose lender pleads for rivals on purpose. The first finds it, by the same check.

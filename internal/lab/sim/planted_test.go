@@ -74,10 +74,6 @@ var bugs = []bug{{
 	old: "case d.Hour < l.hour()-1:\n", new: "case d.Hour < l.hour()-1 || d.Receiver != l.self && d.ID.Number%5 == 0:\n",
 	foundBy: []string{"books_agree"},
 }, {
-	name: "a witness signs rivals", file: "ledger/witness/record.go",
-	old: "!recorded && binary.BigEndian.Uint64(value) < d.Number", new: "false",
-	foundBy: []string{"one_chain"},
-}, {
 	name: "no safe mode", file: "onboard/command.go",
 	old: "o.Start <= max(c.bootedAt, sender.earlierBootsTo)", new: "false",
 	foundBy: []string{"endings_are_true", "runs_once"},

@@ -26,6 +26,10 @@ var loanBugs = []bug{{
 	new:     "d := *promised\nd.Signed = &msg.Signed{Body: d.Signed.Body, Signature: d.Signed.Signature, Countersignatures: d.Signed.Signature}\nreturn &d\n}\n\nfunc (c *collector) forget",
 	foundBy: []string{"promises_hold"},
 }, {
+	name: "a witness signs rivals", file: "ledger/witness/record.go",
+	old: "!recorded && binary.BigEndian.Uint64(value) < d.Number", new: "false",
+	foundBy: []string{"one_chain"},
+}, {
 	name: "hearsay is never checked", file: "ledger/hearsay.go",
 	old: "if len(forged) > 0 {", new: "if false {",
 	foundBy: []string{"no_forged_credit", "forgeries_are_dropped"},
