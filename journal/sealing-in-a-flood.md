@@ -72,3 +72,18 @@ clock is tied to it.
 Under the race detector, `TestOwnersThatFloodAStationDelayNobodysSealing` once gave up before the station had taken its first 20,000 bookings. We first suspected a change to the station's lines.
 The profile showed an older cause: every booking past its cutoff woke the sealer, even one that was turned down or had no contact, and the sealer then walked 4,096 slots twice with the lock held.
 Now only a booking that leaves a plan to be made wakes it. With the detector, the test took 8.7 s before (one run, on a busier machine) and 3.7 to 4.2 s after. The rate limit alone takes 2.4 s.
+
+## The booker waited for a batch at every step
+`TestAFloodOfGrantsLosesNoneOfThem` lost 257 of 71,560 orders, and then 2 of 61,680, on a crowded machine. It looked like starvation. But the two were sealed 1.5 s before their cutoff,
+the station's plan had the lane's other 766, and no station or satellite was over 20 ms late then. The wait for the keepers, which we suspected first, was at most 101 ms.
+
+The time went on the booker's rounds. It let go of the ledger after every step, and in a flood it got it back only after the next batch. A satellite takes two steps, and a grant's notice doesn't count them.
+It now keeps the ledger for as long as it waited for it, up to a batch's 10 ms, and signs meanwhile. We did not add the round to the notice, since followers grant too and don't know it.
+
+| on 8 shared cores, one run a figure | longest round, ms | orders sent in the flood |
+|---|---|---|
+| at `b96ac982` | 447, 233 | 908,000, 885,000 |
+| before this change | 1,053, 1,684 | 781,000, 687,000 |
+| after it | 229, 229 | 841,000, 869,000 |
+
+We did not find which change had made the rounds longer. Sealing all that is due for an own contact changes more lanes in each round, and is the likeliest.

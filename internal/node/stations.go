@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -131,24 +132,29 @@ func (s *stations) watch() {
 	n.peers.Vouch(onTime)
 }
 
-// supply drives the booker until ctx ends. Orders get the ledger between its steps.
+// supply drives the booker until ctx ends. Orders get the ledger between its turns.
 func (s *stations) supply(ctx context.Context) {
 	n, booker := s.node, new(booking.Booker)
-	streams, held := make([]uint64, len(s.lines)), make([]map[booking.Holding]bool, len(s.lines))
+	view := booking.View{Streams: make([]uint64, len(s.lines)), Held: make([]map[booking.Holding]bool, len(s.lines))}
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for ctx.Err() == nil {
 		for station, line := range s.lines {
-			streams[station], held[station] = line.openedWith()
+			view.Streams[station], view.Held[station] = line.openedWith()
 		}
 		for event := booking.Event(booking.Tick{}); event != nil && ctx.Err() == nil; {
 			n.watchdog.cameRound(supplying)
 			var actions []booking.Action
-			n.look(func(l *ledger.Ledger) {
-				actions = booker.Step(s.now(), event, booking.View{Ledger: l, Streams: streams, Held: held})
-			})
 			var err error
-			if event, err = s.carryOut(actions); err != nil {
-				warnings.Do(func() { n.log.Error("no segment can be sent", "error", err) })
+			asked := time.Now()
+			n.look(func(l *ledger.Ledger) {
+				view.Ledger = l
+				// In a flood each turn waits for a batch of orders. At one step a turn, a round would outlast a grant's notice.
+				got := time.Now()
+				actions, err = s.turn(booker, event, view, got.Add(min(got.Sub(asked), batchTakes)))
+			})
+			var failed error
+			if event, failed = s.carryOut(actions); err != nil || failed != nil {
+				warnings.Do(func() { n.log.Error("no segment can be sent", "error", cmp.Or(err, failed)) })
 			}
 		}
 		select {
@@ -157,6 +163,25 @@ func (s *stations) supply(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// turn takes one of the booker's steps, and further ones until a deadline. It needs the ledger, and returns the actions that are left to carry out.
+func (s *stations) turn(booker *booking.Booker, event booking.Event, view booking.View, deadline time.Time) (actions []booking.Action, err error) {
+	for event != nil {
+		actions = append(actions, booker.Step(s.now(), event, view)...)
+		if len(actions) == 0 || err != nil || !time.Now().Before(deadline) {
+			break
+		}
+		last := len(actions) - 1
+		switch actions[last].(type) {
+		case booking.Sign, booking.Again:
+			event, err = s.carryOut(actions[last:])
+			actions = actions[:last]
+		default:
+			event = nil
+		}
+	}
+	return actions, err
 }
 
 func (s *stations) carryOut(actions []booking.Action) (next booking.Event, err error) {
