@@ -339,3 +339,13 @@ Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFe
 
 "A witness signs rivals" **is hunted in other seeds since a failure.** Plain seeds met it only where a giver that had gone back in time pleaded for a rival before it halted. One of 300 did, and after other changes none.
 It is now hunted among the treacherous seeds, whose lender pleads for rivals on purpose. The first finds it, by the same check.
+## A starved nation's final list (not yet checked)
+
+**The auditor changed after it had counted violations.** [The records show](speed-work-tested.md#violations-on-starved-cores) that it took a list that was read page by page for the state at the end.
+
+| check | now |
+|---|---|
+| `endings_are_true` | A run that no list has is innocent only if it fits an unanswered request, its serial is above all that are known, and its satellite first logged it after the reading began. One request can explain several runs |
+| `no_overlap`, `time_to_slew`, and the budgets of `within_quota` | An order that was last seen open, and that somebody cancelled, counts until that sight, the cancellation and, if it was sealed, its satellite's word. It counted for ever. In a nation that was read, this touches only rivals that first show in the final list |
+
+`after_lists_test.go` has seven near misses that are still blamed.

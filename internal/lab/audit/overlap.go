@@ -19,7 +19,7 @@ func noOverlap(e *evidence, f *Finding) {
 				if b.last.Start >= a.last.End() {
 					break
 				}
-				if a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter || e.togetherInTurn(a, b) {
+				if e.together(a, b) {
 					f.violate("%v overlaps %v", e.tell(a), e.tell(b))
 				}
 			}
@@ -97,10 +97,10 @@ func claiming(grants []*story) iter.Seq2[*story, charter.Budget] {
 	return func(yield func(*story, charter.Budget) bool) {
 		changes := make([]change, 0, len(grants))
 		for _, s := range grants {
-			if s.grantedBy < s.freedAfter {
+			if s.grantedBy < s.stoodUntil {
 				changes = append(changes, change{s.grantedBy, 1, s})
-				if s.freedAfter != never {
-					changes = append(changes, change{s.freedAfter, -1, s})
+				if s.stoodUntil != never {
+					changes = append(changes, change{s.stoodUntil, -1, s})
 				}
 			}
 		}

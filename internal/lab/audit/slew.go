@@ -21,7 +21,7 @@ func timeToSlew(e *evidence, f *Finding) {
 				if b.last.Start < a.last.End() {
 					continue // that is for no_overlap
 				}
-				together := a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter || e.togetherInTurn(a, b)
+				together := e.together(a, b)
 				if together || a.ran != nil && b.ran != nil {
 					f.violate("%v leaves %d s to slew after %v", e.tell(b), b.last.Start-a.last.End(), e.tell(a))
 				}

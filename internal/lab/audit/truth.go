@@ -26,13 +26,14 @@ func endingsAreTrue(e *evidence, f *Finding) {
 			}
 		}
 	}
+	late := e.lateGrants()
 	for i := range e.SatelliteLog {
 		entry := &e.SatelliteLog[i]
 		if entry.Event != onboard.Executed || entry.Command == nil || e.lostLedger[entry.Nation] {
 			continue
 		}
 		switch s := e.commanded(entry); {
-		case s == nil && !e.unread(entry.Nation):
+		case s == nil && !e.unread(entry.Nation) && !late.explains(entry):
 			f.violate("nation %d has no order with serial %d, yet it ran: %s", entry.Nation, entry.Command.Order, e.window(commandOf(entry)))
 		case s != nil && s.last.State != record.Queued && (s.last.Grant != commandOf(entry) || s.last.Mandate != entry.Mandate):
 			f.violate("%v ran as something else: mandate %d, %s", e.tell(s), entry.Mandate, e.window(commandOf(entry)))
