@@ -41,3 +41,16 @@ func TestScatteredOrdersBorrowOnlyTheirOwnSeconds(t *testing.T) {
 		t.Errorf("ten orders of two seconds borrowed %d", lentS)
 	}
 }
+
+func TestALenderSoonGetsItsHomeSecondsBackAfterAPlan(t *testing.T) {
+	a := newAccordOf(t, 2)
+	before := a.Nations[1].Ledger.Free(0, a.Slot.Hour).Time
+	a.upload(before[1:71], 4*time.Millisecond)
+	for range 12 {
+		a.Wait(10)
+		a.run(10 * time.Second)
+	}
+	if leftS := a.Nations[1].Ledger.Free(0, a.Slot.Hour).Time.Len(); leftS < before.Len()/3 {
+		t.Errorf("two minutes after a plan of 140 s, its lender has %d s of %d", leftS, before.Len())
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/ledger/sovereign"
 	"accord.example/boreal/internal/world/charter"
 )
 
@@ -16,6 +17,8 @@ const (
 	mostTopUps = 48
 	// A loan goes back when no order has needed it for this long.
 	idleS = 1800
+	// What a plan has left of a whole hour is handed back in part once none of its orders has come for this long.
+	planPauseS = 60
 )
 
 // TopUps fills the cushions of a satellite's lenders again, from loans that the nation
@@ -79,8 +82,10 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 	end := escrow.Hour(slot.Hour).End
 	// Budget behind the lane's end is of no use here, and another nation may be hungry for it.
 	stranded := end <= l.LaneEnd(slot.Satellite) && v.spareBudget(self, slot) != (charter.Budget{})
-	if end <= l.Earliest(slot.Satellite) || !stranded && (v.Memory.wanted(slot, l.Now()-idleS) || v.expectsToNeedLoans(slot)) {
+	if end <= l.Earliest(slot.Satellite) {
 		return nil
+	} else if !stranded && (v.Memory.wanted(slot, l.Now()-idleS) || v.expectsToNeedLoans(slot)) {
+		return v.homesAfterPlan(slot)
 	}
 	free := l.Free(slot.Satellite, slot.Hour)
 	free.Budget = l.Book().Repayable(slot, self, free.Budget)
@@ -91,6 +96,31 @@ func (v View) Returns(slot escrow.Slot) (gifts []*ledger.Give) {
 		useful := gift.Budget != (charter.Budget{}) || len(gift.Time) > 0 && v.freeBudget(lender, slot) != (charter.Budget{})
 		if useful && v.canRepay(lender, slot.Satellite) {
 			free.Budget, gifts = escrow.Minus(free.Budget, gift.Budget), append(gifts, giveBack(lender, slot, gift))
+		}
+	}
+	return gifts
+}
+
+// homesAfterPlan gives their unused home seconds back to lenders whose whole hour was borrowed for a plan that has ended.
+// A small plan would otherwise leave them nothing of that hour, if they were cut off within idleS.
+func (v View) homesAfterPlan(slot escrow.Slot) (gifts []*ledger.Give) {
+	l := v.Ledger
+	self, hour := l.Nation(), escrow.Hour(slot.Hour)
+	if !v.Memory.planEnded(slot, l.Now()-planPauseS) {
+		return nil
+	}
+	free, home := l.Free(slot.Satellite, slot.Hour).Time, sovereign.HomeTime(l.Charter(), slot, self)
+	for lender := range l.Charter().Nations {
+		var dealtS int64
+		for block := range l.Charter().Dealt(slot.Satellite, lender, hour.Start, hour.End) {
+			dealtS += block.End - block.Start
+		}
+		unused := l.Book().Owed(slot, self, lender).Time.Intersect(free)
+		if 4*unused.Len() < 3*dealtS || !v.canRepay(lender, slot.Satellite) {
+			continue
+		}
+		if gift := l.LeavingReserve(slot, escrow.Bundle{Time: unused.Intersect(home)}); len(gift.Time) > 0 {
+			gifts = append(gifts, giveBack(lender, slot, gift))
 		}
 	}
 	return gifts

@@ -117,6 +117,18 @@ func (m *Memory) said(now int64, from Source) lack {
 	return m.spent[from].lacks
 }
 
+// planEnded reports whether a slot's loans were needed only by orders for particular moments, all of which came before a time.
+func (m *Memory) planEnded(slot escrow.Slot, by int64) (ended bool) {
+	for _, s := range m.recent[slot.Satellite] {
+		if (s.Short() || s.OnDeeds) && s.Range.Clip(escrow.Hour(slot.Hour)).Len() > 0 {
+			if ended = s.at < by && s.Range.Len() <= narrowS; !ended {
+				break
+			}
+		}
+	}
+	return ended
+}
+
 // wanted reports whether any order since a time has needed a loan, and could have used a slot.
 func (m *Memory) wanted(slot escrow.Slot, since int64) bool {
 	for _, s := range m.recent[slot.Satellite] {
