@@ -1,6 +1,6 @@
 # The speed work, tested
 
-A tester who wrote none of it had twenty minutes, and six cores of a busy machine. **Each row is one run,** and waits were not judged.
+A tester who wrote none of it used six cores of a busy machine. **Each workload was played once, unless its row says more,** and waits were not judged.
 
 ## Violations on starved cores
 **They were the drill's reading.** A starved nation goes on working off its calls after the drill has hung up, and its list takes seconds to read.
@@ -37,5 +37,14 @@ Our first try changed nothing there, since it asked whether the nation had borro
 |---|---|---|
 | 4,000 orders with loans among four nations. Two nations, about half of the stations and 5 of 12 satellites ran 39a8fefa (9921, and 9922 with the other two) | leaders killed and paused, replicas and satellites wiped, stations killed, blackouts, two cuts | every promise; no missed cutoff of 222 |
 | 24,000 orders in bursts of 1,000, of which 9,467 repeat an id (9923) | the leader killed, wiped, rolled back and paused; all replicas killed | every promise; 14,533 grants for as many ids |
-| 1,200 orders on 60 satellites at speed 10, so that lines rest (9924) | ten stations and six replicas killed or paused | every promise; no missed cutoff of 73, no expiry, and 2 needless refusals |
+| 1,200 orders on 60 satellites at speed 10, so that lines rest (9924) | ten stations and six replicas killed or paused | every promise; no missed cutoff of 73, no expiry, and 2 needless refusals, on starved cores. Played again beside b96ac982 on quieter ones, both granted 677, with no needless refusal |
 | two nations upload 150 exact orders each into one hour, on four satellites (9925, 9926) | a cut afterwards | every promise; all 1,200 granted |
+| the bursts with windows from 400 s ahead, so that they are sealed (9933) | two followers wiped; the leader killed or paused within a second of each return | every promise; no missed cutoff of 120. Both caught up from a snapshot, but the logs don't show that one was cut short |
+| `last-second` of `bench/promises` (9934) | every disk lost, a new life, and a batch sent again | all 81 checks |
+
+After the change to lending, 300 seeds of the simulator passed, from 2439599071 on.
+
+## Not played
+- Repeated ids in a flood across an upgrade or a restore. By reading, every write goes through the filter, and a store that is loaded gets a new one.
+- A refusal that is final while a newer booking falls through.
+- A reading of the copy that resumes, a stand-in's handover, and angles in receipts, beside 39a8fefa.
