@@ -1,10 +1,40 @@
 # Replaced tests: ledger 45
 
-There are three reviews: [since `b96ac982`](#since-b96ac982), [since `5fe0ea4c`](#since-5fe0ea4c) and [before it](#from-39a8fefa-to-cdb37b84). The authors' lists for the first are at the end, and those for the second follow it.
+There are four reviews: [the last changes](#the-last-changes), [since `b96ac982`](#since-b96ac982), [since `5fe0ea4c`](#since-5fe0ea4c) and [before it](#from-39a8fefa-to-cdb37b84). The authors' lists for the first two are at the end, and those for the third follow it.
+
+## The last changes
+A model that wrote none of them read these commits, at `affdc5a6`. **Every verdict is from reading.** It ran nothing, saw none of the records, and changed no code, so the mends below are still to be made.
+
+### Weaker than it need be
+**The auditor's [excuses for a final list](#a-starved-nations-final-list) (`498a449f`).** The old checks were wrong, since a list that is read page by page is no instant. But the excuses are wider than that cause, and apply to every run, starved or not.
+An order that any answer showed is still never excused for missing from the list, nor is an overlap of two grants that were both answered before the reading. A command that a satellite had to refuse for an overlap is still blamed.
+
+| it can now hide | how | mend |
+|---|---|---|
+| An order that ran and was never saved | It came on board after the reading began, has a serial above all that are known, and fits any request that got 429, 5xx or no answer. Nothing shows that the nation has it. In a flood such a request is nearly always there | Have the drill list the later serials once it has the satellites' logs, and blame a run that is still absent. That needs no list that stands still |
+| One request that was granted and run twice | As above, under two serials. One request explains any number of runs, and `runs_once` goes by serial | The same. Until then, let each request explain one run |
+| A double grant, or a budget that is exceeded | The older order is listed as open, is not sealed or has ended on board, and has any cancellation. The rival first shows in the final list. `stoodUntil` asks only whether a cancellation was sent, so one that was rejected long before will do, though its test's name says "unanswered". Within one nation the turns still catch it, if a later grant was answered | Count only a cancellation that may have taken effect after the last word on the order. Better, read that order again |
+
+**The recovery scenarios' campaigns (`af121d53`). The workload was changed after a failure, where the checker was wrong.** `Plan` drops the rounds that have passed when a campaign is saved, and `checkCampaigns` counts them from the request.
+All eight now start in the first 5 s, and no disks are lost before 8 s. They run across the first loss, and are sent again, but are all but over by the second.
+So no scenario starts a campaign during a loss, or repeats at the recovered site a start that got no answer. The two failed records were not judged again.
+The mend is to count rounds from the campaign's creation, and to spread the starts over the run again.
+
+### Weaker, and left so
+| test | verdict |
+|---|---|
+| `TestADeskGetsAnImageThatIsOfUse` (`32920c43`) | `steepest` has the old orders and limits. For `best_angle` the limit rose from 1 degree to 6 after a failure, which follows the weaker promise and hides no fault. The new order doesn't show that a loan is ever spared, and the step in which each nation must borrow no longer tries `best_angle` |
+
+### As strict
+| test or change | why |
+|---|---|
+| "A witness signs rivals" (`5b7f4c56`) | Its seeds changed after a failure, but it tests the simulator, and not the product. The plant, the check and the bound of 300 seeds are the same. The first two treacherous seeds are also played without the plant, and must pass. Plain seeds no longer guard this rule, so that rests on the 40 treacherous ones of a long run |
+| The mends of `f0daed55` | Each only adds a check or restores an old one. The new bound on runs with no grant allows none in a series of under 300, so at one in 20,000 it will fail a series of 40 by bad luck about once in 500 |
+| The fix of bug 1485 (`ac660aff`) | Sound. A replica first sees an order after it was committed, so the news that it wants is still later than the order. `past.tick` runs before the broker's, so `firstSeen` knows every turn. Its test bounds the wait on both sides |
 
 ## Since `b96ac982`
 A model that wrote none of these changes checked [the authors' lists](#the-authors-lists-since-b96ac982), and read the diff from `b96ac982` to `f636036d`: every test that lost or changed a line, `spec/`, the auditor, the simulator, the drill, the launcher, the workloads and the bugs' scripts.
-`.ci/` did not change. It read few of the wholly new tests, and ran no drill, trial or browser. Verdicts are by reading, unless they name a run. No other model has checked its mends, or its fix of [bug 1485](bugs/bug-1485-elections-put-off-a-refusal.md).
+`.ci/` did not change. It read few of the wholly new tests, and ran no drill, trial or browser. Verdicts are by reading, unless they name a run. Its mends, and its fix of [bug 1485](bugs/bug-1485-elections-put-off-a-refusal.md), are [checked above](#the-last-changes).
 
 ### Weaker without need, and strict again
 Each passes as restored, so none hid a fault in the product.
@@ -335,11 +365,12 @@ Among 32 that claim is given up. In exchange, `TestAmongManyAnHourIsBorrowedInFe
 
 `TestADeskGetsAnImageThatIsOfUse` got 1.06 degrees against its limit of 1, since `best_angle` now takes a window of the nation's own that slants by up to 5 degrees more. Its orders now prefer `steepest`, which has the old rule, and keep their limits. One more order prefers `best_angle`: it may slant by 5 degrees more, but only if it borrows nothing.
 
-## A planted bug's seeds (not yet checked)
+## A planted bug's seeds
 
 "A witness signs rivals" **is hunted in other seeds since a failure.** Plain seeds met it only where a giver that had gone back in time pleaded for a rival before it halted. One of 300 did, and after other changes none.
 It is now hunted among the treacherous seeds, whose lender pleads for rivals on purpose. The first finds it, by the same check.
-## A starved nation's final list (not yet checked)
+
+## A starved nation's final list
 
 **The auditor changed after it had counted violations.** [The records show](speed-work-tested.md#violations-on-starved-cores) that it took a list that was read page by page for the state at the end.
 

@@ -10,7 +10,7 @@ A tester who wrote none of it used six cores of a busy machine. **Each workload 
 | 9920 to 2,400 s, on two cores | 391 of `endings_are_true`: a command ran that its nation had no order for | Nations 3, 4 and 5 listed serials up to 984, 846 and 633, with no gap. All 391 are above those, came on board after the reading began, and fit requests that got no answer |
 | 9927 to 3,000 s, on two cores from second 30 | 7 of `no_overlap` | The satellites logged the older orders' cancellations at 67.9 and 72.0 s. The reading began at 70.1 s, and an early page showed them as open. Their rivals were granted at 82.1 s, and were on a late page |
 
-The auditor now allows for exactly that ([the change](replaced-tests-45.md#a-starved-nations-final-list-not-yet-checked)), and finds neither in those records. Both still fail for lateness.
+The auditor now allows for that, and [for more than it need](replaced-tests-45.md#weaker-than-it-need-be) ([the change](replaced-tests-45.md#a-starved-nations-final-list)), and finds neither in those records. Both still fail for lateness.
 Reading the list until it stands still was not built: a stalled replica's queue can outlast any pause.
 The records in which this was first seen were not at hand. So the drill of 32 nations, with its two `time_unsure`, is not traced.
 
