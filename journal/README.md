@@ -10,6 +10,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [the-table-from-one-command](the-table-from-one-command.md): every drill's report gives that table, how it counts a limit, and what measuring costs.
 - [hard-workloads](hard-workloads.md): four kinds of traffic that we handled badly, and why the PostgreSQL peer deadlocked.
 - [figures-after-the-six-causes](figures-after-the-six-causes.md): each hard workload on a quiet machine, and the rate flat out, which fell.
+- [figures-after-the-log](figures-after-the-log.md): the same again once keepers flush the log. Flat out rose, and so did each wait for keepers.
 - [the-world-after-the-six-causes](the-world-after-the-six-causes.md): `world` on 18 and on 27 machines, with its history and its faults, and the next bottleneck.
 - [the-world-a-third-time](the-world-a-third-time.md): `world` on 27 machines again, with bulk work and returns mended.
 
@@ -68,6 +69,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [keepers-hold-the-log](keepers-hold-the-log.md): the committed log and its bases go to the keepers, and every drill rebuilds a ledger from them.
 - [a-recovery-needs-no-partner](a-recovery-needs-no-partner.md): a nation goes on from that log under its own mandate, and the copy's heads prove that it may.
 - [a-recovery-reviewed](a-recovery-reviewed.md): what a second reader found in that design.
+- [a-recovery-tested](a-recovery-tested.md): what a tester broke in it, on real processes.
 - [who-goes-on-alone](who-goes-on-alone.md): the centre or the keepers, and the other's appeal to the partners.
 - [long-transfers](long-transfers.md): snapshots, readings and backups that go on from where they broke.
 - [a-starved-leader](a-starved-leader.md): a follower's patience follows its leader's lateness.

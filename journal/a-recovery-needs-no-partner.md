@@ -24,6 +24,8 @@ The copy is kept for 40 days, and the log only back to a base, so they have a sp
 | One flush after the other | 4 ms more for every order in service |
 | **Both at once** | A cut can leave a head whose log is missing. The keeper sees that, and shows the head before it. The leader counts only that one, and a recovery may go by it if every keeper answers |
 
+We took the second flush for free. [Measured](figures-after-the-log.md), with all the other changes, each wait for keepers is 1.2 ms longer, and 10 ms in service.
+
 ## What the model showed
 
 [`spec/sites.pml`](../spec/sites.pml) lets a recovery rebuild any ledger that ever was. Eight planted mistakes fail, as they must.

@@ -91,6 +91,8 @@ Fill meets 95% on this seed with both commits, so the miss on seed 9736 is not s
 
 **The log's flush doesn't look hidden beside the copy's.** In service every flush takes 4 ms more, and the wait for stations grew by 10 to 11 ms. That is what two or three more flushes in turn would cost. At no distance, with flushes of 0.2 ms, it grew by 1.2.
 The keepers' log is the suspect. We did not time its commit against its parent, or count a keeper's flushes.
+A trial's stations have one thread, so we guessed that their two flushes go in turn. But on one thread, two blocking waits of 4 ms took 4.2 together in a small test.
+Other suspects: the log's bytes fill the stream's window, and more entries now move the log of changes, so a piece more often waits out a flush.
 
 ## Flat out
 
