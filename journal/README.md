@@ -143,6 +143,7 @@ when it was written. [The architecture](../docs/architecture.md) says how they s
 - [lines-that-rest](lines-that-rest.md): idle lines to partners' stations, and why 36 nations still don't start on one machine.
 - [bulk-work-goes-last](bulk-work-goes-last.md): sealing, reports and forecasts keep out of desks' way.
 - [five-million-claims](five-million-claims.md): a return in under ten seconds.
+- [speed-work-tested](speed-work-tested.md): what a tester broke in all that, on real processes.
 - [flat-out-again](flat-out-again.md): the leader's roofline, and overload.
 - [loading-lanes-at-once](loading-lanes-at-once.md): a quicker start for a large ledger.
 

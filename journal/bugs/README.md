@@ -35,6 +35,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [989](bug-989-four-round-trips.md) | On a slow link, a new connection takes longer than the 10 s |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 | [163](bug-163-a-freeze-without-a-signal.md) | An order was `executed` though its satellite was frozen |
+| [1500](bug-1500-grants-that-did-not-run.md) | Two simulator seeds ran few of their undisturbed grants |
 
 ## Open, with no test
 

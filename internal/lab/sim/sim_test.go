@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/seeds"
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -140,4 +141,18 @@ func TestAllBooksAgreeAndAddUpAfterARevocation(t *testing.T) {
 	if play(t, 0, 60)["deeds countersigned under a later mandate"] == 0 {
 		t.Error("no revocation caught a deed pending")
 	}
+}
+
+func TestMostUndisturbedGrantsRunInSeed90006966(t *testing.T) {
+	if knownbug.Open(t, 1500, `grants whose windows passed with no fault in their way`) {
+		return
+	}
+	play(t, 90006966, 1)
+}
+
+func TestMostUndisturbedGrantsRunInSeed90010732(t *testing.T) {
+	if knownbug.Open(t, 1500, `grants whose windows passed with no fault in their way`) {
+		return
+	}
+	play(t, 90010732, 1)
 }
