@@ -204,6 +204,6 @@ It granted an order before its deeds counted, and answered before the stations h
 ## Bugs
 
 [The list of known bugs](bugs/README.md) has all since `a16cec8c`, and [what their fixes cost](what-the-fixes-cost.md) is measured.
-[The index of bugs](bugs/index.md) has a line for each file, with the earlier ones. [The README](../README.md#known-issues) lists those that are open.
+[The index of bugs](bugs/index.md) has a line for each file, with the earlier ones. [The known issues](../docs/known-issues.md) list those that are open.
 - [work-that-did-not-land](work-that-did-not-land.md): where the mending began, and leads that have not been tried.
 - [countersigning](countersigning.md): a deed counts once its witnesses have signed it, and then for good.

@@ -12,7 +12,7 @@ It called itself ledger 43 and wire 13, but was never released. Those numbers no
 ## After `43124bd`
 Then came a large body of features and speed work, which did not pass CI. It is kept in the history as commit `ff3034a`, and none of
 it is in the tree. We went back to `43124bd` and turned to its bugs. Each has a file here, `bug-NN-….md`, once it is fixed or tried, and those that are
-open are under [Known issues](../README.md#known-issues).
+open are under [Known issues](../docs/known-issues.md).
 
 From `ff3034a` we took only ideas, fixes and tests for those bugs. Its journal also showed three that were on no list:
 [102](bugs/bug-102-replicas-differ-over-the-queue.md), [103](bugs/bug-103-a-slow-mirror-calls-itself-filled.md) and [105](bugs/bug-105-a-gift-after-a-fallen-loan.md).

@@ -57,7 +57,7 @@ func TestTheGuaranteesNameOnlyBugsThatAreOpen(t *testing.T) {
 	pages := documents(t)
 	for _, name := range []string{"docs/guarantees.md", "docs/limits.md", "docs/clocks.md"} {
 		for _, bug := range regexp.MustCompile(`\bbug (\d+)`).FindAllStringSubmatch(pages[name], -1) {
-			if !strings.Contains(pages["README.md"], "\n| "+bug[1]+" |") {
+			if !strings.Contains(pages[knownIssues], "\n| "+bug[1]+" |") {
 				t.Errorf("%s has an exception for bug %s, which is not among the known issues", name, bug[1])
 			}
 		}

@@ -7,7 +7,7 @@ What each fix costs is in its file, and [what they cost together](../what-the-fi
 
 ## Open
 
-Each has a test that is expected to fail. Some are fixed in part, and the [known issues](../../README.md#known-issues) say what is left.
+Each has a test that is expected to fail. Some are fixed in part, and the [known issues](../../docs/known-issues.md) say what is left.
 
 | bug | what was reported |
 |---|---|

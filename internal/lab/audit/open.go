@@ -19,7 +19,7 @@ const bugRolledBack = 60
 // Nor does a record show a busy host, for which grantsRun allows.
 const bugBusyHost = 60
 
-// An Excused is the violations of one check that are put down to one of the README's known issues.
+// An Excused is the violations of one check that are put down to one of the known issues.
 type Excused struct {
 	Bug     int    `json:"bug"`
 	Count   int    `json:"count"`

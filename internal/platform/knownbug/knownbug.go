@@ -8,7 +8,7 @@
 //
 // It still runs, in a process of its own, since some bugs panic or leave a goroutine spinning.
 // It passes only if it fails there in the way that it names. Whoever fixes the bug deletes the
-// mark, and the bug's row under "Known issues" in the README. To see the failure, use go test -v.
+// mark, and the bug's row in docs/known-issues.md. To see the failure, use go test -v.
 package knownbug
 
 import (
