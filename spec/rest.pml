@@ -1,6 +1,6 @@
 /*
  * A line to a partner's station may rest: the leader then sends few heartbeats, and takes the word of the
- * station's own nation that the station is there. See internal/node/line_rest.go.
+ * station's own nation that the station is there. See internal/node/stream_rest.go.
  *
  * A heartbeat may ask for a rest, under a number. The station agrees by naming that number in its answer.
  * Anything else that either end sends ends the rest. Each way of the stream keeps its order, and may fall

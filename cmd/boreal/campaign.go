@@ -46,7 +46,7 @@ func campaignListCommand() *cobra.Command {
 		return showList(d, "ID|SCENES|ROUNDS|UNTIL|COVERED|PLANNED|PENDING|MISSING|STATE", func(c client.Campaign) []any {
 			return []any{c.ID, c.Scenes, c.Rounds, showTime(c.NotAfter),
 				c.Coverage.Covered, c.Coverage.Planned, c.Coverage.Pending, c.Coverage.Missing, c.State}
-		}, limit, notingDoubt(limit.paging(), func(paging client.Paging) (client.Page[client.Campaign], error) {
+		}, limit, notingIncomplete(limit.paging(), func(paging client.Paging) (client.Page[client.Campaign], error) {
 			return d.Campaigns(ctx, client.CampaignFilter{State: client.CampaignState(*state), Paging: paging})
 		}))
 	})

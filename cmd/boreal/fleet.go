@@ -75,7 +75,7 @@ func passesCommand() *cobra.Command {
 		return showList(d, "START|LENGTH|SATELLITE|STATION|OWNER|CUTOFF|SEGMENTS IN", func(p client.Pass) []any {
 			return []any{showTime(p.Start), p.End.Sub(p.Start), p.Satellite, p.Station, names[p.Nation] + wordIf(!p.Reachable, " (unreachable)"),
 				showOffset(p.Cutoff, d.status.MissionTime), showNations(p.Segments, names)}
-		}, limit, notingDoubt(limit.paging(), func(paging client.Paging) (client.Page[client.Pass], error) {
+		}, limit, notingIncomplete(limit.paging(), func(paging client.Paging) (client.Page[client.Pass], error) {
 			return d.Passes(ctx, client.PassFilter{Satellite: satellite.value, Station: station.value, From: from, To: to, Paging: paging})
 		}))
 	})
@@ -140,7 +140,7 @@ func stationsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		noteDoubt(stations.Incomplete)
+		noteIncomplete(stations.Incomplete)
 		names, err := d.nationNames(ctx)
 		if err != nil {
 			return err

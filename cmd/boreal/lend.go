@@ -104,7 +104,7 @@ func deedsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showList(d, deedColumns, deedCells(names), limit, notingDoubt(filter.Paging, func(paging client.Paging) (client.Page[client.Deed], error) {
+		return showList(d, deedColumns, deedCells(names), limit, notingIncomplete(filter.Paging, func(paging client.Paging) (client.Page[client.Deed], error) {
 			filter.Paging = paging
 			return d.Deeds(ctx, filter)
 		}))

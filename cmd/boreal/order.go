@@ -75,7 +75,7 @@ func orderListCommand() *cobra.Command {
 		return showList(d, "ID|SERIAL|SATELLITE|START|SECONDS|JOULES|MB|LANE|RAN|STATE", func(o client.Order) []any {
 			return []any{o.ID, o.Serial, &optionalNumber{o.Satellite}, showStart(o), o.DurationS, o.EnergyJ, o.StorageMB,
 				wordIf(o.LaneNumber > 0, fmt.Sprint(o.LaneNumber)), o.Ran, describeState(o)}
-		}, limit, notingDoubt(filter.Paging, func(paging client.Paging) (client.Page[client.Order], error) {
+		}, limit, notingIncomplete(filter.Paging, func(paging client.Paging) (client.Page[client.Order], error) {
 			filter.Paging = paging
 			return d.Orders(ctx, filter)
 		}))

@@ -71,7 +71,7 @@ func orderExportCommand() *cobra.Command {
 		return d.download(*out, func(to io.Writer) error {
 			err := d.Export(ctx, filter, client.Format(*format), to)
 			if errors.Is(err, client.ErrIncomplete) {
-				noteDoubt(strings.TrimPrefix(err.Error(), client.ErrIncomplete.Error()+": "))
+				noteIncomplete(strings.TrimPrefix(err.Error(), client.ErrIncomplete.Error()+": "))
 				return nil
 			}
 			return err

@@ -63,7 +63,7 @@ func (d *desk) cancelMatching(ctx context.Context, f *cancelFlags, answers io.Re
 		return err
 	}
 	if plan.Incomplete != "" {
-		noteDoubt(plan.Incomplete)
+		noteIncomplete(plan.Incomplete)
 	}
 	if plan.SparedScenes > 0 {
 		fmt.Fprintf(questions, "Campaigns' orders that match, and stay without --scenes: %d\n", plan.SparedScenes)

@@ -60,8 +60,8 @@ See "A new life" in docs/runbook.md.`,
 	root.AddCommand(command)
 }
 
-// notingDoubt is client.All, and says at the end if the list may be incomplete.
-func notingDoubt[T any](paging client.Paging, read func(client.Paging) (client.Page[T], error)) iter.Seq2[T, error] {
+// notingIncomplete is client.All, and says at the end if the list may be incomplete.
+func notingIncomplete[T any](paging client.Paging, read func(client.Paging) (client.Page[T], error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		var why string
 		client.EvenIfIncomplete(client.All(paging, func(paging client.Paging) (client.Page[T], error) {
@@ -69,11 +69,11 @@ func notingDoubt[T any](paging client.Paging, read func(client.Paging) (client.P
 			why = cmp.Or(why, page.Incomplete)
 			return page, err
 		}))(yield)
-		noteDoubt(why)
+		noteIncomplete(why)
 	}
 }
 
-func noteDoubt(why string) {
+func noteIncomplete(why string) {
 	if why != "" {
 		fmt.Fprintf(os.Stderr, "The list may be incomplete: %s.\n", printable(why))
 	}

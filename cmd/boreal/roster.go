@@ -34,7 +34,7 @@ func (d *desk) roster(ctx context.Context, of string) (client.Roster, error) {
 	if err != nil {
 		return client.Roster{}, err
 	}
-	noteDoubt(rosters.Incomplete)
+	noteIncomplete(rosters.Incomplete)
 	for nation, r := range rosters.Items[:min(len(rosters.Items), len(names))] {
 		if isNamed(of, names[nation], nation) || of == "" && nation == d.status.Nation {
 			return r, nil

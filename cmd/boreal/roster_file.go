@@ -49,7 +49,7 @@ address, and so does a client that takes its replicas from --charter.`,
 		if err != nil {
 			return err
 		}
-		noteDoubt(signed.Incomplete)
+		noteIncomplete(signed.Incomplete)
 		return editRosters(args[0], func(rosters *roster.Set, saved *msg.Rosters) (*roster.Set, error) {
 			if saved.Reset(); saved.UnmarshalVT(signed.Rosters) == nil {
 				if rosters, err = rosters.Merge(saved.Chains...); err == nil {

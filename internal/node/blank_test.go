@@ -24,7 +24,7 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-func (ln *line) countedOn() bool {
+func (ln *stationStream) countedOn() bool {
 	return !slices.Contains(ln.stations.newTick().Unreachable, int32(ln.station))
 }
 

@@ -13,8 +13,8 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// doubtedSlotsAtOnce keeps the ledger from being held for long, after a cut.
-const doubtedSlotsAtOnce = 32
+// slotsCheckedAtOnce keeps the ledger from being held for long, after a cut.
+const slotsCheckedAtOnce = 32
 
 // An inspector checks the signatures of a ledger's hearsay, away from its lock.
 type inspector struct{ node *Node }
@@ -63,7 +63,7 @@ func (in inspector) lead(ctx context.Context) {
 	clock.Every(ctx, time.Second, func() {
 		var doubted []escrow.Slot
 		in.node.look(func(l *ledger.Ledger) { doubted = sceptic.Look(l) })
-		for some := range slices.Chunk(doubted, doubtedSlotsAtOnce) {
+		for some := range slices.Chunk(doubted, slotsCheckedAtOnce) {
 			var found []*ledger.Inspected
 			if in.node.checkers.take(ctx, func() { found = in.slots(some) }) == nil && found != nil {
 				in.commit(ctx, found)

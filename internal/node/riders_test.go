@@ -80,7 +80,7 @@ func TestLongReportsFromManyStationsGoThroughTheLogAFewAtATime(t *testing.T) {
 			for range stations {
 				lines.Go(func() {
 					report := &msg.Report{Heard: true, Receipts: make([]*msg.Receipt, receipts)}
-					if err := (&line{node: n}).commit(t.Context(), report, nil, 0).Err; err != nil {
+					if err := (&stationStream{node: n}).commit(t.Context(), report, nil, 0).Err; err != nil {
 						t.Error(err)
 					}
 				})

@@ -76,7 +76,7 @@ func TestAnOrderForAPlaceThatLacksQuotaIsNotRefusedByASearchThatLackedAStationTh
 			planUpTo(t, n, apply, ledger.ScheduleHours+1)
 			try := func(id string, doubted ...int32) ledger.Result {
 				request := &ledger.Request{Id: id, Target: &msg.Point{LonDeg: 15, LatDeg: 80}, NotBefore: contact.Start, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
-				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: doubted, Doubted: doubted}}})
+				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: doubted, UnknownStations: doubted}}})
 				return decide(t, n, apply, request)
 			}
 			if got := try("a", 0); (got.Waits != 0) != c.waits || !c.waits && got.Order.GetReason() != msg.Reason_NO_ENERGY {
@@ -114,7 +114,7 @@ func TestAStationInDoubtHoldsUpOnlyTheOrdersForPlacesThatItCouldHelp(t *testing.
 				}
 			}
 			probe := func(doubted ...int32) {
-				tick := &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: append([]int32{c.doubted}, c.lost...), Doubted: doubted}
+				tick := &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: append([]int32{c.doubted}, c.lost...), UnknownStations: doubted}
 				apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
 			}
 			probe(c.doubted)
@@ -132,7 +132,7 @@ func TestAnOrderForAPlaceThatLacksQuotaWaitsForNoStationThatCannotHelp(t *testin
 	n.charter.Satellites[0].Kind = charter.Imaging
 	refly(n, apply)
 	request := &ledger.Request{Id: "a", Target: &msg.Point{LonDeg: 15, LatDeg: 80}, DurationS: 1, EnergyJ: n.charter.Share(0, 0).EnergyJ + 1}
-	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: []int32{1}, Doubted: []int32{1}}}})
+	apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: []int32{1}, UnknownStations: []int32{1}}}})
 	if got := decide(t, n, apply, request); got.Order.GetState() != msg.State_REFUSED {
 		t.Errorf("the order is %v (%v)", got.Order, got.Err)
 	}

@@ -21,7 +21,7 @@ import (
 // stations is the leader's lines to all stations, for one term. It remembers nothing that the next leader can't work out.
 type stations struct {
 	node   *Node
-	lines  []*line // for every number that a station can have
+	lines  []*stationStream // for every number that a station can have
 	began  time.Time
 	awake  clock.Bell // a tick has been applied, or a stream has opened
 	passes passOutcomes
@@ -60,13 +60,13 @@ func (s *stations) inherit(l *ledger.Ledger) {
 func (s *stations) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { s.runLines(ctx) })
+	running.Go(func() { s.runStreams(ctx) })
 	running.Go(func() { clock.Every(ctx, health.TickEvery, s.watch) })
 	s.supply(ctx)
 }
 
-// runLines keeps a line running to each station that is in service, until ctx ends.
-func (s *stations) runLines(ctx context.Context) {
+// runStreams keeps a line running to each station that is in service, until ctx ends.
+func (s *stations) runStreams(ctx context.Context) {
 	stops := map[int]func(){}
 	var followed *charter.Charter
 	clock.Every(ctx, tickInterval, func() {
@@ -222,7 +222,7 @@ func (s *stations) newTick() *ledger.Tick {
 			tick.Unreachable = append(tick.Unreachable, int32(station))
 		}
 		if state == health.Unknown {
-			tick.Doubted = append(tick.Doubted, int32(station))
+			tick.UnknownStations = append(tick.UnknownStations, int32(station))
 		}
 		if last != 0 {
 			tick.LastStarts = append(tick.LastStarts, make([]int64, station+1-len(tick.LastStarts))...)
@@ -230,7 +230,7 @@ func (s *stations) newTick() *ledger.Tick {
 		}
 	}
 	// A new leader has yet to call them all, and keeps its predecessor's view till then.
-	tick.Probed = len(tick.Doubted) == 0 || now > freshFor
+	tick.Probed = len(tick.UnknownStations) == 0 || now > freshFor
 	return tick
 }
 

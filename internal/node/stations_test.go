@@ -115,7 +115,7 @@ func (w termRig) tickFor(lasts, interval time.Duration, heard ...int) (last *led
 			w.lines[station].hear(&wire.FromStation{About: &wire.FromStation_Heartbeat{}, LastStart: w.lastStart * int64(station)}, nil)
 		}
 		last = w.newTick()
-		for _, station := range last.Doubted {
+		for _, station := range last.UnknownStations {
 			unknown[station] += interval
 		}
 	}
@@ -138,7 +138,7 @@ func watching(t *testing.T, last *ledger.Tick, gap time.Duration, test func(*tes
 func TestAStationThatStaysSilentIsSoonNoLongerInDoubt(t *testing.T) {
 	watching(t, new(ledger.Tick), 0, func(t *testing.T, w termRig) {
 		w.tickFor(10*time.Second, tickInterval, 0, 1, 2)
-		if tick, _ := w.tickFor(health.DownAfter-tickInterval, tickInterval, 0, 2); !tick.Probed || !slices.Equal(tick.Unreachable, []int32{1}) || !slices.Equal(tick.Doubted, []int32{1}) {
+		if tick, _ := w.tickFor(health.DownAfter-tickInterval, tickInterval, 0, 2); !tick.Probed || !slices.Equal(tick.Unreachable, []int32{1}) || !slices.Equal(tick.UnknownStations, []int32{1}) {
 			t.Errorf("after a moment's silence, a tick is %v", tick)
 		}
 		if tick, unknown := w.tickFor(time.Minute, tickInterval, 0, 2); !slices.Equal(tick.Unreachable, []int32{1}) || unknown != [3]time.Duration{} {
@@ -150,7 +150,7 @@ func TestAStationThatStaysSilentIsSoonNoLongerInDoubt(t *testing.T) {
 func TestSilenceDoesNotCountAgainstAStationWhileTheLeaderIsStarved(t *testing.T) {
 	watching(t, new(ledger.Tick), 0, func(t *testing.T, w termRig) {
 		w.tickFor(10*time.Second, tickInterval, 0, 1, 2)
-		if tick, _ := w.tickFor(2*time.Minute, 600*time.Millisecond, 0, 2); !slices.Equal(tick.Doubted, []int32{1}) {
+		if tick, _ := w.tickFor(2*time.Minute, 600*time.Millisecond, 0, 2); !slices.Equal(tick.UnknownStations, []int32{1}) {
 			t.Errorf("a tick is %v", tick)
 		}
 	})
@@ -159,7 +159,7 @@ func TestSilenceDoesNotCountAgainstAStationWhileTheLeaderIsStarved(t *testing.T)
 func TestANewLeaderWaitsForAStationUnlessItsPredecessorHasJustGivenItUp(t *testing.T) {
 	const waits = health.UnknownAtMost - tickInterval
 	for gap, want := range map[time.Duration][3]time.Duration{2 * time.Second: {waits, 0, waits}, 6 * time.Second: {waits, waits, waits}} {
-		watching(t, &ledger.Tick{Unreachable: []int32{1, 2}, Doubted: []int32{2}}, gap, func(t *testing.T, w termRig) {
+		watching(t, &ledger.Tick{Unreachable: []int32{1, 2}, UnknownStations: []int32{2}}, gap, func(t *testing.T, w termRig) {
 			if _, unknown := w.tickFor(time.Minute, tickInterval); unknown != want {
 				t.Errorf("%v after the last leader, stations were in doubt for %v", gap, unknown)
 			}
@@ -171,19 +171,19 @@ func TestANewLeaderWaitsForAStationUnlessItsPredecessorHasJustGivenItUp(t *testi
 func TestALeaderThatHasStoodStillTrustsNoOldNewsOfStations(t *testing.T) {
 	watching(t, new(ledger.Tick), 0, func(t *testing.T, w termRig) {
 		w.lastStart = 1
-		if tick, _ := w.tickFor(time.Minute, tickInterval, 0, 2); len(tick.Doubted) > 0 || tick.LastStarts == nil {
+		if tick, _ := w.tickFor(time.Minute, tickInterval, 0, 2); len(tick.UnknownStations) > 0 || tick.LastStarts == nil {
 			t.Fatalf("before the pause, a tick is %v", tick)
 		}
 		for pause := range 20 {
 			time.Sleep(3 * time.Second)
-			if tick, _ := w.tickFor(tickInterval, tickInterval, 0, 2); !slices.Equal(tick.Doubted, []int32{1, 2}) || tick.LastStarts != nil {
+			if tick, _ := w.tickFor(tickInterval, tickInterval, 0, 2); !slices.Equal(tick.UnknownStations, []int32{1, 2}) || tick.LastStarts != nil {
 				t.Fatalf("the first tick after pause %d is %v", pause, tick)
 			}
 		}
-		if tick, _ := w.tickFor(health.RedialWithin-tickInterval, tickInterval, 0, 2); !slices.Contains(tick.Doubted, 1) {
+		if tick, _ := w.tickFor(health.RedialWithin-tickInterval, tickInterval, 0, 2); !slices.Contains(tick.UnknownStations, 1) {
 			t.Errorf("while the lost station may still answer, a tick is %v", tick)
 		}
-		if tick, _ := w.tickFor(tickInterval, tickInterval, 0, 2); len(tick.Doubted) > 0 || tick.LastStarts == nil {
+		if tick, _ := w.tickFor(tickInterval, tickInterval, 0, 2); len(tick.UnknownStations) > 0 || tick.LastStarts == nil {
 			t.Errorf("once it has had its time, a tick is %v", tick)
 		}
 	})
@@ -193,17 +193,17 @@ func TestALeaderThatHasStoodStillTrustsNoOldNewsOfStations(t *testing.T) {
 func TestAStarvedLeaderTakesNoStationForLostThatItCouldNotCall(t *testing.T) {
 	watching(t, new(ledger.Tick), 0, func(t *testing.T, w termRig) {
 		w.tickFor(time.Minute, tickInterval, 0, 2)
-		if tick, _ := w.tickFor(time.Second, time.Second, 0, 2); len(tick.Doubted) > 0 {
+		if tick, _ := w.tickFor(time.Second, time.Second, 0, 2); len(tick.UnknownStations) > 0 {
 			t.Errorf("after one short stall, a tick is %v", tick)
 		}
 		w.tickFor(health.RedialWithin, time.Second, 0, 2)
 		if _, unknown := w.tickFor(time.Minute, time.Second, 0, 2); unknown != [3]time.Duration{1: time.Minute} {
 			t.Fatalf("starved for long, it had stations in doubt for %v", unknown)
 		}
-		if tick, _ := w.tickFor(health.RedialWithin-tickInterval, tickInterval, 0, 2); !slices.Equal(tick.Doubted, []int32{1}) {
+		if tick, _ := w.tickFor(health.RedialWithin-tickInterval, tickInterval, 0, 2); !slices.Equal(tick.UnknownStations, []int32{1}) {
 			t.Errorf("while the lost station may still answer, a tick is %v", tick)
 		}
-		if tick, _ := w.tickFor(tickInterval, tickInterval, 0, 2); len(tick.Doubted) > 0 {
+		if tick, _ := w.tickFor(tickInterval, tickInterval, 0, 2); len(tick.UnknownStations) > 0 {
 			t.Errorf("once it has had its time, a tick is %v", tick)
 		}
 	})

@@ -122,7 +122,7 @@ func (t *timekeeper) glimpse(from timekeeping.Source, clockMs int64) {
 }
 
 // hearClock takes the clock in a station's heartbeat. Those that were sent during a freeze wait in the network's buffers.
-func (ln *line) hearClock(clockS int64) {
+func (ln *stationStream) hearClock(clockS int64) {
 	if n := ln.node; n.charter.Station(ln.station).Nation == n.Nation() {
 		n.time.glimpse(timekeeping.Source{Station: true, Index: ln.station}, clockS*1000)
 	}

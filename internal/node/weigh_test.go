@@ -30,7 +30,7 @@ func TestASearchSaysThatASightingCannotBeHadOnlyIfAnOrderWouldBeRefused(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, apply := withAnImager(t)
-			apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: c.unreachable, Doubted: c.doubted}}})
+			apply(&ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: leastNoticeS, Probed: true, Unreachable: c.unreachable, UnknownStations: c.doubted}}})
 			if !c.planning {
 				planUpTo(t, n, apply, ledger.ScheduleHours+1)
 			}

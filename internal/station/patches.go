@@ -40,7 +40,7 @@ func (p *Planner) Patch(now int64, nation int, patch *wire.Patch) error {
 }
 
 // askForWhole must not be lost, as other messages may be. So if it can't be sent the line ends, and the next begins with the holdings.
-func (l *line) askForWhole(b *wire.Booking) {
+func (l *ownerStream) askForWhole(b *wire.Booking) {
 	select {
 	case l.outbox <- &wire.FromStation{About: &wire.FromStation_Lacks{Lacks: b.Label()}}:
 	default:

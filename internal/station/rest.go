@@ -13,7 +13,7 @@ import (
 
 // answer answers an owner's heartbeat, and agrees to the rest that it asks for, unless the two clocks differ,
 // so that the station needs each of this owner's readings. It needs mu.
-func (s *Station) answer(l *line, heard *wire.ToStation) {
+func (s *Station) answer(l *ownerStream, heard *wire.ToStation) {
 	beat, own := s.heartbeat(), s.endpoint.Self().Nation
 	toleranceS := max(5, s.clock.Seconds(health.StationBeat))
 	lowest, highest := beat.GetHeartbeat()-toleranceS, beat.GetHeartbeat()+toleranceS
@@ -27,19 +27,19 @@ func (s *Station) answer(l *line, heard *wire.ToStation) {
 }
 
 // rests reports whether a line may go without a heartbeat now. One has news if the station's own nation has come or gone. It needs mu.
-func (s *Station) rests(l *line) bool {
+func (s *Station) rests(l *ownerStream) bool {
 	return time.Now().Before(l.restsUntil) && len(l.later) == 0 && l.restsBeside == s.present(s.endpoint.Self().Nation)
 }
 
 // wake ends a rest. It needs the station's mu.
-func (l *line) wake() {
+func (l *ownerStream) wake() {
 	if now := time.Now(); now.Before(l.restsUntil) {
 		l.restsUntil = now
 	}
 }
 
 // owedFrom returns since when an owner that was last heard at some time has owed a heartbeat. It needs the station's mu.
-func (l *line) owedFrom(heardAt time.Time) time.Time {
+func (l *ownerStream) owedFrom(heardAt time.Time) time.Time {
 	if heardAt.Before(l.restsUntil) {
 		return l.restsUntil
 	}
@@ -47,6 +47,6 @@ func (l *line) owedFrom(heardAt time.Time) time.Time {
 }
 
 // silence is how long the owner has gone unheard, not counting a rest. It needs the station's mu.
-func (l *line) silence() time.Duration {
+func (l *ownerStream) silence() time.Duration {
 	return max(time.Since(l.owedFrom(l.inflow.HeardAt(l.heardAt))), 0)
 }

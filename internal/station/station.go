@@ -80,7 +80,7 @@ type Station struct {
 
 	mu      sync.Mutex
 	planner *Planner
-	lines   map[int]*line // by owner
+	lines   map[int]*ownerStream // by owner
 	passes  map[slotKey]*pass
 	owners  []charter.Nation // as each was when its bookings were made
 }
@@ -95,7 +95,7 @@ func Open(config Config) (*Station, error) {
 	s := &Station{
 		config: config, endpoint: endpoint, clock: clock.Steer(config.Clock),
 		wake: clock.NewBell(), unlogged: make(chan func() Entry, maxUnlogged),
-		lines: map[int]*line{}, passes: map[slotKey]*pass{}, owners: slices.Clone(config.Charter.Nations),
+		lines: map[int]*ownerStream{}, passes: map[slotKey]*pass{}, owners: slices.Clone(config.Charter.Nations),
 	}
 	s.keeper = wire.NewKeeper(endpoint, config.DataDir)
 	logDir := filepath.Join(config.DataDir, "copies", fmt.Sprint("log-at-", config.Station)) // stations may share a data folder

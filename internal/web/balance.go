@@ -152,7 +152,7 @@ func (s *server) inSteps(ctx context.Context, t *tally, step func(ledger.Archive
 		}
 		ctx, cancel := context.WithTimeout(ctx, answerWithin)
 		var why string
-		why, err = s.markingDoubt(ctx, s.browse, func(archive ledger.Archive) error { more = step(archive); return nil })
+		why, err = s.markingIncomplete(ctx, s.browse, func(archive ledger.Archive) error { more = step(archive); return nil })
 		t.Incomplete = cmp.Or(t.Incomplete, why)
 		cancel()
 	}

@@ -101,7 +101,7 @@ func (s *server) listCampaigns(ctx context.Context, q *campaignQuery) (page clie
 	if wrong := q.place(&from); wrong != nil {
 		return page, wrong
 	}
-	page.Incomplete, err = s.markingDoubt(ctx, s.browseCampaigns, func(saved ledger.Archive) error {
+	page.Incomplete, err = s.markingIncomplete(ctx, s.browseCampaigns, func(saved ledger.Archive) error {
 		archive, scanned := saved.Campaigns(), 0
 		for c := range archive.All(from) {
 			if scanned++; scanned > maxLooks || len(page.Items) == min(q.Limit, maxCampaignsPerPage) {

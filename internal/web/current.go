@@ -69,6 +69,6 @@ func (s *server) vouchForReader(ctx context.Context) error {
 	if err := s.checkInTouch(ctx); err != nil {
 		return err
 	}
-	doubt := cmp.Or(s.doubtStart(ctx), s.awaitCopy(ctx))
+	doubt := cmp.Or(s.checkNotRolledBack(ctx), s.awaitCopy(ctx))
 	return cmp.Or(s.stillLive(ctx), doubt)
 }

@@ -22,7 +22,7 @@ func (s *server) mountRecovery(r *router) {
 		summary: "Ask for a new life for a halted or revoked nation",
 		details: "The answer's life.asked is the number that a partner then proposes as new_life, with a new key. Asking again gives the same number. A nation that is revoked on every satellite halts as it asks."},
 		func(ctx context.Context, in *recoverQuery) (client.Status, error) {
-			if err := s.doubtStart(ctx); err != nil { // an old ledger that has yet to halt would say that it needs no new life
+			if err := s.checkNotRolledBack(ctx); err != nil { // an old ledger that has yet to halt would say that it needs no new life
 				return client.Status{}, err
 			}
 			if err := s.node.AskForLife(ctx, callerOf(ctx).Name, in.AcceptLoss); err != nil {
@@ -46,14 +46,14 @@ func (s *server) viewCopy() client.Copy {
 
 // browseOrders is browse for a list, which would deny the orders that only a station has.
 func (s *server) browseOrders(ctx context.Context, list func(ledger.Archive) error) error {
-	if err := s.doubtStart(ctx); err != nil {
+	if err := s.checkNotRolledBack(ctx); err != nil {
 		return explain(err)
 	}
 	return s.browse(ctx, list)
 }
 
-// doubtStart fails while the ledger may be an old one, and has not halted.
-func (s *server) doubtStart(ctx context.Context) error {
+// checkNotRolledBack fails while the ledger may be an old one, and has not halted.
+func (s *server) checkNotRolledBack(ctx context.Context) error {
 	if s.node.CheckCorroborated() == nil {
 		return nil
 	}
@@ -63,8 +63,8 @@ func (s *server) doubtStart(ctx context.Context) error {
 	return s.node.CheckCorroborated()
 }
 
-// markingDoubt runs a read, and returns why what it listed may be incomplete. A doubt may begin or end meanwhile.
-func (s *server) markingDoubt(ctx context.Context, browse func(context.Context, func(ledger.Archive) error) error, list func(ledger.Archive) error) (why string, err error) {
+// markingIncomplete runs a read, and returns why what it listed may be incomplete. A doubt may begin or end meanwhile.
+func (s *server) markingIncomplete(ctx context.Context, browse func(context.Context, func(ledger.Archive) error) error, list func(ledger.Archive) error) (why string, err error) {
 	if !s.node.HeardEveryStation() { // the barrier waits for the check of a start
 		err = s.node.Barrier(ctx)
 	}

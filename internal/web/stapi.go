@@ -296,7 +296,7 @@ func (s *server) listSTAPI(c stapiCall) (stapi.Document, error) {
 		return nil, wrong
 	}
 	var page client.Page[client.Order]
-	page.Incomplete, err = s.markingDoubt(c.Context(), s.browseOrders, func(archive ledger.Archive) error {
+	page.Incomplete, err = s.markingIncomplete(c.Context(), s.browseOrders, func(archive ledger.Archive) error {
 		search.Began = cmp.Or(search.Began, ledger.ReadTotals(archive.Reader).GetOrders())
 		orders, next := withTargets(whileWanted(c.Context(), archive.Search(search)), search.Began, query.Limit)
 		if err := c.Context().Err(); err != nil {

@@ -54,7 +54,7 @@ func (s *server) vouchForAdministrator(ctx context.Context, to route, request, a
 	if mends && proof != "" && s.unproven(ctx, proof) == nil {
 		return s.stillLive(ctx)
 	}
-	doubt := cmp.Or(s.doubtStart(ctx), s.awaitCopy(ctx))
+	doubt := cmp.Or(s.checkNotRolledBack(ctx), s.awaitCopy(ctx))
 	switch err := s.stillLive(ctx); {
 	case err != nil:
 		return err

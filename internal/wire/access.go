@@ -36,7 +36,7 @@ func relationOf(caller, server Identity) relation {
 type access struct {
 	services    []string // those that may be called
 	trusted     bool     // any may, and messages are decoded however many parts they have
-	patient     bool     // the link may be thin, so a silent connection is kept for longer; see line.go
+	patient     bool     // the link may be thin, so a silent connection is kept for longer; see dialer.go
 	connections int
 	// calls is how many of each method may be open, and streamsPerNation how many more of one that streams.
 	calls, streamsPerNation int

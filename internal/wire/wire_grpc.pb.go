@@ -1282,7 +1282,7 @@ const (
 //
 // Line is served by every replica, to the others of its nation.
 type LineClient interface {
-	// Pulse answers once in each second in which many bytes arrive on the caller's connection. See line.go.
+	// Pulse answers once in each second in which many bytes arrive on the caller's connection. See dialer.go.
 	Pulse(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TimeRequest], error)
 }
 
@@ -1319,7 +1319,7 @@ type Line_PulseClient = grpc.ServerStreamingClient[TimeRequest]
 //
 // Line is served by every replica, to the others of its nation.
 type LineServer interface {
-	// Pulse answers once in each second in which many bytes arrive on the caller's connection. See line.go.
+	// Pulse answers once in each second in which many bytes arrive on the caller's connection. See dialer.go.
 	Pulse(*TimeRequest, grpc.ServerStreamingServer[TimeRequest]) error
 	mustEmbedUnimplementedLineServer()
 }

@@ -25,7 +25,7 @@ var page = template.Must(template.New("page").Funcs(template.FuncMap{"outcome": 
 func (r *Report) SavePage(path string) error {
 	return writeFile(path, func(w io.Writer) error {
 		return page.Execute(w, map[string]any{
-			"Report": r, "Verdict": r.verdict(), "Lines": r.lines(), "Waits": r.waitRows(),
+			"Report": r, "Verdict": r.verdict(), "Lines": r.figures(), "Waits": r.waitRows(),
 			"Header": r.result.Workload.Header, "Plots": r.plots(), "Width": plotWidth, "Height": plotHeight,
 		})
 	})

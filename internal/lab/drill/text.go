@@ -12,8 +12,8 @@ import (
 	"accord.example/boreal/internal/lab/audit"
 )
 
-// A line is one figure of the report, as the text and the page both show it.
-type line struct{ Name, Value string }
+// A figure is one figure of the report, as the text and the page both show it.
+type figure struct{ Name, Value string }
 
 // A waitRow is one class of answers.
 type waitRow struct {
@@ -51,8 +51,8 @@ func (r *Report) waitRows() []waitRow {
 	return []waitRow{row("own", w.Own), row("borrowed", w.Borrowed), row("refused", w.Refused), row("queued", w.Queued)}
 }
 
-func (r *Report) lines() []line {
-	lines := []line{
+func (r *Report) figures() []figure {
+	lines := []figure{
 		{"orders", fmt.Sprintf("%d scored of %d sent: %d granted, %d unanswered", r.Orders, r.AllOrders, r.Granted, r.Unanswered)},
 		{"worst p99", milliseconds(r.WaitMs.WorstP99)},
 		{"fill", fmt.Sprintf("%.1f%% overall, %.1f%% on the hot satellites, %.1f%% for the worst nation", 100*r.Fill.Overall, 100*r.Fill.Hot, 100*r.Fill.WorstNation)},
@@ -66,51 +66,51 @@ func (r *Report) lines() []line {
 		{"cutoffs", fmt.Sprintf("%d, of which %d missed", r.Cutoffs, r.MissedCutoffs)},
 	}
 	for _, example := range r.MissedExamples {
-		lines = append(lines, line{"missed", example})
+		lines = append(lines, figure{"missed", example})
 	}
 	if r.WaitMs.Borrowed.N > 0 {
-		lines = append(lines, line{"borrowed", fmt.Sprintf("%.1f%% answered within a round trip", 100*r.BorrowedInRoundTrip)})
+		lines = append(lines, figure{"borrowed", fmt.Sprintf("%.1f%% answered within a round trip", 100*r.BorrowedInRoundTrip)})
 	}
 	if r.Loans.All.WaitMs.N > 0 {
-		lines = append(lines, line{"awaited loans", r.Loans.All.String()})
+		lines = append(lines, figure{"awaited loans", r.Loans.All.String()})
 	}
 	if r.Loans.WithoutSlow.WaitMs.N > 0 {
-		lines = append(lines, line{"slow ones aside", r.Loans.WithoutSlow.String()})
+		lines = append(lines, figure{"slow ones aside", r.Loans.WithoutSlow.String()})
 	}
 	if r.Booked > 0 {
-		lines = append(lines, line{"history", fmt.Sprintf("%d grants were booked beforehand", r.Booked)})
+		lines = append(lines, figure{"history", fmt.Sprintf("%d grants were booked beforehand", r.Booked)})
 	}
 	lines = append(lines, r.faultLines()...)
 	if r.CatchUpS > 0 {
-		lines = append(lines, line{"catch-up", fmt.Sprintf("%.1f s; p99 was %s of %d orders before, %s of %d meanwhile, and %s of the %d at the slowest nation",
+		lines = append(lines, figure{"catch-up", fmt.Sprintf("%.1f s; p99 was %s of %d orders before, %s of %d meanwhile, and %s of the %d at the slowest nation",
 			r.CatchUpS, milliseconds(r.BeforeP99Ms), r.BeforeN, milliseconds(r.DuringP99Ms), r.DuringN, milliseconds(r.LaggardMs.P99), r.LaggardMs.N)})
 	}
 	if r.PeakReplicaMiB > 0 {
-		lines = append(lines, line{"memory", fmt.Sprintf("%.0f MiB in the largest replica", r.PeakReplicaMiB)})
+		lines = append(lines, figure{"memory", fmt.Sprintf("%.0f MiB in the largest replica", r.PeakReplicaMiB)})
 	}
 	if r.Cores > 0 {
-		lines = append(lines, line{"processors", fmt.Sprintf("%.2f cores in all the Accord's processes", r.Cores)})
+		lines = append(lines, figure{"processors", fmt.Sprintf("%.2f cores in all the Accord's processes", r.Cores)})
 	}
 	if c, orders := r.Cost, float64(r.AllOrders); c != nil && orders > 0 {
-		lines = append(lines, line{"an order cost", fmt.Sprintf("%.2f ms in replicas (%.2f in one nation's), %.2f in stations and %.2f in satellites; %.0f bytes between nodes and %.0f with partners' stations",
+		lines = append(lines, figure{"an order cost", fmt.Sprintf("%.2f ms in replicas (%.2f in one nation's), %.2f in stations and %.2f in satellites; %.0f bytes between nodes and %.0f with partners' stations",
 			1000*c.ReplicasS/orders, r.NationMsPerOrder, 1000*c.StationsS/orders, 1000*c.SatellitesS/orders, float64(c.PartnerBytes)/orders, float64(c.StationBytes)/orders)})
 	}
 	if r.StalledS > 0 {
-		lines = append(lines, line{"stalled", fmt.Sprintf("for %.1f s this machine's host withheld a fifth or more of the processor time that it asked for", r.StalledS)})
+		lines = append(lines, figure{"stalled", fmt.Sprintf("for %.1f s this machine's host withheld a fifth or more of the processor time that it asked for", r.StalledS)})
 	}
 	if r.GeneratorBehind {
-		lines = append(lines, line{"warning", fmt.Sprintf("the load generator fell behind: it sent 1%% of orders %s late or more, and the waits include that", milliseconds(r.SentLateMs.P99))})
+		lines = append(lines, figure{"warning", fmt.Sprintf("the load generator fell behind: it sent 1%% of orders %s late or more, and the waits include that", milliseconds(r.SentLateMs.P99))})
 	}
 	if held := r.HeldBackMs; held.N > 0 {
-		lines = append(lines, line{"warning", fmt.Sprintf("%d orders queued in the drill behind unanswered calls, for up to %s; the waits include that, but the Accord was spared some load",
+		lines = append(lines, figure{"warning", fmt.Sprintf("%d orders queued in the drill behind unanswered calls, for up to %s; the waits include that, but the Accord was spared some load",
 			held.N, milliseconds(held.Max))})
 	}
 	return lines
 }
 
-func (r *Report) faultLines() (lines []line) {
+func (r *Report) faultLines() (lines []figure) {
 	for _, a := range r.Alone {
-		lines = append(lines, line{"alone", fmt.Sprintf("nation %d, with a share of %.2f%%, served %.1f%% of its %d orders' seconds; fill %.1f%%", a.Nation, 100*a.Share, 100*a.Served, a.Orders, 100*a.Fill)})
+		lines = append(lines, figure{"alone", fmt.Sprintf("nation %d, with a share of %.2f%%, served %.1f%% of its %d orders' seconds; fill %.1f%%", a.Nation, 100*a.Share, 100*a.Served, a.Orders, 100*a.Fill)})
 	}
 	for _, back := range r.Returns {
 		text := fmt.Sprintf("%v at %.0f s: caught up in %.1f s", back.Nations, back.AtS, back.CatchUpS)
@@ -120,13 +120,13 @@ func (r *Report) faultLines() (lines []line) {
 		if back.FirstLoanS > 0 {
 			text += fmt.Sprintf(", first loan %.1f s", back.FirstLoanS)
 		}
-		lines = append(lines, line{"return", fmt.Sprintf("%s; others' p99 %s, then %s", text, milliseconds(back.OthersBeforeMs.P99), milliseconds(back.OthersDuringMs.P99))})
+		lines = append(lines, figure{"return", fmt.Sprintf("%s; others' p99 %s, then %s", text, milliseconds(back.OthersBeforeMs.P99), milliseconds(back.OthersDuringMs.P99))})
 	}
 	if r.FailoverMs.N > 0 {
-		lines = append(lines, line{"failover", fmt.Sprintf("up to %s, for %d grants on quota already held", milliseconds(r.FailoverMs.Max), r.FailoverMs.N)})
+		lines = append(lines, figure{"failover", fmt.Sprintf("up to %s, for %d grants on quota already held", milliseconds(r.FailoverMs.Max), r.FailoverMs.N)})
 	}
 	if r.RestartS > 0 {
-		lines = append(lines, line{"restart", fmt.Sprintf("a replica was ready again within %.1f s", r.RestartS)})
+		lines = append(lines, figure{"restart", fmt.Sprintf("a replica was ready again within %.1f s", r.RestartS)})
 	}
 	return lines
 }
@@ -157,7 +157,7 @@ func (r *Report) WriteText(to io.Writer) error {
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\n", row.Name, row.N, row.P50, row.P99, row.P999, row.Max)
 	}
 	fmt.Fprintln(w)
-	for _, l := range r.lines() {
+	for _, l := range r.figures() {
 		fmt.Fprintf(w, "%s\t%s\n", l.Name, l.Value)
 	}
 	fmt.Fprintln(w)

@@ -104,7 +104,7 @@ func (n *nation) fetch(f feed, source *nation, chunk *msg.Chunk) {
 			n.Tally["deeds heard without a check"] += len(hear.Unchecked)
 		}
 		if len(n.record.Notices) > 0 {
-			hear.Doubtful = flight.Doubtful(n.ledger.Charter(), n.ledger.Orbits().Sky(), n.ledger.FliesFresh(), chunk)
+			hear.RuledOut = flight.RuledOut(n.ledger.Charter(), n.ledger.Orbits().Sky(), n.ledger.FliesFresh(), chunk)
 		}
 		n.propose(&ledger.Command{Does: &ledger.Command_Hear{Hear: hear}}, func(r ledger.Result) { check(r.Err) })
 	}), nil)

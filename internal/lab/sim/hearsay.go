@@ -10,8 +10,8 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// checkDoubted has the hearsay checked that has stayed in doubt since the last call.
-func (n *nation) checkDoubted() {
+// checkUnconfirmed has the hearsay checked that has stayed in doubt since the last call.
+func (n *nation) checkUnconfirmed() {
 	if found := ledger.Inspect(n.ledger, n.disk, n.sceptic.Look(n.ledger)...).Hearsay(); found != nil {
 		n.Tally["slots whose hearsay stayed in doubt"] += len(found)
 		n.propose(&ledger.Command{Does: &ledger.Command_Fetched{Fetched: &ledger.Fetched{Inspected: found}}}, nil)

@@ -48,7 +48,7 @@ type nation struct {
 	lacked     map[ledger.Lack]bool             // at the last look
 	sceptic    ledger.Sceptic
 	believed   map[string]time.Duration // by a forged deed's body: when it was first seen in the book
-	lines      *lines
+	lines      *stationStreams
 	tracker    tracking.Tracker
 	tracking   int // its commands that have yet to be committed
 	fetched    map[feed]fetch
@@ -93,7 +93,7 @@ func (n *nation) start() {
 	n.mirror = mirror.New(n.ledger.Charter(), n.mirrorDisk, func(write func(store.Store)) { write(n.mirrorDisk) })
 	n.down, n.proposals, n.atNextWork = false, nil, nil
 	n.lacked, n.sceptic, n.believed = map[ledger.Lack]bool{}, ledger.Sceptic{}, map[string]time.Duration{}
-	n.lines = n.newLines()
+	n.lines = n.newStationStreams()
 	n.tracker, n.tracking = tracking.Tracker{}, 0
 	n.fetched, n.wholeAt = map[feed]fetch{}, map[int]time.Duration{}
 	n.startReplicas()

@@ -105,7 +105,7 @@ func (w *world) freedLate(d *escrow.Deed) bool {
 // fetchDeeds asks the giver of each waiting deed for what that rests on, receivers for the deeds that no log has brought,
 // and partners for the nation's own that are stuck.
 func (n *nation) fetchDeeds() {
-	n.checkDoubted()
+	n.checkUnconfirmed()
 	lacks := append(n.ledger.Lacking(), n.ledger.Stuck()...)
 	for receiver := range n.nations {
 		for _, slot := range n.archive().Unseen(receiver, escrow.Slot{}, math.MaxInt) {

@@ -34,7 +34,7 @@ var loanBugs = []bug{{
 	old: "if len(forged) > 0 {", new: "if false {",
 	foundBy: []string{"no_forged_credit", "forgeries_are_dropped"},
 }, {
-	name: "hearsay may stay in doubt", file: "ledger/doubts.go",
-	old: "looks[d] > doubtLooks || number == beyondNews", new: "false",
+	name: "hearsay may stay unconfirmed", file: "ledger/mismatches.go",
+	old: "looks[d] > mismatchLooks || number == beyondNews", new: "false",
 	foundBy: []string{"forgeries_are_dropped"},
 }}

@@ -81,8 +81,8 @@ func (p *press) share(now time.Time, grown <-chan struct{}, after uint64) *editi
 	return p.editions[after]
 }
 
-// write reads and signs an edition, and settles a reader's doubts by the same state.
-func (f *Feed) write(e *edition, log chain.Log, doubts doubts, after uint64) {
+// write reads and signs an edition, and settles a reader's unmatched heads by the same state.
+func (f *Feed) write(e *edition, log chain.Log, shown unmatchedHeads, after uint64) {
 	// Read first, so that a pause can only make the stamp older than the truth.
 	wallMs := time.Now().UnixMilli()
 	var lagMs uint32
@@ -92,7 +92,7 @@ func (f *Feed) write(e *edition, log chain.Log, doubts doubts, after uint64) {
 		wallMs = 0
 	}
 	f.view(log, func(r store.Reader) {
-		doubts.settle(r, f.config.Charter, f.voice(log))
+		shown.settle(r, f.config.Charter, f.voice(log))
 		e.end, _ = log.End(r)
 		signed, isHeartbeat := &f.presses[log.Kind].signed, e.current && after == e.end
 		if last := signed.Load(); isHeartbeat && last != nil && last.chunk.After == after && time.Since(last.at) < repeatFor && f.hearsAllDirectly() {

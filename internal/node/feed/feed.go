@@ -12,7 +12,7 @@
 // Until it has caught up, with the partner or with its siblings, it is not Filled.
 //
 // A chunk's way through the files: serve.go sends it, at the pace of backlog.go and rest.go,
-// packed by packing.go and columns.go, unless doubt.go finds that the nation may be an old copy.
+// packed by packing.go and columns.go, unless standing.go finds that the nation may be an old copy.
 // follow.go reads it from the source that route.go picks, for as long as watchdog.go allows.
 // poll.go asks the relays that wait for their turn, unheard.go passes over those that have nothing, and spares.go keeps connections ready.
 // room.go bounds what it may take, way.go says what goes first after a cut, and track.go
@@ -115,11 +115,11 @@ type Feed struct {
 	unweighedBytes []int
 	paces          []*rate.Limiter // by nation, for its authority log
 
-	tracks    [][2]track   // by nation and kind of log
-	lines     [2][][]*line // by kind of log, nation and replica
-	siblings  []*line
-	leaders   []*line    // by nation; see Config.Leader
-	dialled   []*channel // under all of those
+	tracks    [][2]track         // by nation and kind of log
+	lines     [2][][]*sourceConn // by kind of log, nation and replica
+	siblings  []*sourceConn
+	leaders   []*sourceConn // by nation; see Config.Leader
+	dialled   []*channel    // under all of those
 	leading   atomic.Bool
 	budgets   budgets
 	callers   [][2]*allowance // by nation and kind of log

@@ -232,7 +232,7 @@ func (fo *follower) stream(ctx context.Context, r *route, held *hold) (*msg.Chun
 	if header, _ := stream.Header(); header != nil {
 		r.answered(time.Since(began))
 	}
-	inbox, supplier := newInbox(call, fo.log, stream), &supplier{line: line}
+	inbox, supplier := newInbox(call, fo.log, stream), &supplier{sourceConn: line}
 	for deadline, first := time.Now().Add(backlogSilence), true; ; first = false {
 		watchdog.start(time.Until(deadline), r.grace)
 		chunk, level, err := inbox.next()

@@ -67,7 +67,7 @@ func (fo *follower) askAside(ctx context.Context, relay *waitingRelay) {
 	line := fo.feed.line(fo.log, relay.route.source())
 	relay.asked.Store(false) // the challenge's answer may name what only the next call brings
 	if level && fo.log.Kind == msg.Log_CLAIMS {
-		fo.takePulse(ctx, &supplier{line: line})
+		fo.takePulse(ctx, &supplier{sourceConn: line})
 	}
 }
 

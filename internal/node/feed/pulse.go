@@ -126,7 +126,7 @@ func newChallenges(nations int) *challenges {
 
 // A supplier is a source that has brought news of a log.
 type supplier struct {
-	*line
+	*sourceConn
 	asked atomic.Bool // one of our own is open
 }
 

@@ -176,7 +176,7 @@ func TestOneNationsChallengesDoNotCrowdOutAnothers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const flood = 6 * challengesAtOnce
 		owner := slowOwner{asked: make(chan *wire.Challenge, flood+1), answer: make(chan struct{})}
-		from := &supplier{line: &line{PartnerClient: owner, challenges: newChallenges(4)}}
+		from := &supplier{sourceConn: &sourceConn{PartnerClient: owner, challenges: newChallenges(4)}}
 		for range flood {
 			go func() { _, _ = from.pulse(t.Context(), 3, new(wire.Challenge)) }()
 		}

@@ -138,7 +138,7 @@ func (fo *follower) askSiblings(ctx context.Context) []*wire.Reach {
 }
 
 // drawLevel brings our copy up to a position that a sibling has.
-func (fo *follower) drawLevel(ctx context.Context, sibling *line, position uint64) error {
+func (fo *follower) drawLevel(ctx context.Context, sibling *sourceConn, position uint64) error {
 	if fo.feed.end(fo.log) >= position {
 		return nil
 	}
@@ -173,7 +173,7 @@ func (fo *follower) drawLevel(ctx context.Context, sibling *line, position uint6
 // copyFrom puts a sibling's whole copy in the place of ours. A copy that fails leaves us with
 // nothing, not even what the partner had sent. So the wait before the next try doubles each time,
 // to let the partner fill the mirror instead.
-func (fo *follower) copyFrom(ctx context.Context, sibling *line, watchdog *watchdog) error {
+func (fo *follower) copyFrom(ctx context.Context, sibling *sourceConn, watchdog *watchdog) error {
 	if time.Now().Before(fo.nextCopy) {
 		return errCopyRests
 	}

@@ -129,7 +129,7 @@ func (f *Feed) serve(ctx context.Context, caller wire.Identity, log chain.Log, c
 		if f.config.Voicing.AwaitsSay(caller) {
 			f.config.Voicing.Say(ctx, caller, cursor.Head, cursor.OtherHead)
 		}
-		return f.publish(ctx, caller, log, newDoubts(log, cursor), out)
+		return f.publish(ctx, caller, log, newUnmatchedHeads(log, cursor), out)
 	}
 	return f.relay(ctx, caller, log, out)
 }
@@ -137,7 +137,7 @@ func (f *Feed) serve(ctx context.Context, caller wire.Identity, log chain.Log, c
 // publish streams one of our own logs. A replica that is not current still sends what it has, since
 // that is committed. But it leaves the time off, so that the reader doesn't take its view for
 // fresh, and then ends the stream.
-func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log, doubts doubts, out *outlet) error {
+func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log, shown unmatchedHeads, out *outlet) error {
 	safe, awaitSafe := &f.presses[log.Kind].safe, f.config.Hold()
 	told := uint64(0) // the log may be told up to here, so a backlog waits once, however the log grows meanwhile
 	for {
@@ -146,17 +146,17 @@ func (f *Feed) publish(ctx context.Context, reader wire.Identity, log chain.Log,
 		}
 		grown := f.track(log).next()
 		e := newEdition()
-		if len(doubts) == 0 {
+		if len(shown) == 0 {
 			e = f.presses[log.Kind].share(time.Now(), grown, out.at)
 		}
-		write := func() { f.write(e, log, doubts, out.at) }
+		write := func() { f.write(e, log, shown, out.at) }
 		if !out.read(func() { e.once(write) }) {
 			return errStuck
 		}
 		if e.chunk == nil {
 			return errNotCurrent
 		}
-		if f.config.Voicing.AwaitsSay(reader) || !f.maySend(doubts) {
+		if f.config.Voicing.AwaitsSay(reader) || !f.maySend(shown) {
 			return errMayBeOld
 		}
 		chunk, reaches := e.chunk, e.chunk.After+uint64(len(e.chunk.Entries))

@@ -107,7 +107,7 @@ func (f *Feed) firstSource(nation int) int {
 }
 
 // worthCalling reports whether a call on a line might be answered. With mayWait, that may be after a handshake.
-func (l *line) worthCalling(mayWait bool) bool {
+func (l *sourceConn) worthCalling(mayWait bool) bool {
 	if l.channel == nil {
 		return true
 	}

@@ -79,8 +79,8 @@ func (s *Shipper) makeBase(ctx context.Context, path string) (*wire.Base, error)
 	return s.readBack(ctx, path)
 }
 
-// doubtBase has the replica's base read back again before its next use.
-func (s *Shipper) doubtBase() {
+// recheckBase has the replica's base read back again before its next use.
+func (s *Shipper) recheckBase() {
 	s.making <- struct{}{}
 	s.base = nil
 	<-s.making

@@ -109,7 +109,7 @@ func (s *sender) sendBase(ctx context.Context) (err error) {
 	case bytes.Equal(s.held.Base.GetName(), s.base.Name) && proto.Equal(s.held.Base.Run, run):
 		s.dropBase()
 	case s.held.Received == 0: // it has refused the base, or found it damaged
-		s.doubtBase()
+		s.recheckBase()
 		return errors.New("the keeper did not take its base")
 	default:
 		s.base.sent = s.held.Received

@@ -34,8 +34,8 @@ import (
 )
 
 // longestRest is the most time between two ticks. No event tells that a partner has gone from Unknown to Up or Down, so
-// while one is Unknown the most is restInDoubt.
-const longestRest, restInDoubt = 250 * time.Millisecond, 50 * time.Millisecond
+// while one is Unknown the most is restWhileUnknown.
+const longestRest, restWhileUnknown = 250 * time.Millisecond, 50 * time.Millisecond
 
 // A View is what a replica knows at one moment. It must not change during a step.
 type View struct {
@@ -108,7 +108,7 @@ func (c *Controller) Step(now time.Duration, event Event, view View) []Action {
 		s.wake += longestRest
 		c.past.tick(s)
 		if slices.ContainsFunc(view.Partners, func(p health.Partner) bool { return p.State == health.Unknown }) {
-			s.due(now + restInDoubt)
+			s.due(now + restWhileUnknown)
 		}
 		if c.pleader != nil {
 			c.pleader.tick(s, &c.lender) // first, while the lender still has the asks that new deeds are for

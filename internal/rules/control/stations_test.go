@@ -13,7 +13,7 @@ func TestStationsThatKeepFalteringHoldUpAnOrderOnlySoLong(t *testing.T) {
 	a := newAccordOf(t, 3)
 	for second := range int32(60) {
 		a.after(time.Duration(second)*time.Second, func() {
-			tick := &ledger.Tick{Probed: true, Unreachable: []int32{0, 1, 2}, Doubted: []int32{1 + second%2}}
+			tick := &ledger.Tick{Probed: true, Unreachable: []int32{0, 1, 2}, UnknownStations: []int32{1 + second%2}}
 			a.leaders[0].commit(&ledger.Command{Does: &ledger.Command_Tick{Tick: tick}})
 		})
 	}

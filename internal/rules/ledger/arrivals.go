@@ -94,7 +94,7 @@ func (l *Ledger) noteArrival(way route, w word) bool {
 		l.heard[way] = w
 		l.hearsay.review(l, way.slot(), int(way.giver))
 	} else if int(way.receiver) != l.self {
-		l.hearsay.check(l, way.slot(), nil) // no doubt is kept for that hour, and a forgery may have this deed's number
+		l.hearsay.check(l, way.slot(), nil) // no mismatch is kept for that hour, and a forgery may have this deed's number
 	}
 	if had == 0 && int(way.receiver) != l.self {
 		l.chargeRecord(int(way.receiver), 8+sha256.Size)

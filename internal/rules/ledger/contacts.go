@@ -32,9 +32,9 @@ func (l *Ledger) noteUnreachable(unreachable []int32) {
 	}
 }
 
-// doubtOldNews follows a time without a leader. A station that was lost, or lacked contacts, may be well by now.
+// expireStationNews follows a time without a leader. A station that was lost, or lacked contacts, may be well by now.
 // So neither a grant nor a refusal counts on it until the next probe.
-func (l *Ledger) doubtOldNews() {
+func (l *Ledger) expireStationNews() {
 	var doubted []int32
 	for station, unreachable := range l.unreachable {
 		if unreachable || l.LastStart(station) != 0 {
@@ -42,7 +42,7 @@ func (l *Ledger) doubtOldNews() {
 		}
 	}
 	l.noteUnreachable(doubted)
-	l.totals.Doubted, l.totals.LastStarts = doubted, nil
+	l.totals.UnknownStations, l.totals.LastStarts = doubted, nil
 	l.fallBehind()
 }
 
@@ -51,7 +51,7 @@ func (l *Ledger) Reachable(station int) bool { return !l.unreachable[station] }
 
 // Lost reports whether a station is unreachable, and no longer in doubt.
 func (l *Ledger) Lost(station int) bool {
-	return l.unreachable[station] && !slices.Contains(l.totals.Doubted, int32(station))
+	return l.unreachable[station] && !slices.Contains(l.totals.UnknownStations, int32(station))
 }
 
 // LastStart is the start of the last contact that a station will fly, or 0 if it has named none.
@@ -62,8 +62,8 @@ func (l *Ledger) LastStart(station int) int64 {
 	return 0
 }
 
-// DoubtsStations reports whether any unreachable station may not be lost after all.
-func (l *Ledger) DoubtsStations() bool { return len(l.totals.Doubted) > 0 }
+// HasUnknownStations reports whether any unreachable station may not be lost after all.
+func (l *Ledger) HasUnknownStations() bool { return len(l.totals.UnknownStations) > 0 }
 
 // ScheduledTo is the first hour for which the nation has no timetable of its own.
 func (l *Ledger) ScheduledTo() int64 { return l.totals.ScheduledTo }
@@ -117,7 +117,7 @@ func (l *Ledger) countsOn(ln *lane, c Contact) bool {
 
 // reaches reports whether the nation can expect to get a segment to a contact's station in time.
 func (l *Ledger) reaches(c Contact) bool {
-	return !l.unreachable[c.Station] || l.hopes.has(hopeStations) || l.hopes.has(hopeDoubted) && !l.Lost(c.Station)
+	return !l.unreachable[c.Station] || l.hopes.has(hopeStations) || l.hopes.has(hopeUnknown) && !l.Lost(c.Station)
 }
 
 // stationKnows reports whether a contact's station has been told of it by its own nation, and needs no replan for it.

@@ -41,17 +41,17 @@ func (l *Ledger) lostItsRecord(nation int) bool {
 	})
 }
 
-// doubtTimetables lets each of a partner's timetables be replaced once. They count until then: most are
+// allowNewTimetables lets each of a partner's timetables be replaced once. They count until then: most are
 // true, and orders would be refused for want of their contacts.
-func (l *Ledger) doubtTimetables(nation int) {
+func (l *Ledger) allowNewTimetables(nation int) {
 	for hour := range flight.Hours(l.store, nation, l.Settled()/escrow.HourS-1) {
-		l.store.Set(key(doubtedPrefix, uint64(hour), uint64(nation)), []byte{})
+		l.store.Set(key(replaceablePrefix, uint64(hour), uint64(nation)), []byte{})
 	}
 }
 
-// dropDoubted takes a timetable's contacts out of the lanes if it is in doubt, and reports whether it was.
-func (l *Ledger) dropDoubted(nation int, hour int64) bool {
-	k := key(doubtedPrefix, uint64(hour), uint64(nation))
+// dropReplaceable takes a timetable's contacts out of the lanes if it is in doubt, and reports whether it was.
+func (l *Ledger) dropReplaceable(nation int, hour int64) bool {
+	k := key(replaceablePrefix, uint64(hour), uint64(nation))
 	if _, doubted := l.store.Get(k); !doubted {
 		return false
 	}
@@ -94,7 +94,7 @@ func (l *Ledger) followNewVoice(nation int) {
 		return
 	}
 	l.store.Delete(k)
-	l.doubtTimetables(nation)
+	l.allowNewTimetables(nation)
 	for _, t := range l.takeRivals(nation) {
 		_ = l.addTimetable(nation, t) // it is too far ahead only if the time has been set back
 	}

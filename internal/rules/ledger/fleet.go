@@ -86,7 +86,7 @@ func (l *Ledger) addLanes() {
 		ln.FittedBy = l.Now() + fittingS
 		l.saveLane(ln)
 		l.touch(ln)
-		l.doubt(i) // so that the leader fits it into the hours that are planned already
+		l.needRecheck(i) // so that the leader fits it into the hours that are planned already
 	}
 	l.contactsChanged()
 	l.testifyAgain()

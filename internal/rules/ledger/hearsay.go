@@ -7,7 +7,7 @@ package ledger
 //  1. Hearsay comes only from its giver's log, and only where escrow.Book.Admits it.
 //  2. Before any checked deed is saved, all the hearsay of its slot is checked, and what is forged is dropped. A deed to this
 //     nation is always checked, so none of its quota rests on hearsay. A slot's hearsay is thus the last of its partners' deeds.
-//  3. Hearsay that its receiver does not soon confirm, or that another receiver contradicts, is checked too; see doubts.go.
+//  3. Hearsay that its receiver does not soon confirm, or that another receiver contradicts, is checked too; see mismatches.go.
 //
 // The proposer does the checking, in inspection.go. Apply checks only what has come since.
 
@@ -24,7 +24,7 @@ import (
 )
 
 // hearsay is what a ledger keeps in memory of its unchecked deeds, beside their marks in the book. It all follows from the store.
-type hearsay struct{ doubts doubts }
+type hearsay struct{ mismatches mismatches }
 
 func hearsayKey(slot escrow.Slot) []byte {
 	return key(hearsayPrefix, uint64(slot.Hour), uint64(slot.Satellite))
@@ -120,7 +120,7 @@ func (h *hearsay) check(l *Ledger, slot escrow.Slot, found *Inspected) {
 	for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
 		if d.Hearsay {
 			d.Hearsay = false
-			delete(h.doubts, Lack{slot, d.ID.Giver})
+			delete(h.mismatches, Lack{slot, d.ID.Giver})
 		}
 	}
 	if len(forged) > 0 {

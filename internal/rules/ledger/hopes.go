@@ -16,7 +16,7 @@ const (
 	hopeTimetables hopes = 1 << iota // an hour that a nation has yet to publish has a contact with room
 	hopeNews                         // partners whose news is not current have lifted their blackouts and outages
 	hopeCommits                      // the log is as fast as usual
-	hopeDoubted                      // the stations that are not known to be lost answer
+	hopeUnknown                      // the stations that are not known to be lost answer
 	hopeStations                     // every station answers
 	hopeSatellite                    // the satellite reports that it is out of safe mode, and heeds only the announced blackouts
 	hopeWitnesses                    // witnesses and satellites that have yet to clear an hour do so

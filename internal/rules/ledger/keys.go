@@ -14,7 +14,7 @@ import (
 const (
 	askedPrefix       = 'Q' // hour, satellite, lender: nothing; the nation has asked it for some of that hour
 	keptPrefix        = 'D' // hour, satellite, giver, number: a partner's deed is saved; its key, if it is set aside
-	doubtedPrefix     = 'G' // hour, nation: nothing; its timetable may be a thief's
+	replaceablePrefix = 'G' // hour, nation: nothing; its timetable may be a thief's
 	rivalPrefix       = 'R' // hour, nation: its second Timetable for that hour, which was refused
 	newVoicePrefix    = 'K' // nation: nothing; its new key has not yet signed our copy of its log
 	floorPrefix       = 'F' // hour, kind of satellite: a count that ledger 42 saved. It is never read, and goes with its hour

@@ -21,20 +21,20 @@ type lane struct {
 	slewS        int64
 	commandBytes int // what a command is allowed on the uplink
 
-	bookings  *btree.BTreeG[booking]  // by start
-	lastPut   btree.PathHint          // which is where the next mostly goes
-	end       int64                   // of the last acknowledged booking
-	ranTo     int64                   // the end of the last of those that may have run, which no order can pass
-	uses      map[int64]*use          // by hour
-	queued    []uint64                // rising serials; some may have left the queue
-	contacts  []Contact               // every nation's, by start
-	aboard    map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
-	enquiries []booking               // the oldest, by start
-	announced escrow.Runs             // the blackouts in its pilot's log
-	closed    escrow.Runs             // those, and any others that the satellite may heed
-	unseen    []Contact               // those that its orbit rules out, by start
-	doubts    uint64                  // see Ledger.DoubtsOn
-	supposed  []Supposition           // only in a copy; see rehearsal.go
+	bookings       *btree.BTreeG[booking]  // by start
+	lastPut        btree.PathHint          // which is where the next mostly goes
+	end            int64                   // of the last acknowledged booking
+	ranTo          int64                   // the end of the last of those that may have run, which no order can pass
+	uses           map[int64]*use          // by hour
+	queued         []uint64                // rising serials; some may have left the queue
+	contacts       []Contact               // every nation's, by start
+	aboard         map[int64]escrow.Aboard // by hour: the deeds that the satellite's present boot says it has
+	enquiries      []booking               // the oldest, by start
+	announced      escrow.Runs             // the blackouts in its pilot's log
+	closed         escrow.Runs             // those, and any others that the satellite may heed
+	unseen         []Contact               // those that its orbit rules out, by start
+	recheckVersion uint64                  // see Ledger.RecheckVersion
+	supposed       []Supposition           // only in a copy; see rehearsal.go
 
 	unconfirmed int // bookings that are not on board yet
 	// These bounds spare a tick from walking all the bookings. No booking starts before bookedFrom,

@@ -35,16 +35,16 @@ type Batch struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Now         int64                  `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"` // the time that most replicas agree on; 0 if the proposer can't tell
 	Commands    []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	DoubtS      int64                  `protobuf:"varint,3,opt,name=doubt_s,json=doubtS,proto3" json:"doubt_s,omitempty"`                 // how much later it may really be, if a minority of the clocks is wrong
-	DelayS      int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"`                 // how much more notice its grants need, because the log has been slow
-	Version     uint32                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                             // of the rules that it was proposed under; 0 means 40
-	Drain       *Drain                 `protobuf:"bytes,300,opt,name=drain,proto3" json:"drain,omitempty"`                                // in place of commands
-	Upgrade     *Upgrade               `protobuf:"bytes,301,opt,name=upgrade,proto3" json:"upgrade,omitempty"`                            // likewise
-	Era         uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                    // that of now; see SetTime
-	CountedFrom int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"` // a monotonic clock has measured the way from here to now
-	BridgedS    int64                  `protobuf:"varint,43,opt,name=bridged_s,json=bridgedS,proto3" json:"bridged_s,omitempty"`          // and the stations' uptimes for so long before that
-	Alone       bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                // no majority of the nations, with this one, is heard to go by now
-	FreshS      int64                  `protobuf:"varint,244,opt,name=fresh_s,json=freshS,proto3" json:"fresh_s,omitempty"`               // news of the stations is old if the last batch came longer ago than this; 0 for never
+	ClockErrorS int64                  `protobuf:"varint,3,opt,name=clock_error_s,json=clockErrorS,proto3" json:"clock_error_s,omitempty"` // how much later it may really be, if a minority of the clocks is wrong
+	DelayS      int64                  `protobuf:"varint,4,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"`                  // how much more notice its grants need, because the log has been slow
+	Version     uint32                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                              // of the rules that it was proposed under; 0 means 40
+	Drain       *Drain                 `protobuf:"bytes,300,opt,name=drain,proto3" json:"drain,omitempty"`                                 // in place of commands
+	Upgrade     *Upgrade               `protobuf:"bytes,301,opt,name=upgrade,proto3" json:"upgrade,omitempty"`                             // likewise
+	Era         uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`                                     // that of now; see SetTime
+	CountedFrom int64                  `protobuf:"varint,41,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`  // a monotonic clock has measured the way from here to now
+	BridgedS    int64                  `protobuf:"varint,43,opt,name=bridged_s,json=bridgedS,proto3" json:"bridged_s,omitempty"`           // and the stations' uptimes for so long before that
+	Alone       bool                   `protobuf:"varint,42,opt,name=alone,proto3" json:"alone,omitempty"`                                 // no majority of the nations, with this one, is heard to go by now
+	FreshS      int64                  `protobuf:"varint,244,opt,name=fresh_s,json=freshS,proto3" json:"fresh_s,omitempty"`                // news of the stations is old if the last batch came longer ago than this; 0 for never
 	// A random number for the log of changes. Two ledgers that part then have different hashes, even if they decide alike.
 	Nonce         uint64 `protobuf:"fixed64,1300,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Term          uint64 `protobuf:"varint,1520,opt,name=term,proto3" json:"term,omitempty"` // Raft's, as the proposer knows it
@@ -96,9 +96,9 @@ func (x *Batch) GetCommands() []*Command {
 	return nil
 }
 
-func (x *Batch) GetDoubtS() int64 {
+func (x *Batch) GetClockErrorS() int64 {
 	if x != nil {
-		return x.DoubtS
+		return x.ClockErrorS
 	}
 	return 0
 }
@@ -1087,7 +1087,7 @@ type Tick struct {
 	Passes      []*flight.PassOutcome  `protobuf:"bytes,400,rep,name=passes,proto3" json:"passes,omitempty"`   // likewise
 	Keys        [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`         // the later mandates' public keys whose private halves the leader has
 	// Those of the unreachable that may be back in a moment, or that a sibling may reach.
-	Doubted []int32 `protobuf:"varint,18,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`
+	UnknownStations []int32 `protobuf:"varint,18,rep,packed,name=unknown_stations,json=unknownStations,proto3" json:"unknown_stations,omitempty"`
 	// Keys of present mandates that the leader lacks, and for which it has found no sibling to take over.
 	MissingKeys [][]byte `protobuf:"bytes,17,rep,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	// By station, as far as any has one: the start of the last contact that it will fly, or 0 if its nation is there to name more.
@@ -1178,9 +1178,9 @@ func (x *Tick) GetKeys() [][]byte {
 	return nil
 }
 
-func (x *Tick) GetDoubted() []int32 {
+func (x *Tick) GetUnknownStations() []int32 {
 	if x != nil {
-		return x.Doubted
+		return x.UnknownStations
 	}
 	return nil
 }
@@ -1361,7 +1361,7 @@ type Hear struct {
 	// The places in the chunk of timetables that the orbits rule out. That takes floating point, on
 	// which replicas might differ.
 	OutOfSight []int32 `protobuf:"varint,9,rep,packed,name=out_of_sight,json=outOfSight,proto3" json:"out_of_sight,omitempty"`
-	Doubtful   []int32 `protobuf:"varint,620,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"` // satellites for which it has a contact that the elements in use rule out
+	RuledOut   []int32 `protobuf:"varint,620,rep,packed,name=ruled_out,json=ruledOut,proto3" json:"ruled_out,omitempty"` // satellites for which it has a contact that the elements in use rule out
 	// Its head may lack its nation's voice: the proposer has seen a later one that bears it, and vouches for these entries.
 	VouchedFor    bool         `protobuf:"varint,59,opt,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
 	Unchecked     []int32      `protobuf:"varint,120,rep,packed,name=unchecked,proto3" json:"unchecked,omitempty"` // the places in the chunk of the deeds that `checked` doesn't cover, since they may be taken as hearsay
@@ -1428,9 +1428,9 @@ func (x *Hear) GetOutOfSight() []int32 {
 	return nil
 }
 
-func (x *Hear) GetDoubtful() []int32 {
+func (x *Hear) GetRuledOut() []int32 {
 	if x != nil {
-		return x.Doubtful
+		return x.RuledOut
 	}
 	return nil
 }
@@ -1460,11 +1460,11 @@ var File_internal_rules_ledger_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a(internal/rules/keeperset/keeperset.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a*internal/rules/ledger/flight/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a+internal/rules/ledger/witness/witness.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xa7\x03\n" +
+	"\"internal/rules/ledger/ledger.proto\x12\rboreal.ledger\x1a&internal/rules/campaign/campaign.proto\x1a)internal/rules/ledger/access/access.proto\x1a(internal/rules/keeperset/keeperset.proto\x1a!internal/rules/ledger/admin.proto\x1a)internal/rules/ledger/flight/flight.proto\x1a*internal/rules/ledger/flight/hearing.proto\x1a internal/rules/ledger/life.proto\x1a!internal/rules/ledger/order.proto\x1a$internal/rules/ledger/transfer.proto\x1a#internal/rules/ledger/waiting.proto\x1a#internal/rules/ledger/upgrade.proto\x1a+internal/rules/ledger/witness/witness.proto\x1a\"internal/world/msg/authority.proto\x1a\x1einternal/world/msg/fleet.proto\x1a\x1finternal/world/msg/roster.proto\x1a!internal/world/msg/sequence.proto\x1a\x1finternal/world/msg/uplink.proto\"\xb2\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x122\n" +
-	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\x17\n" +
-	"\adoubt_s\x18\x03 \x01(\x03R\x06doubtS\x12\x17\n" +
+	"\bcommands\x18\x02 \x03(\v2\x16.boreal.ledger.CommandR\bcommands\x12\"\n" +
+	"\rclock_error_s\x18\x03 \x01(\x03R\vclockErrorS\x12\x17\n" +
 	"\adelay_s\x18\x04 \x01(\x03R\x06delayS\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\rR\aversion\x12+\n" +
 	"\x05drain\x18\xac\x02 \x01(\v2\x14.boreal.ledger.DrainR\x05drain\x121\n" +
@@ -1535,7 +1535,7 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\aSetTime\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xc7\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xd8\x03\n" +
 	"\x04Tick\x12\x1d\n" +
 	"\n" +
 	"may_be_old\x18\xa8\n" +
@@ -1545,8 +1545,8 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\vunreachable\x18\x03 \x03(\x05R\vunreachable\x122\n" +
 	"\bsealings\x18\x04 \x03(\v2\x16.boreal.ledger.SealingR\bsealings\x123\n" +
 	"\x06passes\x18\x90\x03 \x03(\v2\x1a.boreal.ledger.PassOutcomeR\x06passes\x12\x12\n" +
-	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x18\n" +
-	"\adoubted\x18\x12 \x03(\x05R\adoubted\x12!\n" +
+	"\x04keys\x18\x05 \x03(\fR\x04keys\x12)\n" +
+	"\x10unknown_stations\x18\x12 \x03(\x05R\x0funknownStations\x12!\n" +
 	"\fmissing_keys\x18\x11 \x03(\fR\vmissingKeys\x12\x1f\n" +
 	"\vlast_starts\x18\x13 \x03(\x03R\n" +
 	"lastStarts\x12\x17\n" +
@@ -1562,14 +1562,14 @@ const file_internal_rules_ledger_ledger_proto_rawDesc = "" +
 	"\bDownlink\x12&\n" +
 	"\x06report\x18\x01 \x01(\v2\x0e.boreal.ReportR\x06report\x12'\n" +
 	"\x04pass\x18\x02 \x01(\v2\x13.boreal.ledger.PassR\x04pass\x12\x19\n" +
-	"\aarrived\x18\xde\x02 \x01(\x03R\aarrived\"\x93\x02\n" +
+	"\aarrived\x18\xde\x02 \x01(\x03R\aarrived\"\x94\x02\n" +
 	"\x04Hear\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12#\n" +
 	"\x05chunk\x18\x02 \x01(\v2\r.boreal.ChunkR\x05chunk\x12\x18\n" +
 	"\achecked\x18\x03 \x01(\bR\achecked\x12 \n" +
 	"\fout_of_sight\x18\t \x03(\x05R\n" +
-	"outOfSight\x12\x1b\n" +
-	"\bdoubtful\x18\xec\x04 \x03(\x05R\bdoubtful\x12\x1f\n" +
+	"outOfSight\x12\x1c\n" +
+	"\truled_out\x18\xec\x04 \x03(\x05R\bruledOut\x12\x1f\n" +
 	"\vvouched_for\x18; \x01(\bR\n" +
 	"vouchedFor\x12\x1c\n" +
 	"\tunchecked\x18x \x03(\x05R\tunchecked\x126\n" +

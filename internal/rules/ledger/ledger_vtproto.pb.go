@@ -144,8 +144,8 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.DoubtS != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtS))
+	if m.ClockErrorS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockErrorS))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1646,9 +1646,9 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x9a
 	}
-	if len(m.Doubted) > 0 {
+	if len(m.UnknownStations) > 0 {
 		end := i
-		i = protohelpers.EncodePackedVarints(dAtA, i, m.Doubted)
+		i = protohelpers.EncodePackedVarints(dAtA, i, m.UnknownStations)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(end-i))
 		i--
 		dAtA[i] = 0x1
@@ -1857,9 +1857,9 @@ func (m *Hear) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Doubtful) > 0 {
+	if len(m.RuledOut) > 0 {
 		end := i
-		i = protohelpers.EncodePackedVarints(dAtA, i, m.Doubtful)
+		i = protohelpers.EncodePackedVarints(dAtA, i, m.RuledOut)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(end-i))
 		i--
 		dAtA[i] = 0x26
@@ -1951,8 +1951,8 @@ func (m *Batch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.DoubtS != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtS))
+	if m.ClockErrorS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockErrorS))
 	}
 	if m.DelayS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelayS))
@@ -2687,9 +2687,9 @@ func (m *Tick) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Doubted) > 0 {
+	if len(m.UnknownStations) > 0 {
 		l = 0
-		for _, e := range m.Doubted {
+		for _, e := range m.UnknownStations {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -2814,9 +2814,9 @@ func (m *Hear) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Doubtful) > 0 {
+	if len(m.RuledOut) > 0 {
 		l = 0
-		for _, e := range m.Doubtful {
+		for _, e := range m.RuledOut {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -2917,9 +2917,9 @@ func (m *Batch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoubtS", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockErrorS", wireType)
 			}
-			m.DoubtS = 0
+			m.ClockErrorS = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2929,7 +2929,7 @@ func (m *Batch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DoubtS |= int64(b&0x7F) << shift
+				m.ClockErrorS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5581,7 +5581,7 @@ func (m *Tick) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 						break
 					}
 				}
-				m.Doubted = append(m.Doubted, v)
+				m.UnknownStations = append(m.UnknownStations, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -5616,8 +5616,8 @@ func (m *Tick) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Doubted) == 0 {
-					m.Doubted = make([]int32, 0, elementCount)
+				if elementCount != 0 && len(m.UnknownStations) == 0 {
+					m.UnknownStations = make([]int32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v int32
@@ -5635,10 +5635,10 @@ func (m *Tick) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 							break
 						}
 					}
-					m.Doubted = append(m.Doubted, v)
+					m.UnknownStations = append(m.UnknownStations, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownStations", wireType)
 			}
 		case 19:
 			if wireType == 0 {
@@ -6600,7 +6600,7 @@ func (m *Hear) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 						break
 					}
 				}
-				m.Doubtful = append(m.Doubtful, v)
+				m.RuledOut = append(m.RuledOut, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -6635,8 +6635,8 @@ func (m *Hear) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Doubtful) == 0 {
-					m.Doubtful = make([]int32, 0, elementCount)
+				if elementCount != 0 && len(m.RuledOut) == 0 {
+					m.RuledOut = make([]int32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v int32
@@ -6654,10 +6654,10 @@ func (m *Hear) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 							break
 						}
 					}
-					m.Doubtful = append(m.Doubtful, v)
+					m.RuledOut = append(m.RuledOut, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubtful", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RuledOut", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -54,7 +54,7 @@ func (l *Ledger) followGap(gapS, freshS int64) {
 	switch {
 	case freshS == 0:
 	case gapS > freshS:
-		l.doubtOldNews()
+		l.expireStationNews()
 	case gapS > freshS/3:
 		l.fallBehind()
 	}

@@ -46,7 +46,7 @@ func (l *Ledger) checkOrbit(satellite int32, e *msg.Elements) error {
 
 func (l *Ledger) useOrbit(o *flight.OrbitInUse) {
 	l.orbits.Use(l.store, o)
-	l.doubt(int(o.Satellite))
+	l.needRecheck(int(o.Satellite))
 }
 
 // useOwnOrbit is useOrbit for elements that were loaded here. It adds them to those to publish, if the nation is their pilot.
@@ -126,21 +126,21 @@ func (l *Ledger) takeOrbits(nation int, said *msg.Orbits) error {
 	return nil
 }
 
-// doubt has the leader recheck a satellite's contacts and orders.
-func (l *Ledger) doubt(satellite int) {
-	l.lanes[satellite].doubts = l.Revision()
-	l.orbits.Doubt(l.Revision())
+// needRecheck has the leader recheck a satellite's contacts and orders.
+func (l *Ledger) needRecheck(satellite int) {
+	l.lanes[satellite].recheckVersion = l.Revision()
+	l.orbits.NeedRecheck(l.Revision())
 }
 
-// doubtIfSightedEarly follows the grant of an order for a place, whose sightings may be older than the orbit.
-func (l *Ledger) doubtIfSightedEarly(o *Order) {
+// recheckIfSightedEarly follows the grant of an order for a place, whose sightings may be older than the orbit.
+func (l *Ledger) recheckIfSightedEarly(o *Order) {
 	if inUse := l.orbits.Fresh(int(o.Satellite)); inUse != nil && o.History[0].At <= inUse.Since+lateSightingNotices*l.totals.NoticeS {
-		l.doubt(int(o.Satellite))
+		l.needRecheck(int(o.Satellite))
 	}
 }
 
-// DoubtsOn changes whenever one satellite needs a recheck.
-func (l *Ledger) DoubtsOn(satellite int) uint64 { return l.lanes[satellite].doubts }
+// RecheckVersion changes whenever one satellite needs a recheck.
+func (l *Ledger) RecheckVersion(satellite int) uint64 { return l.lanes[satellite].recheckVersion }
 
 // Unseen returns the contacts with a satellite that its last recheck ruled out, by start. The caller must not change them.
 func (l *Ledger) Unseen(satellite int) []Contact { return l.lanes[satellite].unseen }

@@ -126,7 +126,7 @@ func TestNoOrderIsRefusedForStationsThatOnlyTheLeaderMayHaveLost(t *testing.T) {
 		all = append(all, int32(station))
 	}
 	try := func(id string, unreachable, doubted []int32) ledger.Result {
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: unreachable, Doubted: doubted}}})
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: unreachable, UnknownStations: doubted}}})
 		request := &ledger.Request{Id: id, NotAfter: w.now + 2*hourS, DurationS: 1}
 		return w.unlent(request, w.do(0, admitting(request, false)))
 	}
@@ -161,7 +161,7 @@ func TestAStationInDoubtHoldsUpOnlyTheRefusalsThatItCouldChange(t *testing.T) {
 	} {
 		w := newWorld(t)
 		w.spreadNews()
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: []int32{0, 1}, Doubted: []int32{1}}}})
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: []int32{0, 1}, UnknownStations: []int32{1}}}})
 		request := &ledger.Request{Id: "a", NotBefore: w.now + c.fromS, NotAfter: w.now + c.toS, DurationS: 1, EnergyJ: c.energyJ, Queue: c.queue}
 		got := w.unlent(request, w.do(0, admitting(request, false)))
 		if got.Order.GetState() != c.want || got.Order == nil && got.Waits == 0 {
@@ -220,7 +220,7 @@ func TestASightingThatIsShortAnywayGetsTheSameAnswerOnceTheStationsAreBack(t *te
 	w.spreadNews()
 	l, shareJ := w.nations[0], w.charter.Share(0, 0).EnergyJ
 	probe := func(unreachable, doubted []int32) {
-		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: unreachable, Doubted: doubted}}})
+		w.do(0, &ledger.Command{Does: &ledger.Command_Tick{Tick: &ledger.Tick{NoticeS: 5, Probed: true, Unreachable: unreachable, UnknownStations: doubted}}})
 	}
 	granted := func(r *ledger.Request) bool {
 		r.DurationS, r.Acknowledge = 1, ledger.Request_IN_TURN

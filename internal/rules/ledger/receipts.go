@@ -66,7 +66,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 	l.awaitData(report, restarted, slices.Concat(l.outcome.Changed[changed:], l.outcome.DataChanged[dataChanged:]))
 	if current {
 		if l.timed && (ln.ReportedBy == 0 || report.WatchS > ln.ReportedWatchS) {
-			ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = report.WatchS, l.latest(), l.doubtS
+			ln.ReportedWatchS, ln.ReportedBy, ln.ReportedClockErrorS = report.WatchS, l.latest(), l.clockErrorS
 		}
 		if report.WatchS >= ln.ReportedWatchS {
 			l.noteBlackoutsAboard(ln, report.Blackouts)
@@ -88,7 +88,7 @@ func (l *Ledger) downlink(d *Downlink) Result {
 func (l *Ledger) restart(ln *lane, boot uint64) {
 	ln.FormerBoot, ln.Boot = ln.Boot, boot
 	ln.BootedBy, ln.ReceiptsThrough = l.latest(), 0
-	ln.ReportedWatchS, ln.ReportedBy, ln.ReportedDoubtS = 0, 0, 0
+	ln.ReportedWatchS, ln.ReportedBy, ln.ReportedClockErrorS = 0, 0, 0
 	ln.Gap, ln.LeadS = 0, 0
 	if ln.SafeModeTo != 0 {
 		ln.SafeModeUnsureTo = maxTime
@@ -107,7 +107,7 @@ func (l *Ledger) restart(ln *lane, boot uint64) {
 
 // latest is the latest that the true time can be, given how far the replicas' clocks disagree.
 // Boots are dated by it, since dating one too early could run an order twice.
-func (l *Ledger) latest() int64 { return l.Now() + l.doubtS }
+func (l *Ledger) latest() int64 { return l.Now() + l.clockErrorS }
 
 // earlierBootsTo returns the latest window start that an earlier boot of the satellite can have
 // run, whatever its clock showed. Every such boot had ended by BootedBy, and its clock was
@@ -125,9 +125,9 @@ func (l *Ledger) datedBootTooLate(ln *lane, r *msg.Receipt) bool {
 	return r.Reason == msg.Reason_NO_RECORD && r.OnOwnersWord && !l.halted() && bootsTo != 0 && r.Start > bootsTo
 }
 
-// undoubtedBootsTo is what earlierBootsTo would be by the last report, if the ledger had lost no time and the satellite did not drift.
-func (l *Ledger) undoubtedBootsTo(ln *lane) int64 {
-	return max(ln.ReportedBy-ln.ReportedDoubtS-ln.ReportedWatchS+l.earlyByS(ln), ln.GapTo)
+// soundClockBootsTo is what earlierBootsTo would be by the last report, if the ledger had lost no time and the satellite did not drift.
+func (l *Ledger) soundClockBootsTo(ln *lane) int64 {
+	return max(ln.ReportedBy-ln.ReportedClockErrorS-ln.ReportedWatchS+l.earlyByS(ln), ln.GapTo)
 }
 
 // started reports whether a receipt says that its order began to run. That stays true whatever any

@@ -15,7 +15,7 @@ const actRetentionS = 366 * dayS
 // sweep deletes the ended orders that are past retention, oldest first. It passes those that are
 // still open. They are noted as stragglers when they end, and swept from that list.
 func (l *Ledger) sweep(limit int) (swept int) {
-	if l.Now() < l.totals.SweepAfter || l.doubtsPolicy() {
+	if l.Now() < l.totals.SweepAfter || l.mayLackPolicy() {
 		return 0
 	}
 	for k := range scan(l.store, stragglerPrefix) {

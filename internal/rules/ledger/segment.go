@@ -178,15 +178,15 @@ func (l *Ledger) blank(ln *lane, certificatesHeld [][]byte) Draft {
 	s := &msg.Segment{
 		Nation: int32(l.self), Mandate: mandate, Satellite: int32(ln.satellite),
 		Boot: ln.Boot, Generation: ln.Generation, ReceiptsThrough: ln.ReceiptsThrough,
-		ReportedWatchS: ln.ReportedWatchS, ReportedBy: ln.ReportedBy, ReportedDoubtS: ln.ReportedDoubtS,
+		ReportedWatchS: ln.ReportedWatchS, ReportedBy: ln.ReportedBy, ReportedClockErrorS: ln.ReportedClockErrorS,
 		Written: l.Now(), Era: l.Era(), Gap: l.totals.Gap, LeewayS: l.leewayS(ln), EarlierBootsTo: l.earlierBootsTo(ln),
 		Certificates: l.certificates(ln, certificatesHeld), OpenVotes: l.votesToEnd(ln), Partial: mandate > escrow.FirstMandate,
 		Blackouts: l.ownBlackouts(ln.satellite), BlackoutsSeen: pilot.Edition(ln.BlackoutsAboard), SafeModeSeen: ln.SafeModeTo != 0,
 		WitnessesAwaited: l.unheardWitnesses(ln), BlackoutsMemos: lostBlackouts(l, ln),
 	}
 	// A time that no majority has borne out may have been ahead, and be right now only because of a freeze.
-	if ln.ReportedDoubtS > msg.LeastLeewayS && !l.totals.AloneSinceGap {
-		s.UndoubtedBootsTo = l.undoubtedBootsTo(ln)
+	if ln.ReportedClockErrorS > msg.LeastLeewayS && !l.totals.AloneSinceGap {
+		s.SoundClockBootsTo = l.soundClockBootsTo(ln)
 	}
 	if l.halted() {
 		s.ReceiptsThrough = 0 // the satellite should keep them for the newer disks

@@ -81,7 +81,7 @@ func (w *world) passInDoubt() {
 		return
 	}
 	downlink := &ledger.Command{Does: &ledger.Command_Downlink{Downlink: &ledger.Downlink{Report: report, Pass: new(ledger.Pass)}}}
-	w.commit(0, &ledger.Batch{Now: w.now + w.nations[0].leadS, DoubtS: yearS, Alone: w.nations[0].alone, Commands: []*ledger.Command{downlink}})
+	w.commit(0, &ledger.Batch{Now: w.now + w.nations[0].leadS, ClockErrorS: yearS, Alone: w.nations[0].alone, Commands: []*ledger.Command{downlink}})
 }
 
 // The nation's time is right, but its machines' clocks say for days that it may be a year later.
@@ -180,7 +180,7 @@ func TestNoOrderRunsTwiceForANationInDoubtThatHasLostTime(t *testing.T) {
 					continue
 				}
 				lie := w.nations[0].Draft(0, w.contact())
-				lie.Segment.Nation, lie.Segment.Commands, lie.Segment.ReportedDoubtS, lie.Segment.ReportedBy = 1, nil, 0, lie.Segment.Written
+				lie.Segment.Nation, lie.Segment.Commands, lie.Segment.ReportedClockErrorS, lie.Segment.ReportedBy = 1, nil, 0, lie.Segment.Written
 				w.uplink(1, w.sign(1, lie))
 			}
 			if logged[onboard.Loaded] != 1 {

@@ -35,8 +35,8 @@ func (l *Ledger) crosses(had, read setting) bool {
 // ofFormerLife keeps out what the thief of an old key has dated into this life or a later one.
 func (l *Ledger) ofFormerLife(life uint32) bool { return l.halted() || life < l.life.Mandate }
 
-// doubtsPolicy reports whether a keeper may hold a later policy, with a longer retention. Until then nothing is forgotten.
-func (l *Ledger) doubtsPolicy() bool {
+// mayLackPolicy reports whether a keeper may hold a later policy, with a longer retention. Until then nothing is forgotten.
+func (l *Ledger) mayLackPolicy() bool {
 	return l.halted() || l.copier.progress.Unread && l.MayLackOrders()
 }
 

@@ -38,12 +38,12 @@ type Totals struct {
 	Records                   uint64                 `protobuf:"varint,9,opt,name=records,proto3" json:"records,omitempty"` // deeds and certificates, which are saved in the order that they came
 	NoticeS                   int64                  `protobuf:"varint,10,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
 	Unreachable               []int32                `protobuf:"varint,11,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Doubted                   []int32                `protobuf:"varint,145,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`                            // as in the last Tick that was probed, but see doubtOldNews
-	LastStarts                []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`    // as in the last Tick
-	Behind                    []int32                `protobuf:"varint,1360,rep,packed,name=behind,proto3" json:"behind,omitempty"`                             // likewise, but see doubtOldNews
-	LogHeardAt                []int64                `protobuf:"varint,1361,rep,packed,name=log_heard_at,json=logHeardAt,proto3" json:"log_heard_at,omitempty"` // by nation: when entries of its authority log last came
-	ScheduledTo               int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`         // the first hour without a timetable of the nation's own
-	SweptThrough              uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`      // orders up to this serial are past retention
+	UnknownStations           []int32                `protobuf:"varint,145,rep,packed,name=unknown_stations,json=unknownStations,proto3" json:"unknown_stations,omitempty"` // as in the last Tick that was probed, but see expireStationNews
+	LastStarts                []int64                `protobuf:"varint,213,rep,packed,name=last_starts,json=lastStarts,proto3" json:"last_starts,omitempty"`                // as in the last Tick
+	Behind                    []int32                `protobuf:"varint,1360,rep,packed,name=behind,proto3" json:"behind,omitempty"`                                         // likewise, but see expireStationNews
+	LogHeardAt                []int64                `protobuf:"varint,1361,rep,packed,name=log_heard_at,json=logHeardAt,proto3" json:"log_heard_at,omitempty"`             // by nation: when entries of its authority log last came
+	ScheduledTo               int64                  `protobuf:"varint,12,opt,name=scheduled_to,json=scheduledTo,proto3" json:"scheduled_to,omitempty"`                     // the first hour without a timetable of the nation's own
+	SweptThrough              uint64                 `protobuf:"varint,13,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`                  // orders up to this serial are past retention
 	SweepAfter                int64                  `protobuf:"varint,14,opt,name=sweep_after,json=sweepAfter,proto3" json:"sweep_after,omitempty"`
 	Halted                    string                 `protobuf:"bytes,15,opt,name=halted,proto3" json:"halted,omitempty"`      // why it has stopped granting, if it has
 	Restored                  bool                   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"` // it was made from a backup, and no administrator has said that nothing was lost
@@ -186,9 +186,9 @@ func (x *Totals) GetUnreachable() []int32 {
 	return nil
 }
 
-func (x *Totals) GetDoubted() []int32 {
+func (x *Totals) GetUnknownStations() []int32 {
 	if x != nil {
-		return x.Doubted
+		return x.UnknownStations
 	}
 	return nil
 }
@@ -518,14 +518,14 @@ type LaneState struct {
 	BootedBy         int64                  `protobuf:"varint,6,opt,name=booted_by,json=bootedBy,proto3" json:"booted_by,omitempty"`        // boot began no later than this, by the ledger's clock
 	FormerBoot       uint64                 `protobuf:"fixed64,7,opt,name=former_boot,json=formerBoot,proto3" json:"former_boot,omitempty"` // the one that was sent commands before it
 	// The highest watch_s in that boot's reports, and the latest that it can have been when that came.
-	ReportedWatchS int64  `protobuf:"varint,20,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
-	ReportedBy     int64  `protobuf:"varint,21,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
-	ReportedDoubtS int64  `protobuf:"varint,44,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"` // how much of that was doubt
-	EarlyTo        int64  `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"`                        // see lane.untraceable
-	Gap            uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`                                               // since this gap in the ledger's time, boot is known to be at most lead_s ahead of that
-	LeadS          int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
-	GapTo          int64  `protobuf:"varint,43,opt,name=gap_to,json=gapTo,proto3" json:"gap_to,omitempty"`       // an earlier boot may have got so far in a gap or with a wider leeway, whenever boot began
-	LeewayS        int64  `protobuf:"varint,61,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"` // the most that any segment has allowed boot; 0 if it is as in Totals
+	ReportedWatchS      int64  `protobuf:"varint,20,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
+	ReportedBy          int64  `protobuf:"varint,21,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	ReportedClockErrorS int64  `protobuf:"varint,44,opt,name=reported_clock_error_s,json=reportedClockErrorS,proto3" json:"reported_clock_error_s,omitempty"` // how much of that was doubt
+	EarlyTo             int64  `protobuf:"varint,40,opt,name=early_to,json=earlyTo,proto3" json:"early_to,omitempty"`                                         // see lane.untraceable
+	Gap                 uint64 `protobuf:"varint,41,opt,name=gap,proto3" json:"gap,omitempty"`                                                                // since this gap in the ledger's time, boot is known to be at most lead_s ahead of that
+	LeadS               int64  `protobuf:"varint,42,opt,name=lead_s,json=leadS,proto3" json:"lead_s,omitempty"`
+	GapTo               int64  `protobuf:"varint,43,opt,name=gap_to,json=gapTo,proto3" json:"gap_to,omitempty"`       // an earlier boot may have got so far in a gap or with a wider leeway, whenever boot began
+	LeewayS             int64  `protobuf:"varint,61,opt,name=leeway_s,json=leewayS,proto3" json:"leeway_s,omitempty"` // the most that any segment has allowed boot; 0 if it is as in Totals
 	// The last reinstatement there: the earliest mandate that it continues, the one that it granted, and the last hour that a thief can have reached before it. See Ledger.Uncleared.
 	ReinstatedFrom uint32 `protobuf:"varint,48,opt,name=reinstated_from,json=reinstatedFrom,proto3" json:"reinstated_from,omitempty"`
 	ReinstatedAs   uint32 `protobuf:"varint,49,opt,name=reinstated_as,json=reinstatedAs,proto3" json:"reinstated_as,omitempty"`
@@ -648,9 +648,9 @@ func (x *LaneState) GetReportedBy() int64 {
 	return 0
 }
 
-func (x *LaneState) GetReportedDoubtS() int64 {
+func (x *LaneState) GetReportedClockErrorS() int64 {
 	if x != nil {
-		return x.ReportedDoubtS
+		return x.ReportedClockErrorS
 	}
 	return 0
 }
@@ -853,7 +853,7 @@ var File_internal_rules_ledger_state_proto protoreflect.FileDescriptor
 
 const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\x94\f\n" +
+	"!internal/rules/ledger/state.proto\x12\rboreal.ledger\x1a!internal/rules/ledger/admin.proto\x1a\x1finternal/world/msg/flight.proto\"\xa5\f\n" +
 	"\x06Totals\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\x12\x16\n" +
@@ -866,8 +866,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\arecords\x18\t \x01(\x04R\arecords\x12\x19\n" +
 	"\bnotice_s\x18\n" +
 	" \x01(\x03R\anoticeS\x12 \n" +
-	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12\x19\n" +
-	"\adoubted\x18\x91\x01 \x03(\x05R\adoubted\x12 \n" +
+	"\vunreachable\x18\v \x03(\x05R\vunreachable\x12*\n" +
+	"\x10unknown_stations\x18\x91\x01 \x03(\x05R\x0funknownStations\x12 \n" +
 	"\vlast_starts\x18\xd5\x01 \x03(\x03R\n" +
 	"lastStarts\x12\x17\n" +
 	"\x06behind\x18\xd0\n" +
@@ -916,7 +916,7 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"\rBeforeSetting\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x19\n" +
 	"\bboots_to\x18\x02 \x01(\x03R\abootsTo\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xce\b\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xd9\b\n" +
 	"\tLaneState\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12\x12\n" +
@@ -932,8 +932,8 @@ const file_internal_rules_ledger_state_proto_rawDesc = "" +
 	"formerBoot\x12(\n" +
 	"\x10reported_watch_s\x18\x14 \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x15 \x01(\x03R\n" +
-	"reportedBy\x12(\n" +
-	"\x10reported_doubt_s\x18, \x01(\x03R\x0ereportedDoubtS\x12\x19\n" +
+	"reportedBy\x123\n" +
+	"\x16reported_clock_error_s\x18, \x01(\x03R\x13reportedClockErrorS\x12\x19\n" +
 	"\bearly_to\x18( \x01(\x03R\aearlyTo\x12\x10\n" +
 	"\x03gap\x18) \x01(\x04R\x03gap\x12\x15\n" +
 	"\x06lead_s\x18* \x01(\x03R\x05leadS\x12\x15\n" +

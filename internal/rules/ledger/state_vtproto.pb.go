@@ -128,9 +128,9 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
-	if len(m.Doubted) > 0 {
+	if len(m.UnknownStations) > 0 {
 		end := i
-		i = protohelpers.EncodePackedVarints(dAtA, i, m.Doubted)
+		i = protohelpers.EncodePackedVarints(dAtA, i, m.UnknownStations)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(end-i))
 		i--
 		dAtA[i] = 0x9
@@ -638,8 +638,8 @@ func (m *LaneState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.ReportedDoubtS != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedDoubtS))
+	if m.ReportedClockErrorS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedClockErrorS))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -931,9 +931,9 @@ func (m *Totals) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Doubted) > 0 {
+	if len(m.UnknownStations) > 0 {
 		l = 0
-		for _, e := range m.Doubted {
+		for _, e := range m.UnknownStations {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -1052,8 +1052,8 @@ func (m *LaneState) SizeVT() (n int) {
 	if m.GapTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapTo))
 	}
-	if m.ReportedDoubtS != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedDoubtS))
+	if m.ReportedClockErrorS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedClockErrorS))
 	}
 	if m.ReinstatedFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReinstatedFrom))
@@ -2310,7 +2310,7 @@ func (m *Totals) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 						break
 					}
 				}
-				m.Doubted = append(m.Doubted, v)
+				m.UnknownStations = append(m.UnknownStations, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2345,8 +2345,8 @@ func (m *Totals) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Doubted) == 0 {
-					m.Doubted = make([]int32, 0, elementCount)
+				if elementCount != 0 && len(m.UnknownStations) == 0 {
+					m.UnknownStations = make([]int32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v int32
@@ -2364,10 +2364,10 @@ func (m *Totals) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 							break
 						}
 					}
-					m.Doubted = append(m.Doubted, v)
+					m.UnknownStations = append(m.UnknownStations, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownStations", wireType)
 			}
 		case 213:
 			if wireType == 0 {
@@ -3160,9 +3160,9 @@ func (m *LaneState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 44:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportedDoubtS", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedClockErrorS", wireType)
 			}
-			m.ReportedDoubtS = 0
+			m.ReportedClockErrorS = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3172,7 +3172,7 @@ func (m *LaneState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReportedDoubtS |= int64(b&0x7F) << shift
+				m.ReportedClockErrorS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

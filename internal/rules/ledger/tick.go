@@ -47,7 +47,7 @@ func (l *Ledger) tick(t *Tick) (more bool) {
 	}
 	l.showVoice()
 	if t.Probed {
-		if l.totals.Doubted = t.Doubted; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
+		if l.totals.UnknownStations = t.UnknownStations; !slices.Equal(t.Unreachable, l.totals.Unreachable) {
 			l.noteUnreachable(t.Unreachable)
 		}
 	}
@@ -243,7 +243,7 @@ func (l *Ledger) turnHour(was int64) {
 	l.store.DeleteRange(key(aboardPrefix), key(aboardPrefix, uint64(max(oldest, 0))))
 
 	kept := uint64(max(l.Settled()-l.totals.Policy.RetentionS, 0) / escrow.HourS)
-	if l.doubtsPolicy() {
+	if l.mayLackPolicy() {
 		kept = min(kept, uint64(l.totals.KeptFromHour))
 	}
 	l.totals.KeptFromHour = max(l.totals.KeptFromHour, int64(kept))
@@ -255,7 +255,7 @@ func (l *Ledger) turnHour(was int64) {
 	forgetNews(l.store, l.totals.clock().LeastVersion(l.Era(), l.Settled()-dayS))
 	plannedFrom := min(kept, uint64(max(l.NextToSchedule()-ScheduleHours, 0)))
 	flight.ForgetBefore(l.store, plannedFrom)
-	l.store.DeleteRange(key(doubtedPrefix), key(doubtedPrefix, kept))
+	l.store.DeleteRange(key(replaceablePrefix), key(replaceablePrefix, kept))
 	l.store.DeleteRange(key(shelvedPrefix), key(shelvedPrefix, plannedFrom))
 	l.store.DeleteRange(key(rivalPrefix), key(rivalPrefix, kept))
 	l.store.DeleteRange(key(sealingPrefix), key(sealingPrefix, kept*escrow.HourS))

@@ -104,7 +104,7 @@ func (l *Ledger) beforeUnkeptSetting() *BeforeSetting {
 // It can set its clock back all the same: that goes by the owners' ceilings, which have no era.
 func (l *Ledger) withholdEra(s *msg.Segment) {
 	if before := l.beforeUnkeptSetting(); before != nil {
-		s.Era, s.UndoubtedBootsTo = before.Era, 0
+		s.Era, s.SoundClockBootsTo = before.Era, 0
 		s.EarlierBootsTo = max(cmp.Or(s.EarlierBootsTo, s.Written+msg.LeastLeewayS), before.BootsTo)
 	}
 }
@@ -116,7 +116,7 @@ func (l *Ledger) setBack(to int64, by string) {
 	l.life.setBack(l.store, to)
 	l.shelveTimetables()
 	flight.ForgetFrom(l.store, uint64(l.hour()+2*ScheduleHours+1))
-	l.store.DeleteRange(key(doubtedPrefix, uint64(l.hour()+2*ScheduleHours+1)), key(doubtedPrefix+1))
+	l.store.DeleteRange(key(replaceablePrefix, uint64(l.hour()+2*ScheduleHours+1)), key(replaceablePrefix+1))
 	// A lost ledger may have been set back sooner, and planned on from before the leap. But the wait for the founding is a leap too.
 	t.ScheduledTo = l.firstUnscheduled(l.lastScheduled(max(l.Settled()/escrow.HourS, l.firstScheduled())))
 	if !l.replans() {

@@ -220,8 +220,8 @@ func TestNoOrderRunsTwiceThoughACutOffNationsMachinesAllRestartBehind(t *testing
 	w.wait(o.Start + 1)
 
 	told := timekeeping.New(1, nations, 0).Tell(timekeeping.Moment{ClockMs: (w.now - behindS) * 1000, Speed: 1, LedgerS: stoppedAt})
-	w.nations[0].leadS, w.lagS = told.Now+told.DoubtS-w.now, told.DoubtS
-	w.commit(0, &ledger.Batch{Now: told.Now, DoubtS: told.DoubtS, CountedFrom: told.CountedFrom})
+	w.nations[0].leadS, w.lagS = told.Now+told.ClockErrorS-w.now, told.ClockErrorS
+	w.commit(0, &ledger.Batch{Now: told.Now, ClockErrorS: told.ClockErrorS, CountedFrom: told.CountedFrom})
 	w.skewS = -behindS
 	w.reboot(onboard.Disk{})
 	w.pass(0)

@@ -101,7 +101,7 @@ func (l *Ledger) addTimetable(nation int, t *msg.Timetable) error {
 	if err := flight.CheckTimetable(l.charter, nation, nation == l.self, t, l.hour()); err != nil {
 		return err
 	}
-	if first := l.archive().Timetable(nation, t.Hour); first != nil && !l.dropDoubted(nation, t.Hour) {
+	if first := l.archive().Timetable(nation, t.Hour); first != nil && !l.dropReplaceable(nation, t.Hour) {
 		if bytes.Equal(msg.Encode(first), msg.Encode(t)) {
 			return nil
 		}

@@ -13,16 +13,16 @@ import (
 
 // A runTimer judges the starts of the runs in one report.
 type runTimer struct {
-	report     *msg.Report
-	arrived    int64 // when the report had come, by the nation's time
-	doubtS     int64 // how much later that may really have been
-	toleranceS int64 // how far from its window's opening a run may start, and be on time
+	report      *msg.Report
+	arrived     int64 // when the report had come, by the nation's time
+	clockErrorS int64 // how much later that may really have been
+	toleranceS  int64 // how far from its window's opening a run may start, and be on time
 }
 
 // runTimer allows 7 s at real speed, and a wall second and a half in a fast trial. That covers
 // whole seconds' rounding and the way of a prompt message, which no clock can be told from.
 func (l *Ledger) runTimer(ln *lane, d *Downlink) runTimer {
-	return runTimer{d.Report, min(cmp.Or(d.Arrived, l.Now()), l.Now()), l.doubtS, l.leewayS(ln) * 3 / 2}
+	return runTimer{d.Report, min(cmp.Or(d.Arrived, l.Now()), l.Now()), l.clockErrorS, l.leewayS(ln) * 3 / 2}
 }
 
 // A timing is a reason to distrust the time of a run, and the bounds on its start. The zero value means on time.
@@ -42,7 +42,7 @@ func (t runTimer) judge(r *msg.Receipt) timing {
 	// They cross if the nation's own time has gone back.
 	earliest, latest = max(min(earliest, latest), 0), min(max(earliest, latest), r.Start+maxOffS)
 	switch started := (&Bounds{Earliest: min(earliest, latest), Latest: latest}); {
-	case earliest > r.Start+t.toleranceS || latest+t.doubtS < r.Start-t.toleranceS:
+	case earliest > r.Start+t.toleranceS || latest+t.clockErrorS < r.Start-t.toleranceS:
 		return timing{msg.Reason_OFF_TIME, started}
 	case earliest < r.Start-t.toleranceS || latest > r.Start+t.toleranceS:
 		return timing{msg.Reason_TIME_UNSURE, started}

@@ -125,7 +125,7 @@ func (w *world) restore(n int, from *store.Memory) {
 
 func (w *world) apply(n int, commands ...*ledger.Command) []ledger.Result {
 	nation := w.nations[n]
-	return w.commit(n, &ledger.Batch{Now: w.now + nation.leadS - w.lagS, DoubtS: w.lagS, Era: nation.Era(), Alone: nation.alone, Commands: commands})
+	return w.commit(n, &ledger.Batch{Now: w.now + nation.leadS - w.lagS, ClockErrorS: w.lagS, Era: nation.Era(), Alone: nation.alone, Commands: commands})
 }
 
 func (w *world) commit(n int, batch *ledger.Batch) []ledger.Result {

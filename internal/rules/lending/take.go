@@ -169,7 +169,7 @@ func (m *Market) takeBudget(slot escrow.Slot, d ledger.Demand, lenders Nations, 
 		if !spare {
 			var found bool
 			if lender, found = m.nextLender(slot, need, lenders, nil, true); !found {
-				if !p.dropDoubts() {
+				if !p.countOnKept() {
 					panic("a booking was taken that the market does not cover")
 				}
 				continue
@@ -179,7 +179,7 @@ func (m *Market) takeBudget(slot escrow.Slot, d ledger.Demand, lenders Nations, 
 		want := wants[from]
 		if !spare {
 			// An order that waits takes only what it needs, or lenders would take whole cushions from each other.
-			likely := escrow.Excess(h.cushion, h.doubted)
+			likely := escrow.Excess(h.cushion, h.likelyKept)
 			h.budget, h.cushion, want.LastCall = escrow.Plus(h.budget, likely), escrow.Minus(h.cushion, likely), m.supply.ahead
 		}
 		if m.supply.ahead && want.Budget == (charter.Budget{}) {
@@ -190,11 +190,11 @@ func (m *Market) takeBudget(slot escrow.Slot, d ledger.Demand, lenders Nations, 
 	}
 }
 
-// dropDoubts lets bookings count on budget that floors probably keep. It reports whether there was any.
-func (p *pool) dropDoubts() (some bool) {
+// countOnKept lets bookings count on budget that floors probably keep. It reports whether there was any.
+func (p *pool) countOnKept() (some bool) {
 	for nation := range p.holders {
 		h := &p.holders[nation]
-		some, h.doubted = some || h.doubted != charter.Budget{}, charter.Budget{}
+		some, h.likelyKept = some || h.likelyKept != charter.Budget{}, charter.Budget{}
 	}
 	return some
 }
@@ -228,7 +228,7 @@ func (m *Market) nextLender(slot escrow.Slot, need charter.Budget, lenders Natio
 		nation := (m.self + slot.Satellite + int(slot.Hour) + i) % len(p.holders)
 		has := p.holders[nation].budget
 		if cushions {
-			has = escrow.Excess(p.holders[nation].cushion, p.holders[nation].doubted)
+			has = escrow.Excess(p.holders[nation].cushion, p.holders[nation].likelyKept)
 		}
 		if nation == m.self || !lenders.Has(nation) || escrow.Least(has, need) == (charter.Budget{}) {
 			continue

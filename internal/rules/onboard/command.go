@@ -78,10 +78,10 @@ type lane struct {
 	// lowCeiling says that it is only when a segment was written, and so too low by however long that took to come.
 	lowCeiling bool
 	// ifFrozen is the time by the clock as it was last set forward, until the owner has answered a later report. See time.go.
-	ifFrozen  ceiling
-	undoubted undoubted
-	heardS    int64 // the uptime at which its last segment came
-	answeredS int64 // the uptime of the newest report that a segment has answered
+	ifFrozen   ceiling
+	soundClock soundClock
+	heardS     int64 // the uptime at which its last segment came
+	answeredS  int64 // the uptime of the newest report that a segment has answered
 	// answeredWholeS is the same for reports that had every receipt. The owner takes that answer as a retry of them all.
 	answeredWholeS int64
 }

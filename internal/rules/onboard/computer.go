@@ -24,7 +24,7 @@
 // A command's way through the files: segment.go opens it, authority.go takes the
 // deeds and certificates that came with it, command.go checks and loads it,
 // execute.go runs it once time.go agrees that it is due and safemode.go that no lost
-// certificate can have revoked it, and receipts.go reports it. recorder.go sends its data down. doubt.go and steer.go
+// certificate can have revoked it, and receipts.go reports it. recorder.go sends its data down. clock_error.go and steer.go
 // use what a majority of the owners say of the time.
 package onboard
 

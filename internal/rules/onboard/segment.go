@@ -149,6 +149,6 @@ func (c *Computer) listen(s *msg.Segment) {
 		earlierBootsTo = min(lane.earlierBootsTo, earlierBootsTo)
 	}
 	lane.heard, lane.earlierBootsTo, lane.openVotes = true, earlierBootsTo, s.OpenVotes
-	c.endDoubts()
+	c.dropClockErrors()
 	c.resume()
 }

@@ -127,13 +127,13 @@ func (c *Computer) takeCeiling(l *lane, s *msg.Segment) {
 	if s.ReportedWatchS < l.answeredS || s.ReportedWatchS > uptimeS {
 		return
 	}
-	l.answeredS, l.undoubted = s.ReportedWatchS, undoubtedIn(s)
+	l.answeredS, l.soundClock = s.ReportedWatchS, soundClockIn(s)
 	if s.ReportedWatchS >= c.owners[s.Nation].wholeFromS {
 		l.answeredWholeS = s.ReportedWatchS
 	}
 	reported := ceiling{min(s.ReportedBy, lastTime), s.ReportedWatchS}
-	if s.ReportedDoubtS > 0 && c.hasKeptPace(l, ceiling{s.ReportedBy - s.ReportedDoubtS, s.ReportedWatchS}) {
-		reported.time = min(s.ReportedBy-s.ReportedDoubtS, lastTime)
+	if s.ReportedClockErrorS > 0 && c.hasKeptPace(l, ceiling{s.ReportedBy - s.ReportedClockErrorS, s.ReportedWatchS}) {
+		reported.time = min(s.ReportedBy-s.ReportedClockErrorS, lastTime)
 	}
 	if l.ifFrozen.time != 0 && reported.time > 0 && reported.uptimeS > l.ifFrozen.uptimeS {
 		if l.ifFrozen.at(uptimeS) > c.latest(l) {

@@ -15,13 +15,13 @@ const (
 // A group is one nation's replicas at real speed, and what its partners say.
 type group struct {
 	*testing.T
-	nowMs       int64
-	replicas    []*replica
-	partners    []int64 // how far ahead each that is heard says that it is
-	theirDoubtS int64
-	stations    []groundStation
-	ledgerS     int64
-	era         uint64
+	nowMs            int64
+	replicas         []*replica
+	partners         []int64 // how far ahead each that is heard says that it is
+	theirClockErrorS int64
+	stations         []groundStation
+	ledgerS          int64
+	era              uint64
 }
 
 type replica struct {
@@ -32,7 +32,7 @@ type replica struct {
 
 // newGroup starts replicas whose clocks are so far ahead.
 func newGroup(t *testing.T, aheadS ...int64) *group {
-	g := &group{T: t, nowMs: began * 1000, ledgerS: began, theirDoubtS: UnknownS}
+	g := &group{T: t, nowMs: began * 1000, ledgerS: began, theirClockErrorS: UnknownS}
 	for i, s := range aheadS {
 		g.replicas = append(g.replicas, &replica{aheadS: s})
 		g.replicas[i].Keeper, g.replicas[i].startedMs = New(len(aheadS), nations, 0), g.nowMs
@@ -87,7 +87,7 @@ func (g *group) wait(seconds int64) {
 				}
 			}
 			for nation, aheadS := range g.partners {
-				r.HearPartner(g.moment(r), nation+1, g.nowMs+aheadS*1000, g.nowMs+(aheadS+g.theirDoubtS)*1000, 0)
+				r.HearPartner(g.moment(r), nation+1, g.nowMs+aheadS*1000, g.nowMs+(aheadS+g.theirClockErrorS)*1000, 0)
 			}
 			for station := range g.stations {
 				g.hearStation(r, station)
@@ -108,16 +108,16 @@ func (g *group) outage(seconds int64) {
 }
 
 // expect wants the ledger, and each replica that is up, to be so far ahead of the truth.
-func (g *group) expect(aheadS, doubtS int64) {
+func (g *group) expect(aheadS, clockErrorS int64) {
 	g.Helper()
 	want := g.nowMs/1000 + aheadS
 	for i, r := range g.replicas {
 		if r.Keeper == nil {
 			continue
 		}
-		if told := g.tell(i); apart(told.Now, want) > 1 || apart(g.ledgerS, want) > 1 || told.DoubtS < doubtS || told.DoubtS > doubtS+6 {
+		if told := g.tell(i); apart(told.Now, want) > 1 || apart(g.ledgerS, want) > 1 || told.ClockErrorS < clockErrorS || told.ClockErrorS > clockErrorS+6 {
 			g.Errorf("replica %d is %d s ahead with a doubt of %d s, and the ledger %d s; want %d and %d",
-				i, told.Now-g.nowMs/1000, told.DoubtS, g.ledgerS-g.nowMs/1000, aheadS, doubtS)
+				i, told.Now-g.nowMs/1000, told.ClockErrorS, g.ledgerS-g.nowMs/1000, aheadS, clockErrorS)
 		}
 	}
 }

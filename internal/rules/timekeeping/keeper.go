@@ -73,9 +73,9 @@ type Reading struct {
 
 // A Time is what a replica dates its proposals with.
 type Time struct {
-	Now    int64 // 0 while it can't tell
-	DoubtS int64 // how much later it may really be
-	Era    uint64
+	Now         int64 // 0 while it can't tell
+	ClockErrorS int64 // how much later it may really be
+	Era         uint64
 	// LatestS is the latest that it may be by the nation's own clocks. Partners are told this and not the
 	// doubt, or nations whose machines had all been frozen would go on reassuring each other.
 	LatestS int64
@@ -256,7 +256,7 @@ func (k *Keeper) Tell(m Moment) Time {
 	if k.stationsBearOut(m, told, k.leadSinceMs) && !m.agree(told, shown) {
 		shown.latest = told.latest // the clocks have leapt, and no time was lost
 	}
-	t.DoubtS = max(told.latest, min(shown.latest, k.accordHasNotPassed(m)), k.accordHasReached(m, told))/1000 - t.Now
+	t.ClockErrorS = max(told.latest, min(shown.latest, k.accordHasNotPassed(m)), k.accordHasReached(m, told))/1000 - t.Now
 	if !m.agree(instant(told.earliest), clocks[0]) {
 		t.LeadS = m.ClockMs/1000 - t.Now
 	}

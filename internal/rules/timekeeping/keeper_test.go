@@ -8,9 +8,9 @@ import (
 
 func TestTheTrueTimeIsWithinTheDoubt(t *testing.T) {
 	for name, c := range map[string]struct {
-		replicas     int
-		aheadS       []int64 // of each sibling that has been heard
-		lagS, doubtS int64
+		replicas          int
+		aheadS            []int64 // of each sibling that has been heard
+		lagS, clockErrorS int64
 	}{
 		"one behind, of three":     {3, []int64{-900, 0}, 0, 0},
 		"one ahead, of three":      {3, []int64{900, 0}, 0, 0},
@@ -23,8 +23,8 @@ func TestTheTrueTimeIsWithinTheDoubt(t *testing.T) {
 		for i, aheadS := range c.aheadS {
 			k.HearSibling(m, i+1, Reading{ClockMs: m.ClockMs + aheadS*1000, Speed: 1}, 0)
 		}
-		if told := k.Tell(m); began-told.Now != c.lagS || told.DoubtS != c.doubtS {
-			t.Errorf("%s: it lags %d s with a doubt of %d s, want %d and %d", name, began-told.Now, told.DoubtS, c.lagS, c.doubtS)
+		if told := k.Tell(m); began-told.Now != c.lagS || told.ClockErrorS != c.clockErrorS {
+			t.Errorf("%s: it lags %d s with a doubt of %d s, want %d and %d", name, began-told.Now, told.ClockErrorS, c.lagS, c.clockErrorS)
 		}
 	}
 }
@@ -118,18 +118,18 @@ func TestPartnersAloneMoveNothingAndStopNothing(t *testing.T) {
 		for liars := range nations {
 			g := running(t)
 			g.partners = times(liars, aheadS)
-			doubtS := int64(0)
+			clockErrorS := int64(0)
 			if liars > nations/2 {
-				doubtS = max(aheadS, 0)
+				clockErrorS = max(aheadS, 0)
 			}
 			g.wait(3)
-			g.expect(0, doubtS)
+			g.expect(0, clockErrorS)
 			g.outage(3 * dayS)
 			g.wait(1 + 3)                               // a cold start asks around for 3 s
 			if liars > nations/2 && aheadS == -2*dayS { // which can't be told from a bad time server, and expires nothing
 				g.expect(aheadS, -aheadS)
 			} else {
-				g.expect(0, doubtS)
+				g.expect(0, clockErrorS)
 			}
 		}
 	}
@@ -137,8 +137,8 @@ func TestPartnersAloneMoveNothingAndStopNothing(t *testing.T) {
 
 func TestAMajorityOfTheNationsEndsTheDoubtThatALeapBrings(t *testing.T) {
 	for name, c := range map[string]struct {
-		partners            int
-		theirDoubtS, doubtS int64
+		partners                      int
+		theirClockErrorS, clockErrorS int64
 	}{
 		"a majority is sure":       {nations/2 + 1, 0, 0},
 		"too few are heard":        {nations / 2, 0, yearS},
@@ -146,10 +146,10 @@ func TestAMajorityOfTheNationsEndsTheDoubtThatALeapBrings(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := running(t)
-			g.partners, g.theirDoubtS = times(c.partners, 0), c.theirDoubtS
+			g.partners, g.theirClockErrorS = times(c.partners, 0), c.theirClockErrorS
 			g.skew(yearS, 0, 1, 2)
 			g.wait(3)
-			g.expect(0, c.doubtS)
+			g.expect(0, c.clockErrorS)
 			if told := g.tell(0); told.LatestS < told.Now+yearS {
 				t.Error("it passes on what partners said as its own word")
 			}
@@ -159,7 +159,7 @@ func TestAMajorityOfTheNationsEndsTheDoubtThatALeapBrings(t *testing.T) {
 
 func TestWhatPartnersSaidBeforeAFreezeEndsNoDoubt(t *testing.T) {
 	g := running(t)
-	g.partners, g.theirDoubtS = times(nations-1, 0), 0
+	g.partners, g.theirClockErrorS = times(nations-1, 0), 0
 	g.wait(3)
 	g.partners = nil
 	g.skew(900, 0, 1, 2) // all that frozen machines can see of it
@@ -175,7 +175,7 @@ func TestAMinorityOfLiarsHidesNoFreeze(t *testing.T) {
 		for _, r := range g.replicas {
 			r.startedMs += frozenS * 1000 // its monotonic clock stood still
 		}
-		g.partners, g.theirDoubtS = append(times(nations/2, -frozenS), times(honest, 0)...), 0
+		g.partners, g.theirClockErrorS = append(times(nations/2, -frozenS), times(honest, 0)...), 0
 		g.wait(3)
 		g.expect(-frozenS, frozenS)
 	}
@@ -188,8 +188,8 @@ func TestSlowReadingsCountWithMoreDoubt(t *testing.T) {
 		k.HearSibling(m, sibling, Reading{ClockMs: m.ClockMs - tookMs/2, Speed: 1}, tookMs)
 	}
 	k.Tell(m)
-	if told := k.Tell(m); told.Now != began || told.DoubtS != tookMs/2/1000 {
-		t.Errorf("it is %d s ahead with a doubt of %d s, want 0 and 4", told.Now-began, told.DoubtS)
+	if told := k.Tell(m); told.Now != began || told.ClockErrorS != tookMs/2/1000 {
+		t.Errorf("it is %d s ahead with a doubt of %d s, want 0 and 4", told.Now-began, told.ClockErrorS)
 	}
 }
 
@@ -288,7 +288,7 @@ func TestTheTimeIsRightWhileAnyReplicaStaysUp(t *testing.T) {
 				if r.Keeper == nil {
 					continue
 				}
-				if told, truth := g.tell(i), g.nowMs/1000; g.ledgerS > truth || told.Now != 0 && (told.Now != truth || told.DoubtS < 0) {
+				if told, truth := g.tell(i), g.nowMs/1000; g.ledgerS > truth || told.Now != 0 && (told.Now != truth || told.ClockErrorS < 0) {
 					t.Fatalf("seed %d: at %d the ledger has %d, and replica %d tells %+v", seed, truth, g.ledgerS, i, told)
 				}
 			}

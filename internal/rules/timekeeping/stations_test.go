@@ -185,7 +185,7 @@ func TestAColdStartUnderABadTimeServerAsksStationsAndPartners(t *testing.T) {
 				if g.wait(2); g.ledgerS != before {
 					t.Error("it decided before anyone could answer")
 				}
-				g.stations, g.partners, g.theirDoubtS = stations, times(c.partners, 0), 0
+				g.stations, g.partners, g.theirClockErrorS = stations, times(c.partners, 0), 0
 				g.wait(10)
 				g.expect(0, 0)
 			})
@@ -311,7 +311,7 @@ func TestALedgerThatIsFoundedLateAsksItsPartnersBeforeItBelievesItsMachines(t *t
 	if g.wait(2); g.ledgerS != 0 {
 		t.Error("it decided before anyone could answer")
 	}
-	g.partners, g.theirDoubtS = times(4, 0), 0
+	g.partners, g.theirClockErrorS = times(4, 0), 0
 	g.wait(10)
 	g.expect(0, 0)
 }

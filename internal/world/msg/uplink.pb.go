@@ -301,12 +301,12 @@ type Segment struct {
 	BlackoutsMemos [][]byte    `protobuf:"bytes,250,rep,name=blackouts_memos,json=blackoutsMemos,proto3" json:"blackouts_memos,omitempty"` // from earlier reports, of other nations' lists that boot has lost; see BlackoutsAboard
 	// The owner had this boot's report with that watch_s by this time at the latest, if it has had
 	// any. So the satellite can tell how late it may be.
-	ReportedWatchS   int64    `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
-	ReportedBy       int64    `protobuf:"varint,16,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
-	ReportedDoubtS   int64    `protobuf:"varint,42,opt,name=reported_doubt_s,json=reportedDoubtS,proto3" json:"reported_doubt_s,omitempty"`       // how much of reported_by is the owner's doubt of its own time
-	UndoubtedBootsTo int64    `protobuf:"varint,43,opt,name=undoubted_boots_to,json=undoubtedBootsTo,proto3" json:"undoubted_boots_to,omitempty"` // what earlier_boots_to would be without that doubt, if there is any
-	Given            []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                                  // for the hours in which its commands need more than the owner's share
-	Partial          bool     `protobuf:"varint,360,opt,name=partial,proto3" json:"partial,omitempty"`                                            // it may lack commands that an earlier mandate has loaded; never set under the first
+	ReportedWatchS      int64    `protobuf:"varint,15,opt,name=reported_watch_s,json=reportedWatchS,proto3" json:"reported_watch_s,omitempty"`
+	ReportedBy          int64    `protobuf:"varint,16,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	ReportedClockErrorS int64    `protobuf:"varint,42,opt,name=reported_clock_error_s,json=reportedClockErrorS,proto3" json:"reported_clock_error_s,omitempty"` // how much of reported_by is the owner's doubt of its own time
+	SoundClockBootsTo   int64    `protobuf:"varint,43,opt,name=sound_clock_boots_to,json=soundClockBootsTo,proto3" json:"sound_clock_boots_to,omitempty"`       // what earlier_boots_to would be without that doubt, if there is any
+	Given               []*Given `protobuf:"bytes,17,rep,name=given,proto3" json:"given,omitempty"`                                                             // for the hours in which its commands need more than the owner's share
+	Partial             bool     `protobuf:"varint,360,opt,name=partial,proto3" json:"partial,omitempty"`                                                       // it may lack commands that an earlier mandate has loaded; never set under the first
 	// What the last report that the owner took in said. The satellite reports again while that is out of date.
 	BlackoutsSeen    uint64       `protobuf:"fixed64,1360,opt,name=blackouts_seen,json=blackoutsSeen,proto3" json:"blackouts_seen,omitempty"` // the sum of their versions
 	SafeModeSeen     bool         `protobuf:"varint,1361,opt,name=safe_mode_seen,json=safeModeSeen,proto3" json:"safe_mode_seen,omitempty"`
@@ -493,16 +493,16 @@ func (x *Segment) GetReportedBy() int64 {
 	return 0
 }
 
-func (x *Segment) GetReportedDoubtS() int64 {
+func (x *Segment) GetReportedClockErrorS() int64 {
 	if x != nil {
-		return x.ReportedDoubtS
+		return x.ReportedClockErrorS
 	}
 	return 0
 }
 
-func (x *Segment) GetUndoubtedBootsTo() int64 {
+func (x *Segment) GetSoundClockBootsTo() int64 {
 	if x != nil {
-		return x.UndoubtedBootsTo
+		return x.SoundClockBootsTo
 	}
 	return 0
 }
@@ -1744,7 +1744,7 @@ var File_internal_world_msg_uplink_proto protoreflect.FileDescriptor
 
 const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xbe\b\n" +
+	"\x1finternal/world/msg/uplink.proto\x12\x06boreal\x1a\"internal/world/msg/authority.proto\x1a\x1finternal/world/msg/flight.proto\"\xcc\b\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06nation\x18\x01 \x01(\x05R\x06nation\x12\x18\n" +
 	"\amandate\x18\x02 \x01(\rR\amandate\x12\x1c\n" +
@@ -1771,9 +1771,9 @@ const file_internal_world_msg_uplink_proto_rawDesc = "" +
 	"\x0fblackouts_memos\x18\xfa\x01 \x03(\fR\x0eblackoutsMemos\x12(\n" +
 	"\x10reported_watch_s\x18\x0f \x01(\x03R\x0ereportedWatchS\x12\x1f\n" +
 	"\vreported_by\x18\x10 \x01(\x03R\n" +
-	"reportedBy\x12(\n" +
-	"\x10reported_doubt_s\x18* \x01(\x03R\x0ereportedDoubtS\x12,\n" +
-	"\x12undoubted_boots_to\x18+ \x01(\x03R\x10undoubtedBootsTo\x12#\n" +
+	"reportedBy\x123\n" +
+	"\x16reported_clock_error_s\x18* \x01(\x03R\x13reportedClockErrorS\x12/\n" +
+	"\x14sound_clock_boots_to\x18+ \x01(\x03R\x11soundClockBootsTo\x12#\n" +
 	"\x05given\x18\x11 \x03(\v2\r.boreal.GivenR\x05given\x12\x19\n" +
 	"\apartial\x18\xe8\x02 \x01(\bR\apartial\x12&\n" +
 	"\x0eblackouts_seen\x18\xd0\n" +

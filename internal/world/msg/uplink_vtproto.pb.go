@@ -142,15 +142,15 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
-	if m.UndoubtedBootsTo != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoubtedBootsTo))
+	if m.SoundClockBootsTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoundClockBootsTo))
 		i--
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xd8
 	}
-	if m.ReportedDoubtS != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedDoubtS))
+	if m.ReportedClockErrorS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedClockErrorS))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1401,11 +1401,11 @@ func (m *Segment) SizeVT() (n int) {
 	if m.Gap != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gap))
 	}
-	if m.ReportedDoubtS != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedDoubtS))
+	if m.ReportedClockErrorS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedClockErrorS))
 	}
-	if m.UndoubtedBootsTo != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndoubtedBootsTo))
+	if m.SoundClockBootsTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoundClockBootsTo))
 	}
 	if len(m.TargetBlocks) > 0 {
 		for _, e := range m.TargetBlocks {
@@ -2353,9 +2353,9 @@ func (m *Segment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 42:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportedDoubtS", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedClockErrorS", wireType)
 			}
-			m.ReportedDoubtS = 0
+			m.ReportedClockErrorS = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2365,16 +2365,16 @@ func (m *Segment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReportedDoubtS |= int64(b&0x7F) << shift
+				m.ReportedClockErrorS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 43:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UndoubtedBootsTo", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SoundClockBootsTo", wireType)
 			}
-			m.UndoubtedBootsTo = 0
+			m.SoundClockBootsTo = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2384,7 +2384,7 @@ func (m *Segment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UndoubtedBootsTo |= int64(b&0x7F) << shift
+				m.SoundClockBootsTo |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

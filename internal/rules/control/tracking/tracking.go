@@ -34,13 +34,13 @@ const (
 // A Tracker follows one ledger's orbits. The zero value is that of a new leader.
 type Tracker struct {
 	satellites []progress
-	settled    uint64 // 1 + the ledger's doubts when nothing was left to do
+	settled    uint64 // 1 + the ledger's RecheckVersion when nothing was left to do
 	next       int    // the satellite to recheck first
 }
 
 type progress struct {
 	planned   uint64 // 1 + the version of the orbit that its contacts were fitted to
-	checked   uint64 // 1 + its doubts at the last recheck
+	checked   uint64 // 1 + its RecheckVersion at the last recheck
 	recheckAt time.Duration
 	restedAt  int64 // when a whole burst of replans is allowed again
 }
@@ -51,12 +51,12 @@ type Job func(ledger.Archive) []*ledger.Command
 
 // Next returns the next job, or nil if none is due.
 func (t *Tracker) Next(now time.Duration, l *ledger.Ledger) Job {
-	doubts, refitted := l.Orbits().Doubts()
+	version, refitted := l.Orbits().RecheckVersion()
 	if l.ReplansFrom() == 0 {
 		*t = Tracker{}
 		return nil
 	}
-	if !refitted || t.settled == 1+doubts {
+	if !refitted || t.settled == 1+version {
 		return nil
 	}
 	t.satellites = append(t.satellites, make([]progress, len(l.Charter().Satellites)-len(t.satellites))...)
@@ -64,12 +64,12 @@ func (t *Tracker) Next(now time.Duration, l *ledger.Ledger) Job {
 	if len(moved) > 0 {
 		return t.replan(l, moved)
 	}
-	lanes, later := t.doubted(now, l)
+	lanes, later := t.toRecheck(now, l)
 	if len(lanes) > 0 {
 		return recheck(l.Charter(), l.Orbits().Sky(), lanes)
 	}
 	if !putOff && !later {
-		t.settled = 1 + doubts
+		t.settled = 1 + version
 	}
 	return nil
 }
@@ -120,17 +120,17 @@ type lane struct {
 	aims             []ledger.Aim
 }
 
-// doubted returns the next few lanes to recheck, and whether any must wait.
-func (t *Tracker) doubted(now time.Duration, l *ledger.Ledger) (lanes []lane, later bool) {
+// toRecheck returns the next few lanes to recheck, and whether any must wait.
+func (t *Tracker) toRecheck(now time.Duration, l *ledger.Ledger) (lanes []lane, later bool) {
 	for looked, items := 0, 0; looked < len(t.satellites) && items < jobItems; looked++ {
 		satellite := t.next
 		t.next = (t.next + 1) % len(t.satellites)
 		switch p := &t.satellites[satellite]; {
-		case p.checked == 1+l.DoubtsOn(satellite):
+		case p.checked == 1+l.RecheckVersion(satellite):
 		case now < p.recheckAt:
 			later = true
 		default:
-			p.checked, p.recheckAt = 1+l.DoubtsOn(satellite), now+recheckEvery
+			p.checked, p.recheckAt = 1+l.RecheckVersion(satellite), now+recheckEvery
 			ln := lane{satellite, l.Orbits().Version(satellite), slices.Clone(l.Contacts(satellite)), l.Unseen(satellite), l.Aims(satellite)}
 			lanes, items = append(lanes, ln), items+len(ln.contacts)+len(ln.aims)
 		}

@@ -24,8 +24,8 @@ type Orbits struct {
 	unflown []int               // satellites whose elements the sky lacks
 
 	// These tell the leader what to recheck. They are not saved, since a new leader rechecks everything.
-	refitted bool   // some nation has planned by other elements than the charter's
-	doubts   uint64 // the ledger's version when any satellite last needed a recheck
+	refitted       bool   // some nation has planned by other elements than the charter's
+	recheckVersion uint64 // the ledger's version when any satellite last needed a recheck
 }
 
 // LoadElements reads them from a store, which may be empty. Fly must follow.
@@ -83,11 +83,13 @@ func (o *OrbitInUse) Has(e *msg.Elements) bool {
 // NoteRefitted follows contacts that some nation has planned by other elements than the charter's.
 func (all *Orbits) NoteRefitted() { all.refitted = true }
 
-// Doubt notes that some satellite needs a recheck, as of a version of the ledger.
-func (all *Orbits) Doubt(version uint64) { all.doubts, all.refitted = version, true }
+// NeedRecheck notes that some satellite needs a recheck, as of a version of the ledger.
+func (all *Orbits) NeedRecheck(version uint64) { all.recheckVersion, all.refitted = version, true }
 
-// Doubts changes whenever any satellite needs a recheck. None ever does unless refitted is true.
-func (all *Orbits) Doubts() (doubts uint64, refitted bool) { return all.doubts, all.refitted }
+// RecheckVersion changes whenever any satellite needs a recheck. None ever does unless refitted is true.
+func (all *Orbits) RecheckVersion() (recheckVersion uint64, refitted bool) {
+	return all.recheckVersion, all.refitted
+}
 
 // PutUnseen stores the contacts that a recheck has ruled out, in place of its satellite's earlier ones.
 func PutUnseen(s store.Store, r *Recheck) {

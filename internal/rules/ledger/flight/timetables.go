@@ -174,9 +174,9 @@ func Flown(r store.Reader, nation int, hour int64) *msg.Timetable {
 	return &msg.Timetable{Hour: hour, Contacts: slices.DeleteFunc(replanned(r, nation, t), calledOff)}
 }
 
-// Doubtful returns the satellites with which a chunk has a contact that a sky rules out. That is no fault if either
+// RuledOut returns the satellites with which a chunk has a contact that a sky rules out. That is no fault if either
 // nation has fresh elements, since the other may lack them. So it only has the leader recheck those satellites.
-func Doubtful(c *charter.Charter, sky *orbit.Sky, fresh bool, chunk *msg.Chunk) (satellites []int32) {
+func RuledOut(c *charter.Charter, sky *orbit.Sky, fresh bool, chunk *msg.Chunk) (satellites []int32) {
 	for _, entry := range chunk.Entries {
 		notice := new(msg.Notice)
 		if msg.Decode(entry, notice) != nil {

@@ -3,7 +3,7 @@
 import { castVote, first, get, list, poll } from './api.js';
 import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { countReachable, isStale, linkTo, live, mayAdminister, nations, partner, tick } from './live.js';
-import { badge, count, doubt, energy, failure, length, nationName, nationTag, plural, purpose, satelliteName, sentence, storage, time, tint, together } from './words.js';
+import { badge, count, incompleteNote, energy, failure, length, nationName, nationTag, plural, purpose, satelliteName, sentence, storage, time, tint, together } from './words.js';
 
 export const title = 'Accord';
 
@@ -21,7 +21,7 @@ export function open(root, _, signal) {
   poll(signal, 3000, async () => {
     const { loans, partial, incomplete } = await get('loans');
     const sum = name => count(loans.reduce((total, loan) => total + loan[name], 0));
-    show(lending, doubt(incomplete), loanTable(netOf(loans)));
+    show(lending, incompleteNote(incomplete), loanTable(netOf(loans)));
     show(lent, `${partial ? 'the first ' : ''}${sum('deeds')} deeds for this hour and later, ${sum('in_transit')} in transit`);
   });
 

@@ -4,7 +4,7 @@ import { get, getSlowly, poll, refusal } from './api.js';
 import { field, form, h, panel, show, table, timeField, timeOf } from './dom.js';
 import { remember } from './live.js';
 import { satelliteChoice } from './orders.js';
-import { badge, count, doubt, energy, explain, length, meter, nationName, nationTag, noAnswer, plural, satelliteLink, storage, tint, together } from './words.js';
+import { badge, count, incompleteNote, energy, explain, length, meter, nationName, nationTag, noAnswer, plural, satelliteLink, storage, tint, together } from './words.js';
 
 export const title = 'Balance';
 
@@ -39,7 +39,7 @@ export function open(root, parameters, signal) {
     const wanted = () => balance && { from: balance.from, to: balance.to, satellite: balance.satellite, between, cursor, limit: pageSize }, asked = wanted();
     const page = await get('deeds', asked);
     if (JSON.stringify(asked) !== JSON.stringify(wanted())) return;
-    show(deeds, doubt(page.incomplete), deedTable(page));
+    show(deeds, incompleteNote(page.incomplete), deedTable(page));
     show(paging, between && h('button', { 'data-key': 'all', onclick: () => turnTo() }, 'All nations'),
       h('button', { disabled: !cursor, onclick: () => turnTo(between) }, 'First'),
       h('button', { disabled: !page.next, 'data-repeats': true, onclick: () => turnTo(between, page.next) }, 'Later'));

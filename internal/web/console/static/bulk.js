@@ -4,7 +4,7 @@ import { getExport, list, pause, post, submit } from './api.js';
 import { field, form, h, select, show } from './dom.js';
 import { borrowingField, borrowingOf } from './imaging.js';
 import { mayHurry, mayTask } from './live.js';
-import { count, doubt, meter, plural, sentence, spaced, time, together } from './words.js';
+import { count, incompleteNote, meter, plural, sentence, spaced, time, together } from './words.js';
 
 const batchSize = 200;
 const triesABatch = 10;
@@ -59,13 +59,13 @@ export function openBulk(root, filter, openStates) {
     const found = await list('orders', { ...wanted, state: wanted.state || openStates.join(), limit: 10000 }, { onPage });
     // The queued go first, or they would be granted what the others free.
     const open = openStates.flatMap(word => found.filter(({ state, cancelling }) => state === word && !cancelling));
-    return [open.length ? ask(open, Boolean(wanted.campaign), incomplete) : h('p', 'No open order matches.'), doubt(incomplete)];
+    return [open.length ? ask(open, Boolean(wanted.campaign), incomplete) : h('p', 'No open order matches.'), incompleteNote(incomplete)];
   }
 
   // A campaign never orders a cancelled scene again, so its orders are taken only if the desk says so.
   function ask(open, withScenes, incomplete) {
     const scenes = open.filter(({ campaign }) => campaign), doomed = withScenes ? open : open.filter(({ campaign }) => !campaign);
-    const cancel = async () => [await inBatches(doomed.map(({ id }) => id), ids => post('cancellations', { ids })), doubt(incomplete)];
+    const cancel = async () => [await inBatches(doomed.map(({ id }) => id), ids => post('cancellations', { ids })), incompleteNote(incomplete)];
     const states = [...Map.groupBy(doomed, ({ state }) => state)].map(([state, some]) => `${count(some.length)} ${spaced(state)}`);
     return h('div.doomed',
       doomed.length > 0 && h('p', `This would cancel ${together(states)}. `, doomed.some(({ state }) => ['sealed', 'on_board'].includes(state)) && 'One that is sealed or on board may still run.'),
@@ -73,7 +73,7 @@ export function openBulk(root, filter, openStates) {
       doomed.length > doomedShown && h('p.dim', `and ${count(doomed.length - doomedShown)} more`),
       scenes.length > 0 && h('p', `Campaigns have ${plural(scenes.length, 'order')} that ${withScenes ? 'would go, and whose scenes would be given up' : 'would stay'}.`),
       h('p.actions', doomed.length > 0 && button('cancel-these', `Cancel ${plural(doomed.length, 'order')}`, () => act(cancel)),
-        scenes.length > 0 && !withScenes && button('with-scenes', 'Take the campaigns’ orders too', () => show(outcome, ask(open, true, incomplete), doubt(incomplete))),
+        scenes.length > 0 && !withScenes && button('with-scenes', 'Take the campaigns’ orders too', () => show(outcome, ask(open, true, incomplete), incompleteNote(incomplete))),
         button('keep-these', 'Keep them', () => show(outcome))));
   }
 
@@ -96,7 +96,7 @@ export function openBulk(root, filter, openStates) {
     const { blob, incomplete } = await getExport({ ...filter(), format }), href = URL.createObjectURL(blob);
     h('a', { href, download: `orders.${format}` }).click();
     URL.revokeObjectURL(href);
-    return doubt(incomplete);
+    return incompleteNote(incomplete);
   }
 }
 

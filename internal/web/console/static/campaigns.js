@@ -10,7 +10,7 @@ import { outline, pointsOf } from './map/area.js';
 import { Atlas } from './map/atlas.js';
 import { showFleet } from './map/fleet.js';
 import { fill, stroke } from './map/ground.js';
-import { badge, count, doubt, noAnswer, plural } from './words.js';
+import { badge, count, incompleteNote, noAnswer, plural } from './words.js';
 
 export const title = 'Campaigns';
 
@@ -72,7 +72,7 @@ export function open(root, parameters, signal) {
     const campaigns = await list('campaigns', { limit: mostListed }, { most: mostListed, onPage: page => { last = { ...last, next: null, ...page }; } });
     if (isFirst && !composer && !chosen && campaigns.length) choose(campaigns[0].id);
     isFirst = false;
-    show(rows, doubt(last.incomplete), table(['Campaign', 'State', 'Coverage', '#Covered'], campaigns.map(c =>
+    show(rows, incompleteNote(last.incomplete), table(['Campaign', 'State', 'Coverage', '#Covered'], campaigns.map(c =>
       h('tr', { 'data-key': c.id, class: c.id === chosen && 'chosen' },
         h('td.id', h('button.link', { onclick: () => choose(c.id), title: c.note ?? c.id }, c.id)), h('td', badge(c.state)), h('td', coverageBar(c)),
         h('td.number', count(c.coverage.covered), h('span.dim', ` / ${count(c.scenes * c.rounds)}`)))), 'No campaign yet.'),

@@ -5,7 +5,7 @@ import { openBulk } from './bulk.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { isStale, live, remember, tick } from './live.js';
 import { endings, followOrder, stateOf } from './order.js';
-import { badge, count, doubt, energy, explain, noAnswer, place, satelliteLink, satelliteName, spaced, storage, time } from './words.js';
+import { badge, count, incompleteNote, energy, explain, noAnswer, place, satelliteLink, satelliteName, spaced, storage, time } from './words.js';
 
 export const title = 'Orders';
 
@@ -51,7 +51,7 @@ export function open(root, parameters, signal) {
 
   function drawPaging() {
     const freshness = isStale() || failures.size ? badge('doubt', 'not live') : badge('executed', 'live');
-    show(paging, doubt(page?.incomplete),
+    show(paging, incompleteNote(page?.incomplete),
       cursor ? h('button', { 'data-key': 'newest', onclick: () => turnTo(null) }, 'Back to live') : freshness,
       h('button', { disabled: !page?.next, 'data-repeats': true, onclick: () => turnTo(page.next) }, 'Older'));
   }

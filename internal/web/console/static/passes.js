@@ -4,7 +4,7 @@ import { list, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { isFlown, isSilent, live, nations, now, remember, seconds, stamp, tick } from './live.js';
 import { satelliteChoice } from './orders.js';
-import { badge, doubt, length, meter, nationName, nationTag, noAnswer, plural, satelliteLink, stationName, time, tint } from './words.js';
+import { badge, incompleteNote, length, meter, nationName, nationTag, noAnswer, plural, satelliteLink, stationName, time, tint } from './words.js';
 
 export const title = 'Passes';
 
@@ -40,7 +40,7 @@ export function open(root, parameters, signal) {
     const nowS = now(), isKnown = nowS < knownUntilS;
     const shown = passes.filter(pass => (!nation.value || pass.nation === +nation.value) && seconds(pass.end) > nowS);
     const sealed = shown.filter(pass => seconds(pass.cutoff) <= nowS).reverse();
-    show(coming, doubt(incomplete), table(['#Cutoff in', '', 'Starts', '#Lasts', 'Satellite', 'Station', ''],
+    show(coming, incompleteNote(incomplete), table(['#Cutoff in', '', 'Starts', '#Lasts', 'Satellite', 'Station', ''],
       shown.filter(pass => seconds(pass.cutoff) > nowS).slice(0, maxRows).map(pass => {
         const leftS = seconds(pass.cutoff) - nowS;
         return row(pass, h('td.number.countdown', { class: leftS < closeS && 'close' }, length(leftS)), h('td', meter(leftS, 3 * closeS, { class: leftS < closeS && 'close' })),

@@ -3,7 +3,7 @@
 import { ensure, get, poll } from './api.js';
 import { field, form, h, panel, select, show, table } from './dom.js';
 import { keepers, live, majorityOf, mayAdminister, nations } from './live.js';
-import { badge, doubt, failure, nationName, together } from './words.js';
+import { badge, incompleteNote, failure, nationName, together } from './words.js';
 
 export const title = 'Roster';
 export const opensAlways = true; // it has the way out when most stations are dead
@@ -19,7 +19,7 @@ export function open(root, _, signal) {
   const hurry = poll(signal, 3000, async () => {
     const { items, incomplete } = await get('rosters'), roster = items[nation], mayChange = mayTry() && nation === live.status.nation;
     show(version, `version ${roster.version}`);
-    show(members, doubt(incomplete), memberTable(roster, nation === live.status.nation, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))),
+    show(members, incompleteNote(incomplete), memberTable(roster, nation === live.status.nation, mayChange && (({ number, name }) => change('DELETE', `stations/${number}`, undefined, `Remove ${name} for good?`))),
       nation === live.status.nation && [describeQuorum(keepers()), whoGoesAlone(mayChange && chooseAlone)]);
     show(changes, table(['#Version', 'Change'], (roster.changes ?? []).map((what, i) => h('tr', h('td.number', i + 1), h('td.rest', { title: what }, what))).reverse(), 'All is as the charter lists it.'));
     show(tools, mayChange && forms(roster, change));

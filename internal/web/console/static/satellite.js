@@ -5,7 +5,7 @@ import { field, form, h, panel, select, show, svg, table } from './dom.js';
 import { address, live, nations, now, remember, seconds, stamp, tick } from './live.js';
 import { mayHaveRun } from './order.js';
 import { satelliteChoice } from './orders.js';
-import { badge, count, doubt, energy, length, meter, nationName, nationTag, noAnswer, spaced, spanOf, stationName, storage, time, tint } from './words.js';
+import { badge, count, incompleteNote, energy, length, meter, nationName, nationTag, noAnswer, spaced, spanOf, stationName, storage, time, tint } from './words.js';
 
 export const title = 'Satellite';
 

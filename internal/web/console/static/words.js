@@ -73,8 +73,8 @@ export const stillFailing = (problem, what) => problem.final || live.status.halt
 
 export const degrees = angle => `${angle.toFixed(1)}°`;
 
-// doubt is for an answer's mark "incomplete".
-export const doubt = why => why && h('span.dim', ` The list may be incomplete: ${why}.`);
+// incompleteNote is for an answer's mark "incomplete".
+export const incompleteNote = why => why && h('span.dim', ` The list may be incomplete: ${why}.`);
 
 // noAnswer stands where an empty list, or an old one, would pass for the truth.
 export const noAnswer = 'Can’t tell until this replica has answered.';

@@ -34,8 +34,8 @@ const (
 	waitingBytes = 2 * wire.MaxAnswerBytes
 )
 
-// A line is the leader's stream to one station.
-type line struct {
+// A stationStream is the leader's stream to one station.
+type stationStream struct {
 	node     *Node
 	stations *stations
 	station  int
@@ -49,9 +49,9 @@ type line struct {
 
 	// These are guarded by the mu of stations.
 	news  stationNews
-	beats lineBeat
+	beats streamBeat
 
-	lineBookings
+	streamBookings
 }
 
 // stationNews is what a station last said.
@@ -65,14 +65,14 @@ type stationNews struct {
 	blankFrom time.Time
 }
 
-func newLine(s *stations, station int) *line {
-	return &line{
-		node: s.node, stations: s, station: station, awake: clock.NewBell(), due: clock.NewBell(), overdue: clock.NewBell(), lineBookings: newLineBookings(),
+func newLine(s *stations, station int) *stationStream {
+	return &stationStream{
+		node: s.node, stations: s, station: station, awake: clock.NewBell(), due: clock.NewBell(), overdue: clock.NewBell(), streamBookings: newStreamBookings(),
 		replies: make(chan *wire.Reply, 64), reports: make(chan arrival, 64), room: semaphore.NewWeighted(waitingBytes),
 	}
 }
 
-func (ln *line) hear(message *wire.FromStation, inflow *wire.Inflow) {
+func (ln *stationStream) hear(message *wire.FromStation, inflow *wire.Inflow) {
 	s := ln.stations
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -88,14 +88,14 @@ func (ln *line) hear(message *wire.FromStation, inflow *wire.Inflow) {
 	s.detector.Heard(s.now(), ln.station, ln.news.unheard)
 }
 
-func (ln *line) up() bool {
+func (ln *stationStream) up() bool {
 	s := ln.stations
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.detector.State(s.now(), ln.station) == health.Up
 }
 
-func (ln *line) expect() {
+func (ln *stationStream) expect() {
 	s := ln.stations
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -104,7 +104,7 @@ func (ln *line) expect() {
 
 // run keeps the line open until ctx ends. A connection that has fallen silent is left only for one that
 // works, since what it holds may yet arrive.
-func (ln *line) run(ctx context.Context) {
+func (ln *stationStream) run(ctx context.Context) {
 	n := ln.node
 	defer n.peers.Stations.Use(ln.station)()
 	conn, err := n.peers.Stations.Conn(ln.station)
@@ -136,7 +136,7 @@ func (ln *line) run(ctx context.Context) {
 
 // awaitBetter looks for another connection whenever the station is not Up. It returns one, or nil once ctx has ended.
 // From a detour it also goes back to this replica's own link, though not so soon that a bad link could make it flap.
-func (ln *line) awaitBetter(ctx context.Context, conn *peers.StationConn) (better *peers.StationConn) {
+func (ln *stationStream) awaitBetter(ctx context.Context, conn *peers.StationConn) (better *peers.StationConn) {
 	var own *peers.StationConn
 	if conn.Detour {
 		own, _ = ln.node.peers.DialStation(ln.station)
@@ -180,7 +180,7 @@ func (ln *line) awaitBetter(ctx context.Context, conn *peers.StationConn) (bette
 }
 
 // attach runs one stream until it breaks.
-func (ln *line) attach(ctx context.Context, conn *peers.StationConn) error {
+func (ln *stationStream) attach(ctx context.Context, conn *peers.StationConn) error {
 	both, ctx := errgroup.WithContext(ctx)
 	stream, err := wire.NewStationClient(conn).Attach(ctx, grpc.WaitForReady(true))
 	if err != nil {
@@ -195,7 +195,7 @@ func (ln *line) attach(ctx context.Context, conn *peers.StationConn) error {
 	return both.Wait()
 }
 
-func (ln *line) detached() {
+func (ln *stationStream) detached() {
 	ln.closeStream()
 	ln.stations.mu.Lock()
 	defer ln.stations.mu.Unlock()
@@ -204,7 +204,7 @@ func (ln *line) detached() {
 }
 
 // release passes timetables, bookings and replies on once they are safe. If the ledger halts first, it ends the stream.
-func (ln *line) release(ctx context.Context, hold offsite.Hold, timetables *mailbox[*wire.ToStation], safe chan<- []*wire.ToStation) error {
+func (ln *stationStream) release(ctx context.Context, hold offsite.Hold, timetables *mailbox[*wire.ToStation], safe chan<- []*wire.ToStation) error {
 	for {
 		var held []*wire.ToStation
 		select {
@@ -228,7 +228,7 @@ func (ln *line) release(ctx context.Context, hold offsite.Hold, timetables *mail
 	}
 }
 
-func (ln *line) send(ctx context.Context, stream wire.Station_AttachClient, timetables *mailbox[*wire.ToStation], safe <-chan []*wire.ToStation) error {
+func (ln *stationStream) send(ctx context.Context, stream wire.Station_AttachClient, timetables *mailbox[*wire.ToStation], safe <-chan []*wire.ToStation) error {
 	sent := timetablesSent{}
 	beat := func() []*wire.ToStation {
 		outgoing := ln.beat(sent)
@@ -260,7 +260,7 @@ type timetablesSent map[int64]bool
 
 // beat returns a heartbeat. For one of the nation's own stations it adds that station's part of the
 // timetables, those that have yet to be sent. It is told as much as partners are, since they count on it while we are down.
-func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
+func (ln *stationStream) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 	n := ln.node
 	now, _ := n.GuessNow()
 	ln.forgetBookings(now)
@@ -289,7 +289,7 @@ func (ln *line) beat(sent timetablesSent) (outgoing []*wire.ToStation) {
 	return outgoing
 }
 
-func (ln *line) receive(ctx context.Context, stream wire.Station_AttachClient, inflow *wire.Inflow) error {
+func (ln *stationStream) receive(ctx context.Context, stream wire.Station_AttachClient, inflow *wire.Inflow) error {
 	limiter := rate.NewLimiter(messagesPerSecond, messagesPerSecond)
 	for first := true; limiter.Wait(ctx) == nil; first = false {
 		message, err := stream.Recv()

@@ -20,19 +20,19 @@ import (
 
 // A cut cable sends no reset, and TCP would go on retrying for minutes. gRPC's clients won't
 // ping more often than every ten seconds, which is all the time that partners have to catch up.
-// So a line watches for silence itself: after probeAfter it makes a call, and after deadAfter
+// So a connection watches for silence itself: after probeAfter it makes a call, and after deadAfter
 // it gives up.
 //
 // Between nations, a long queue on a thin link is just as silent, and new connections would wait in the same queue.
-// So there a line gives up only once a knock has got through beside it, or after health.HangUpAfter.
+// So there it gives up only once a knock has got through beside it, or after health.HangUpAfter.
 //
-// On an idle line within a nation, the server's own ping comes first, after pingAfter, and that costs both ends less than a call.
-// Most lines between nations are idle spares, and there are a thousand of them. So one that has been heard since it last wrote
+// On an idle connection within a nation, the server's own ping comes first, after pingAfter, and that costs both ends less than a call.
+// Most connections between nations are idle spares, and there are a thousand of them. So one that has been heard since it last wrote
 // rests: it makes no call for restFor, or until probeAfter after its next write.
 //
-// On a thin link a server's ping may wait behind a backlog, until the server takes us for dead. So a line that only hears also calls.
+// On a thin link a server's ping may wait behind a backlog, until the server takes us for dead. So a client that only hears also calls.
 //
-// A probe may wait behind the line's own backlog too. So a sibling's server sends a pulse while a backlog arrives.
+// A probe may wait behind the connection's own backlog too. So a sibling's server sends a pulse while a backlog arrives.
 const (
 	restFor    = 30 * time.Second
 	pingAfter  = 2 * time.Second
@@ -44,8 +44,8 @@ const (
 // A Path makes a bare connection to one process.
 type Path func(context.Context) (net.Conn, error)
 
-// A line makes the connections under one gRPC channel.
-type line struct {
+// A watchedDialer makes the connections under one gRPC channel.
+type watchedDialer struct {
 	path    Path
 	channel *grpc.ClientConn
 	inflow  *Inflow // may be nil
@@ -53,7 +53,7 @@ type line struct {
 	pulses  bool    // the server is a sibling
 }
 
-func (l *line) dial(ctx context.Context, _ string) (net.Conn, error) {
+func (l *watchedDialer) dial(ctx context.Context, _ string) (net.Conn, error) {
 	conn, err := l.path(ctx)
 	if err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func (l *line) dial(ctx context.Context, _ string) (net.Conn, error) {
 }
 
 // hearPulses asks for pulses on the connection that is being made, for as long as that lasts. To arrive is all that they do.
-func (l *line) hearPulses() {
+func (l *watchedDialer) hearPulses() {
 	pulses, err := NewLineClient(l.channel).Pulse(context.Background(), new(TimeRequest))
 	for err == nil {
 		_, err = pulses.Recv()
@@ -101,7 +101,7 @@ func (lineService) Pulse(_ *TimeRequest, stream Line_PulseServer) error {
 
 // probe makes the peer say something. No server has this method, and its
 // refusal is all the answer that is needed.
-func (l *line) probe() {
+func (l *watchedDialer) probe() {
 	ctx, cancel := context.WithTimeout(context.Background(), deadAfter-probeAfter)
 	defer cancel()
 	_ = l.channel.Invoke(ctx, "/boreal.wire.Line/Probe", new(TimeRequest), new(TimeRequest))

@@ -29,8 +29,8 @@ var (
 	errClockMoved = errors.New("the station's clock was wrong; send everything again")
 )
 
-// A line is the stream between the station and one nation's leader.
-type line struct {
+// An ownerStream is the stream between the station and one nation's leader.
+type ownerStream struct {
 	nation int
 	outbox chan *wire.FromStation
 	hangUp context.CancelCauseFunc
@@ -54,7 +54,7 @@ func (s *Station) Attach(stream wire.Station_AttachServer) error {
 	}
 	ctx, hangUp := context.WithCancelCause(stream.Context())
 	defer hangUp(nil)
-	l := &line{nation: caller.Nation, outbox: make(chan *wire.FromStation, maxOutbox), hangUp: hangUp, inflow: wire.CallerInflow(ctx), heardAt: time.Now()}
+	l := &ownerStream{nation: caller.Nation, outbox: make(chan *wire.FromStation, maxOutbox), hangUp: hangUp, inflow: wire.CallerInflow(ctx), heardAt: time.Now()}
 
 	s.mu.Lock()
 	if old := s.lines[l.nation]; old != nil {
@@ -86,7 +86,7 @@ func (s *Station) Attach(stream wire.Station_AttachServer) error {
 	return status.Error(codes.Aborted, context.Cause(ctx).Error())
 }
 
-func (l *line) speak(ctx context.Context, stream wire.Station_AttachServer) error {
+func (l *ownerStream) speak(ctx context.Context, stream wire.Station_AttachServer) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -99,7 +99,7 @@ func (l *line) speak(ctx context.Context, stream wire.Station_AttachServer) erro
 	}
 }
 
-func (s *Station) listen(ctx context.Context, l *line, stream wire.Station_AttachServer) error {
+func (s *Station) listen(ctx context.Context, l *ownerStream, stream wire.Station_AttachServer) error {
 	warned := false
 	for {
 		message, err := stream.Recv()
@@ -119,7 +119,7 @@ func (s *Station) listen(ctx context.Context, l *line, stream wire.Station_Attac
 	}
 }
 
-func (s *Station) take(l *line, message *wire.ToStation) (err error) {
+func (s *Station) take(l *ownerStream, message *wire.ToStation) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lines[l.nation] != l {
@@ -156,7 +156,7 @@ func (s *Station) take(l *line, message *wire.ToStation) (err error) {
 }
 
 // booked acts on the planner's answer to a booking, and passes it on.
-func (s *Station) booked(now int64, l *line, b *wire.Booking, err error) error {
+func (s *Station) booked(now int64, l *ownerStream, b *wire.Booking, err error) error {
 	if errors.Is(err, wire.ErrLacksBase) {
 		l.askForWhole(b)
 	} else if err == nil && s.planner.Due(now, b) {

@@ -14,9 +14,9 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A line is a nation's stream to one station. Any loss breaks it, and a new one
+// A stationStream is a nation's stream to one station. Any loss breaks it, and a new one
 // starts with all that the station lacks.
-type line struct {
+type stationStream struct {
 	stream  uint64 // 0 while there is none
 	life    int    // the station's
 	toldTo  int64  // the first hour whose timetable is not sent
@@ -25,17 +25,17 @@ type line struct {
 	patcher *wire.Patcher
 }
 
-// lines is a leader's streams to the stations, with the real booker and failure detector.
-type lines struct {
-	to       []line // by station
-	opened   uint64 // how many streams there have been
+// stationStreams are a leader's streams to the stations, with the real booker and failure detector.
+type stationStreams struct {
+	to       []stationStream // by station
+	opened   uint64          // how many streams there have been
 	booker   booking.Booker
 	detector *health.Detector
 }
 
-func (n *nation) newLines() *lines {
+func (n *nation) newStationStreams() *stationStreams {
 	stations := len(n.charter.Stations)
-	return &lines{to: make([]line, stations), detector: health.NewDetector(n.now, stations, health.StationBeat)}
+	return &stationStreams{to: make([]stationStream, stations), detector: health.NewDetector(n.now, stations, health.StationBeat)}
 }
 
 // newTick stands for the heartbeats, and starts a tick with the stations that are not Up.
@@ -49,7 +49,7 @@ func (n *nation) newTick() *ledger.Tick {
 			ln.stream = 0
 		case ln.stream == 0 || ln.life != s.life:
 			n.lines.opened++
-			*ln = line{stream: n.lines.opened, life: s.life, patcher: cmp.Or(ln.patcher, new(wire.Patcher))}
+			*ln = stationStream{stream: n.lines.opened, life: s.life, patcher: cmp.Or(ln.patcher, new(wire.Patcher))}
 			if n.stationsNameHoldings() {
 				holdings := s.planner.Holdings(n.index)
 				ln.held = booking.HeldAt(i, holdings.Bookings)
@@ -62,7 +62,7 @@ func (n *nation) newTick() *ledger.Tick {
 		}
 		switch detector.State(n.now, i) {
 		case health.Unknown:
-			tick.Doubted = append(tick.Doubted, int32(i))
+			tick.UnknownStations = append(tick.UnknownStations, int32(i))
 			fallthrough
 		case health.Down:
 			tick.Unreachable = append(tick.Unreachable, int32(i))

@@ -21,8 +21,8 @@ func restWithoutWord(stations int) time.Duration {
 	return time.Duration(1+max(stations-1, 0)/mostLively) * health.StationBeat
 }
 
-// A lineBeat is when a line's heartbeats are due. It is guarded by the mu of stations.
-type lineBeat struct {
+// A streamBeat is when a line's heartbeats are due. It is guarded by the mu of stations.
+type streamBeat struct {
 	sentAt  time.Time
 	mayRest time.Duration // as of the detector's last tick
 	asks    uint64        // how many rests have been asked for
@@ -35,13 +35,13 @@ type lineBeat struct {
 
 // turn numbers the spans of a period, in each of which a line sends one heartbeat. Stations take turns, since sending all at once holds
 // orders up. The spans go by the time of day, so that a station hears all its owners in one waking, as far as their clocks agree.
-func (ln *line) turn(at time.Time, period time.Duration) int64 {
+func (ln *stationStream) turn(at time.Time, period time.Duration) int64 {
 	return (at.UnixNano() + int64(ln.station)*int64(health.TickEvery)) / int64(period)
 }
 
 // watch rings for a heartbeat if one is due, and keeps the station Up while the line rests. It is given how long a rest may be now,
 // and the age of the word that allows it, if any. It needs the mu of stations.
-func (ln *line) watch(at time.Time, mayRest, wordsAge time.Duration) {
+func (ln *stationStream) watch(at time.Time, mayRest, wordsAge time.Duration) {
 	s, b, period := ln.stations, &ln.beats, health.StationBeat
 	b.mayRest = mayRest
 	roundTrip, cutShort := s.detector.RoundTrip(ln.station), b.resting && b.rest > mayRest
@@ -58,7 +58,7 @@ func (ln *line) watch(at time.Time, mayRest, wordsAge time.Duration) {
 }
 
 // sending is told of each message as it leaves. It has a heartbeat ask for a rest, if the line may.
-func (ln *line) sending(message *wire.ToStation) {
+func (ln *stationStream) sending(message *wire.ToStation) {
 	s, b := ln.stations, &ln.beats
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -76,6 +76,6 @@ func (ln *line) sending(message *wire.ToStation) {
 }
 
 // hear is told of each message from the station.
-func (b *lineBeat) hear(message *wire.FromStation) {
+func (b *streamBeat) hear(message *wire.FromStation) {
 	b.resting = b.asking && message.RestNumber == b.asks
 }

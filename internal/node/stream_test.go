@@ -24,7 +24,7 @@ import (
 )
 
 // lineToAStation is the first nation's line to the second's station, with no stream.
-func lineToAStation(t *testing.T) (*line, *charter.Keyring) {
+func lineToAStation(t *testing.T) (*stationStream, *charter.Keyring) {
 	c, keys, err := charter.Reference(charter.Size{Nations: 2, Stations: 2, Satellites: 2})
 	if err != nil {
 		t.Fatal(err)

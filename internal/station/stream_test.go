@@ -21,7 +21,7 @@ func TestAStationNamesItsLastContactOnlyOnceItsNationHasHadTimeToCall(t *testing
 		t.Fatal(err)
 	}
 	now := c.Start.Unix()
-	s := &Station{endpoint: endpoint, clock: clock.Steer(clock.Fixed(clock.Setting{Mission: c.Start})), planner: NewPlanner(c, 0, now, nil), lines: map[int]*line{}}
+	s := &Station{endpoint: endpoint, clock: clock.Steer(clock.Fixed(clock.Setting{Mission: c.Start})), planner: NewPlanner(c, 0, now, nil), lines: map[int]*ownerStream{}}
 	s.planner.schedule(now, &msg.Contact{Start: now + 600, End: now + 900})
 	if s.opened = time.Now().Add(time.Hour); s.heartbeat().LastStart != 0 { // however slowly this test runs
 		t.Error("it names one as soon as it has started")
@@ -29,7 +29,7 @@ func TestAStationNamesItsLastContactOnlyOnceItsNationHasHadTimeToCall(t *testing
 	if s.opened = time.Now().Add(-time.Hour); s.heartbeat().LastStart != now+600 {
 		t.Error("it names none, though its nation stays away")
 	}
-	if s.lines[0] = new(line); s.heartbeat().LastStart != 0 {
+	if s.lines[0] = new(ownerStream); s.heartbeat().LastStart != 0 {
 		t.Error("it names one, though its nation is there")
 	}
 }

@@ -2,7 +2,7 @@ package ledger
 
 // A deed's receiver checks it, and then says in its log that it has arrived, with its lineage. Hearsay that such a word
 // confirms can be false only if both its parties lie, and it then misstates only what those two hold. All other hearsay is
-// in doubt. That is usual for a moment, since the two logs come apart. The leader has a slot checked if a doubt lasts.
+// unconfirmed. That is usual for a moment, since the two logs come apart. The leader has a slot checked if a mismatch lasts.
 
 import (
 	"maps"
@@ -11,16 +11,16 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 )
 
-// doubts has, by slot and giver, the numbers of the deeds about which the book's hearsay and the receivers' words differ.
-type doubts map[Lack][]uint64
+// mismatches has, by slot and giver, the numbers of the deeds about which the book's hearsay and the receivers' words differ.
+type mismatches map[Lack][]uint64
 
-// beyondNews takes a deed's place in doubts where no further news could settle the matter.
+// beyondNews takes a deed's place in mismatches where no further news could settle the matter.
 const beyondNews = 0
 
 // review follows any change to a giver's deeds in a slot, or to the words about them.
 func (h *hearsay) review(l *Ledger, slot escrow.Slot, giver int) {
 	given := slices.DeleteFunc(l.book.Deeds(slot.Satellite, slot.Hour), func(d *escrow.Deed) bool { return d.ID.Giver != giver })
-	if delete(h.doubts, Lack{slot, giver}); len(given) == 0 || !given[len(given)-1].Hearsay {
+	if delete(h.mismatches, Lack{slot, giver}); len(given) == 0 || !given[len(given)-1].Hearsay {
 		return
 	}
 	var numbers []uint64
@@ -45,13 +45,13 @@ func (h *hearsay) review(l *Ledger, slot escrow.Slot, giver int) {
 		}
 	}
 	if numbers != nil {
-		h.doubts[Lack{slot, giver}] = numbers
+		h.mismatches[Lack{slot, giver}] = numbers
 	}
 }
 
 // reviewAll reviews all the hearsay in the book.
 func (h *hearsay) reviewAll(l *Ledger) {
-	h.doubts = doubts{}
+	h.mismatches = mismatches{}
 	for _, slot := range l.book.Slots() {
 		var givers []int
 		for _, d := range l.book.Deeds(slot.Satellite, slot.Hour) {
@@ -63,39 +63,39 @@ func (h *hearsay) reviewAll(l *Ledger) {
 	}
 }
 
-// settle checks the doubted hearsay of hours that the book is about to forget. There is none unless the nation has been down.
-// A forger that is found out puts more of it in doubt. None may be left, since a replica that restarts would not have those doubts.
+// settle checks the unconfirmed hearsay of hours that the book is about to forget. There is none unless the nation has been down.
+// A forger that is found out leaves more of it unconfirmed. None may be left, since a replica that restarts would not have those mismatches.
 func (h *hearsay) settle(l *Ledger, beforeHour int64) {
 	for again := true; again; {
 		forgers := len(l.totals.Forgers)
-		for _, doubted := range slices.SortedFunc(maps.Keys(h.doubts), Lack.Compare) {
-			if doubted.Hour < beforeHour {
-				h.check(l, doubted.Slot, nil)
+		for _, about := range slices.SortedFunc(maps.Keys(h.mismatches), Lack.Compare) {
+			if about.Hour < beforeHour {
+				h.check(l, about.Slot, nil)
 			}
 		}
 		again = len(l.totals.Forgers) > forgers
 	}
 }
 
-// doubtLooks is how many looks, a second apart, a doubt may last. A receiver's word is seconds late when it is overloaded,
+// mismatchLooks is how many looks, a second apart, a mismatch may last. A receiver's word is seconds late when it is overloaded,
 // and that is the worst time for all nations to check its deeds. Meanwhile a forgery misplaces only its giver's own quota.
-const doubtLooks = 5
+const mismatchLooks = 5
 
-// A Sceptic looks at a ledger once a second, and finds the doubts that news can't end, or has not ended in time.
-type Sceptic struct{ looks map[doubt]int }
+// A Sceptic looks at a ledger once a second, and finds the mismatches that news can't end, or has not ended in time.
+type Sceptic struct{ looks map[mismatch]int }
 
-type doubt struct {
+type mismatch struct {
 	Lack
 	number uint64
 }
 
 // Look returns their slots, in order.
 func (s *Sceptic) Look(l *Ledger) (slots []escrow.Slot) {
-	looks := map[doubt]int{}
-	for about, numbers := range l.hearsay.doubts {
+	looks := map[mismatch]int{}
+	for about, numbers := range l.hearsay.mismatches {
 		for _, number := range numbers {
-			d := doubt{about, number}
-			if looks[d] = s.looks[d] + 1; looks[d] > doubtLooks || number == beyondNews {
+			d := mismatch{about, number}
+			if looks[d] = s.looks[d] + 1; looks[d] > mismatchLooks || number == beyondNews {
 				slots = append(slots, about.Slot)
 			}
 		}

@@ -11,8 +11,8 @@ import (
 	"accord.example/boreal/internal/wire"
 )
 
-// lineBookings is what a line knows of the nation's bookings at its station.
-type lineBookings struct {
+// streamBookings is what a line knows of the nation's bookings at its station.
+type streamBookings struct {
 	mu      sync.Mutex
 	streams uint64                   // how many have opened
 	stream  uint64                   // the present one, or 0 until the station has spoken on it
@@ -34,12 +34,12 @@ type booked struct {
 	slackS int64 // from sending it until the cutoff
 }
 
-func newLineBookings() lineBookings {
-	return lineBookings{booked: map[bookingKey]booked{}, unsent: map[bookingKey]*wire.Booking{}}
+func newStreamBookings() streamBookings {
+	return streamBookings{booked: map[bookingKey]booked{}, unsent: map[bookingKey]*wire.Booking{}}
 }
 
 // openStream lets the booker use a stream, once the station has said what it holds.
-func (ln *line) openStream(holdings *wire.Holdings) {
+func (ln *stationStream) openStream(holdings *wire.Holdings) {
 	ln.patching.Lock()
 	defer ln.patching.Unlock()
 	ln.patcher.Open(holdings)
@@ -53,7 +53,7 @@ func (ln *line) openStream(holdings *wire.Holdings) {
 }
 
 // closeStream drops what is unsent, since the next stream is sent what is then of use.
-func (ln *lineBookings) closeStream() {
+func (ln *streamBookings) closeStream() {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
 	ln.stream = 0
@@ -61,20 +61,20 @@ func (ln *lineBookings) closeStream() {
 }
 
 // openedWith returns the line's part of the booker's view.
-func (ln *lineBookings) openedWith() (stream uint64, held map[booking.Holding]bool) {
+func (ln *streamBookings) openedWith() (stream uint64, held map[booking.Holding]bool) {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
 	return ln.stream, ln.held
 }
 
-func (ln *line) noteBooked(h booking.Holding) {
+func (ln *stationStream) noteBooked(h booking.Holding) {
 	slackS := h.Contact.Start - ln.node.charter.CutoffS - ln.node.Now()
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
 	ln.booked[bookingKey{h.Satellite, h.Contact.Start}] = booked{end: h.Contact.End, slackS: slackS}
 }
 
-func (ln *line) book(b booking.Book) {
+func (ln *stationStream) book(b booking.Book) {
 	ln.noteBooked(b.Holding)
 	ln.enqueue(&wire.Booking{
 		Satellite: int32(b.Satellite), ContactStart: b.Contact.Start, ContactEnd: b.Contact.End,
@@ -83,7 +83,7 @@ func (ln *line) book(b booking.Book) {
 }
 
 // bookAgain answers a station that could not apply a patch.
-func (ln *line) bookAgain(label *wire.Booking) {
+func (ln *stationStream) bookAgain(label *wire.Booking) {
 	ln.patching.Lock()
 	defer ln.patching.Unlock()
 	if again := ln.patcher.Lacks(label); again != nil {
@@ -92,7 +92,7 @@ func (ln *line) bookAgain(label *wire.Booking) {
 }
 
 // enqueue keeps only the newest booking for a contact, so a slow link is sent fewer.
-func (ln *line) enqueue(b *wire.Booking) {
+func (ln *stationStream) enqueue(b *wire.Booking) {
 	key := bookingKey{int(b.Satellite), b.ContactStart}
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
@@ -103,7 +103,7 @@ func (ln *line) enqueue(b *wire.Booking) {
 }
 
 // bookings takes those that wait to be sent, the nearest cutoff first.
-func (ln *lineBookings) bookings() (outgoing []*wire.ToStation) {
+func (ln *streamBookings) bookings() (outgoing []*wire.ToStation) {
 	ln.mu.Lock()
 	defer ln.mu.Unlock()
 	if ln.stream == 0 { // these were meant for the last stream, and the patcher has yet to hear what came of that
@@ -117,7 +117,7 @@ func (ln *lineBookings) bookings() (outgoing []*wire.ToStation) {
 }
 
 // shorten makes a patch of a booking, as it is about to be sent. It leaves other messages as they are.
-func (ln *line) shorten(message *wire.ToStation) *wire.ToStation {
+func (ln *stationStream) shorten(message *wire.ToStation) *wire.ToStation {
 	b := message.GetBooking()
 	if b == nil {
 		return message
@@ -129,7 +129,7 @@ func (ln *line) shorten(message *wire.ToStation) *wire.ToStation {
 	return message
 }
 
-func (ln *lineBookings) forgetBookings(now int64) {
+func (ln *streamBookings) forgetBookings(now int64) {
 	ln.patching.Lock()
 	defer ln.patching.Unlock()
 	ln.patcher.Forget(now)
@@ -140,7 +140,7 @@ func (ln *lineBookings) forgetBookings(now int64) {
 
 // takePlan notes how the nation's segment fared at a cutoff. The station may lie, and what
 // is noted gets saved. So the plan must be for a contact that we booked, and name real nations.
-func (ln *line) takePlan(plan *wire.Plan) {
+func (ln *stationStream) takePlan(plan *wire.Plan) {
 	n := ln.node
 	ln.mu.Lock()
 	b, ours := ln.booked[bookingKey{int(plan.Satellite), plan.ContactStart}]

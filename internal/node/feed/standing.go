@@ -30,22 +30,22 @@ const (
 
 var errMayBeOld = status.Error(codes.Unavailable, "this replica lacks entries that its nation has signed")
 
-// doubts are the heads of our own logs that one partner has shown, and that this
+// unmatchedHeads are the heads of our own logs that one partner has shown, and that this
 // replica has not yet found in them.
-type doubts map[chain.Log]*msg.Signed
+type unmatchedHeads map[chain.Log]*msg.Signed
 
-func newDoubts(log chain.Log, cursor *wire.Cursor) doubts {
-	return doubts{log: cursor.Head, other(log): cursor.OtherHead}
+func newUnmatchedHeads(log chain.Log, cursor *wire.Cursor) unmatchedHeads {
+	return unmatchedHeads{log: cursor.Head, other(log): cursor.OtherHead}
 }
 
-// settle drops the doubts about heads that the log turns out to have.
-func (d doubts) settle(r store.Reader, c *charter.Charter, voice []ed25519.PublicKey) {
+// settle drops the heads that the log turns out to have.
+func (d unmatchedHeads) settle(r store.Reader, c *charter.Charter, voice []ed25519.PublicKey) {
 	maps.DeleteFunc(d, func(log chain.Log, head *msg.Signed) bool { return head == nil || !log.Lost(r, c, head, voice...) })
 }
 
-// maySend hands any doubts to the ledger to judge, and reports whether the partner may be sent
+// maySend hands any unmatched heads to the ledger to judge, and reports whether the partner may be sent
 // signed chunks meanwhile. If this replica is merely behind, the partner turns to another.
-func (f *Feed) maySend(d doubts) bool {
+func (f *Feed) maySend(d unmatchedHeads) bool {
 	for log, head := range d {
 		if f.track(log).suspicionDue(time.Now()) {
 			f.config.Suspect(log, head)

@@ -8,8 +8,8 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-// A line is a connection to a source.
-type line struct {
+// A sourceConn is a connection to a source.
+type sourceConn struct {
 	wire.PartnerClient
 	mirror     wire.MirrorClient // only a sibling serves it
 	inflow     *wire.Inflow
@@ -17,12 +17,12 @@ type line struct {
 	channel    *channel // nil for a call that is carried
 }
 
-func (f *Feed) newLine(conn grpc.ClientConnInterface, inflow *wire.Inflow) *line {
-	return &line{PartnerClient: wire.NewPartnerClient(conn), mirror: wire.NewMirrorClient(conn), inflow: inflow, challenges: newChallenges(len(f.tracks))}
+func (f *Feed) newSourceConn(conn grpc.ClientConnInterface, inflow *wire.Inflow) *sourceConn {
+	return &sourceConn{PartnerClient: wire.NewPartnerClient(conn), mirror: wire.NewMirrorClient(conn), inflow: inflow, challenges: newChallenges(len(f.tracks))}
 }
 
 // dial returns a line to each of a nation's replicas but this one.
-func (f *Feed) dial(nation int) (lines []*line, err error) {
+func (f *Feed) dial(nation int) (lines []*sourceConn, err error) {
 	for replica := range f.config.Charter.Nations[nation].Replicas {
 		to, inflow := wire.Identity{Role: wire.Replica, Nation: nation, Index: replica}, new(wire.Inflow)
 		if to == f.self {
@@ -34,16 +34,16 @@ func (f *Feed) dial(nation int) (lines []*line, err error) {
 		if c.conn, err = c.dial(); err != nil {
 			return nil, err
 		}
-		line := f.newLine(c, inflow)
+		line := f.newSourceConn(c, inflow)
 		line.channel, f.dialled, lines = c, append(f.dialled, c), append(lines, line)
 	}
 	return lines, nil
 }
 
 func (f *Feed) dialAll() (err error) {
-	f.leaders = make([]*line, len(f.tracks))
+	f.leaders = make([]*sourceConn, len(f.tracks))
 	for kind := range f.lines {
-		f.lines[kind] = make([][]*line, len(f.tracks))
+		f.lines[kind] = make([][]*sourceConn, len(f.tracks))
 	}
 	for _, nation := range f.partners() {
 		for kind := range f.lines {
@@ -53,7 +53,7 @@ func (f *Feed) dialAll() (err error) {
 		}
 		f.tracks[nation][msg.Log_CLAIMS].replica.Store(int32(f.firstSource(nation)))
 		if f.config.Leader != nil {
-			f.leaders[nation] = f.newLine(f.config.Leader(nation))
+			f.leaders[nation] = f.newSourceConn(f.config.Leader(nation))
 		}
 	}
 	f.siblings, err = f.dial(f.self.Nation)
@@ -61,7 +61,7 @@ func (f *Feed) dialAll() (err error) {
 }
 
 // line returns the connection to a source of a log. Siblings are numbered without this replica.
-func (f *Feed) line(log chain.Log, to source) *line {
+func (f *Feed) line(log chain.Log, to source) *sourceConn {
 	switch {
 	case to.nation != f.self.Nation:
 		return f.lines[log.Kind][to.nation][to.replica]
