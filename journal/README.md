@@ -3,6 +3,33 @@
 One file for each decision: the problem, the options and their numbers, and our wrong guesses. Each tells how things stood
 when it was written. [The architecture](../docs/architecture.md) says how they stand now, and [the-first-plan](the-first-plan.md) where that departs from what we set out to build.
 
+## The twenty that matter most
+
+| decision | what we chose, and over what |
+|---|---|
+| [Prior art](prior-art.md) | What we take from escrow, the demarcation protocol and fencing tokens. |
+| [The deal](the-deal.md) | Each satellite's seconds are dealt in short blocks, so every nation has some near any moment. |
+| [Deeds by the hour](deeds-by-the-hour.md) | Quota moves by a signed deed for one hour of one satellite. |
+| [Witnesses](countersigning.md) | A deed counts only once witnesses have signed it, so that no lender can lend a thing twice. |
+| [No grant on a promise](bugs/bug-584-a-grant-on-a-promise.md) | We gave up [earmarks](earmarks.md), which borrowed in one round trip, since a grant could fail afterwards. |
+| [Direct delivery](direct-delivery.md) | Witnesses answer the borrower too, so a loan takes three crossings. |
+| [One controller](one-controller.md) | Orders that lack quota wait in the ledger, and one pure controller decides them. |
+| [A true no](a-no-says-what-is-known.md) | A refusal is final only if no silent peer could have changed it. |
+| [The lane follows demand](the-lane-follows-demand.md) | When an order borrows, rather than pass partners' idle quota. |
+| [The home half](the-home-half.md) | Partners' routine orders leave each nation half of its share. |
+| [Hearsay](hearsay.md) | A bystander checks a deed only when a loan of its own rests on it. |
+| [The ledger as a machine](ledger-as-a-machine.md) | Replicas share commands, and each works out their effects. |
+| [Upgrades](upgrades.md) | Frozen rules apply an earlier release's log, so that all that was stored opens. |
+| [Disks that forget](disks-that-forget.md) | Every start calls the roll, since an old disk looks like a good one. |
+| [Keepers hold the log](keepers-hold-the-log.md) | Nothing is confirmed before most keepers have it, and [a recovery needs no partner](a-recovery-needs-no-partner.md). |
+| [One failure detector](one-failure-detector.md) | A peer is up, unknown or down, by bytes received and measured round trips. |
+| [Mirroring claims](mirroring-claims.md) | Partners' orders go into a mirror outside Raft, so that a return stalls nobody. |
+| [Vouching for the time](vouching-for-the-time.md) | A satellite runs an order only near a time that its owner has signed. |
+| [The simulator](simulator.md) | One seed drives the real rules through many faults, and [an auditor](judging-a-drill.md) judges the record. |
+| [Where the time goes](where-the-time-goes.md) | The main job beside its limits, from which all the speed work follows. |
+
+The rest of this page lists every entry by subject.
+
 ## Where the time goes
 - [an-orders-time](an-orders-time.md): how every order says where its wait went, and what that costs.
 - [where-the-time-goes](where-the-time-goes.md): the main job at 39a8fefa, on 27 machines and on one, beside its limits.
