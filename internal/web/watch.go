@@ -22,7 +22,8 @@ const heartbeat = 500 * time.Millisecond
 
 func (s *server) mountWatch(r *router) {
 	r.serveRaw(route{pattern: "GET /v1/watch", id: "watch", role: client.Read, gate: s.watchGate, tag: "orders",
-		summary: "Follow orders as they change", details: "The stream ends rather than skip a change. Any replica can resume it."},
+		summary: "Follow orders as they change", details: "The stream ends rather than skip a change. Any replica can resume it. " +
+			"Each change is an order event, and a comment twice a second shows that the stream lives. A reader that falls behind is disconnected."},
 		shape{
 			parameters: []*huma.Param{
 				{Name: "id", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "Only this order, starting with how it stands"},
