@@ -213,6 +213,7 @@ It granted an order before its deeds counted, and answered before the stations h
 - [the-worldwide-accord](the-worldwide-accord.md): a history before time 0, real power losses at ledger 42, and 36 unequal nations.
 - [distances-inside-a-nation](distances-inside-a-nation.md): delays and slow flushes inside a nation, and relays that carry the links of 36.
 - [a-release](a-release.md): what the package holds, and where the tour was run.
+- [a-shorter-manual](a-shorter-manual.md): what went where when the manual was halved.
 - [work-follows-change](work-follows-change.md): lanes rest between ticks, and floors are recounted only where a share is not whole.
 - [searching-in-a-crisis](searching-in-a-crisis.md): a sighting is screened by its own blocks, and a surge guesses at the next passes.
 - [races-and-plans](races-and-plans.md): fewer second trips among hungry nations, fewer commits for a loan, and a quicker plan.

@@ -1,0 +1,31 @@
+# A shorter manual
+
+## The problem
+
+The README and `docs/` had grown to 57,000 words, one sentence for each fixed bug, and mostly in our own shorthand. Two thirds of the README was a table of bugs.
+A reader who was new to the project could not tell a rule from a corner case. The aim was 28,000 words, with a first path of under 2,000 for a desk, an operator and a contributor.
+The long pages are at `09306524`.
+
+## The desk's pages
+
+The rule: say each fact once. A field's meaning is in the OpenAPI document or `--help`, which are made from the code. A page has what spans several fields or calls.
+
+| was | words | is now | words |
+|---|---|---|---|
+| README | 1,976 | README, and `known-issues.md`, grouped by cause | 950 and 1,250 |
+| `api.md` | 5,786 | `orders.md` for what answers mean, and `api.md` for what all calls share | 1,200 and 1,400 |
+| `bulk.md`, `campaigns.md` | 1,251 | `bulk.md` | 500 |
+| `imaging.md`, `data.md` | 1,447 | `imaging.md` | 560 |
+| `stapi.md`, `console.md`, `timing.md` | 3,088 | the same | 1,100 |
+| `glossary.md` | 2,085 | the same, with the code's words apart | 1,050 |
+| `desk.md` | 1,596 | the same commands, since a test plays them | 1,550 |
+| changelog | 7,713 | every step and changed behaviour, without the lists of fixes | 3,400 |
+
+- **Dropped, since the program says it:** the tables of operations, fields and error codes (`/docs`), STAPI's routes (its own links), and the console's alarms, each of which explains itself.
+- **Moved into the OpenAPI document:** `Boreal-Progress`, a dry run's bound, a watch's events, a gift's states, the balance's time limit, and which fields of a policy count as set.
+- **Dropped, since no user acts on it:** the names of tests, the orders' index, the Go client's inner timeouts, and why some refusals are retryable. The tests and the other journal entries have those.
+- **The lists of fixed bugs** are in [the index of bugs](bugs/index.md).
+
+The known issues stay table rows, since `internal/lint` matches each row with the tests that are expected to fail. It now also checks the README's count, and that the bugs which the README names are open.
+
+`api.md` was split and not just cut, because a desk on the command line needs its first half, and only a programmer its second. No reader who is new to the project has tried the result.
