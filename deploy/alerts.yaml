@@ -34,7 +34,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Too few of the nation's own stations take its copy, so it confirms nothing. Leave the replicas running.
-          runbook: docs/recovery.md#too-few-stations
+          runbook: docs/runbook.md#too-few-stations
 
       - alert: BorealLeaderKeepsChanging
         expr: max by (job) (delta(boreal_raft_term[10m])) > 5
@@ -64,7 +64,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Most of the nation's keepers lack its newest records, so it confirms no order.
-          runbook: docs/recovery.md#too-few-stations
+          runbook: docs/runbook.md#too-few-stations
 
       - alert: BorealRevoked
         expr: max by (job) (boreal_revoked_satellites) > 0
@@ -102,7 +102,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Station {{ $labels.station }} is down or lacks the nation's newest records, so it can't be a keeper."
-          runbook: docs/keepers.md#when-one-fails
+          runbook: docs/recovery.md#when-one-fails
 
       - alert: BorealKeepersLackTheLog
         expr: max by (job) (boreal_keepers_have_log) == 0 unless on (job) boreal_halted == 1
@@ -110,7 +110,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Most keepers lack the nation's log, so a loss of the replicas' disks would need the partners' vote."
-          runbook: docs/keepers.md#the-log
+          runbook: docs/recovery.md#the-log
 
       - alert: BorealOwnStationUnreachable
         expr: min by (job) (boreal_unreachable_stations{whose="own"} unless on (job, instance) boreal_ready + boreal_raft_leader == 0) > 0

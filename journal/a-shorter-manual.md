@@ -29,3 +29,28 @@ The rule: say each fact once. A field's meaning is in the OpenAPI document or `-
 The known issues stay table rows, since `internal/lint` matches each row with the tests that are expected to fail. It now also checks the README's count, and that the bugs which the README names are open.
 
 `api.md` was split and not just cut, because a desk on the command line needs its first half, and only a programmer its second. No reader who is new to the project has tried the result.
+
+## The operator's and the contributor's pages
+
+Eighteen pages had 39,000 words at `09306524`, which still has all that was cut. The aim was 17,000. Thirteen pages are left, with about 18,700.
+
+| what | went to |
+|---|---|
+| `lost-disks.md`, and the steps of `roster.md` | the runbook, where the program's messages already sent people for a new life |
+| `keepers.md` | `recovery.md` |
+| `orbits.md` | `fleet.md` |
+| `rulings.md` | a section of the architecture |
+| the steps of founding, from `charter.md` | `deploy.md`, so that one page leads from nothing to a first order |
+| the promises in `roster.md` and `orbits.md` | a new section 11 of the guarantees |
+| every table of tests, with what each shows, word for word | [`internal/lab/evidence.md`](../internal/lab/evidence.md), which `internal/lint` checks |
+| each limit's reason and finer print | [why each limit stays](why-each-limit-stays.md) |
+| the table of metrics, the flags, the lists of workloads and routes | cut: `/metrics`, `--help` and the OpenAPI document have them |
+| the tuning of lending, of heartbeats and of the stream to keepers; the lesser fields of a drill's report | cut: the comments in `rules/lending`, `rules/control`, `rules/health`, `node/offsite` and `lab` have them |
+| seven rehearsals that only repeated the runbook's commands | one that shows how `up` takes new keys |
+
+**Why not 17,000.** The guarantees and the limits take 6,500 words with no reasons and no tests left in them, since no promise, assumption or exception may go. The runbook's 3,600 are steps. Any further cut would have come out of those.
+
+**What was found stale.** `boreal restore`, `boreal recover` and the status sent the reader to "A new life" in the runbook, which had moved to another page. The runbook's section on a halt offered only a new life, where a recovery keeps every order.
+A recovery had no rehearsal, so one was added, and run.
+
+**A cost.** `TestANodeServesEveryMetricThatIsNamed` checks the metrics that the alerts and the runbook name. The runbook now names fewer, so it checks fewer.

@@ -2,7 +2,7 @@
 
 **The problem.** Nothing was confirmed before a majority of a nation's first nine stations had it, and a dead one could only be removed for good.
 In service that majority is 160 ms away, which was three quarters of a grant's wait. `world` darkens a fifth of the stations, and [broke promises](the-worldwide-accord.md#dark-stations-now-that-answers-wait-for-them) whenever a nation lost half of its own.
-A model designed and built this. [keepers.md](../docs/keepers.md) says what it does.
+A model designed and built this. [keepers.md](../docs/recovery.md#keepers) says what it does.
 
 ## Where the set lives
 

@@ -85,7 +85,7 @@ func (r *Play) swapDisks(out, in string, meanwhile func()) {
 	}
 }
 
-// loseAndRecover loses all of nation 0's disks, and follows docs/lost-disks.md.
+// loseAndRecover loses all of nation 0's disks, and follows docs/runbook.md#a-recovery.
 func (r *Play) loseAndRecover() { r.swapDisks(".lost", ".new", r.mustRebuild) }
 
 // hungry has nation 0 borrow, and run campaigns and make tokens, beside its partners' work.

@@ -6,11 +6,11 @@ import (
 	"testing"
 )
 
-// documents returns the README, the guide for contributors, the list of promises and the pages of docs, by name.
+// documents returns the README, the guide for contributors, the lists of promises and of their tests, and the pages of docs, by name.
 func documents(t *testing.T) map[string]string {
 	pages := map[string]string{}
 	eachFile(t, []string{".md"}, func(name string, text []byte) {
-		if name == "README.md" || name == "CONTRIBUTING.md" || name == "bench/promises/promises.md" || strings.HasPrefix(name, "docs/") {
+		if name == "README.md" || name == "CONTRIBUTING.md" || name == "bench/promises/promises.md" || name == "internal/lab/evidence.md" || strings.HasPrefix(name, "docs/") {
 			pages[name] = string(text)
 		}
 	})

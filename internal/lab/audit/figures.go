@@ -101,7 +101,7 @@ type Figures struct {
 	Local
 	Needless
 
-	Ran      float64        `json:"ran"`
+	Ran      float64        `json:"ran"`      // the part of the grants that were due
 	Refusals map[string]int `json:"refusals"` // by reason
 	Expiries map[string]int `json:"expiries"` // by reason
 

@@ -58,10 +58,10 @@ type Report struct {
 	audit.Figures
 	Fill       reference.Fill    `json:"fill"`
 	NationFill []float64         `json:"nation_fill"`
-	LaterS     float64           `json:"later_s"`
+	LaterS     float64           `json:"later_s"` // the median of how much later grants start than the reference scheduler's
 	Alone      []reference.Alone `json:"alone,omitempty"`
 	Loans      Loans             `json:"loans"`
-	HotOrders  int               `json:"hot_orders"`
+	HotOrders  int               `json:"hot_orders"` // for the 5% of satellites that were most asked for
 	Cost       *record.Cost      `json:"cost,omitempty"`
 	// NationMsPerOrder is the processor time of one nation's replicas, on average, for each order sent to any nation.
 	NationMsPerOrder float64 `json:"nation_ms_per_order,omitempty"`
