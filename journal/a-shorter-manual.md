@@ -51,6 +51,6 @@ Eighteen pages had 39,000 words at `09306524`, which still has all that was cut.
 **Why not 17,000.** The guarantees and the limits take 6,500 words with no reasons and no tests left in them, since no promise, assumption or exception may go. The runbook's 3,600 are steps. Any further cut would have come out of those.
 
 **What was found stale.** `boreal restore`, `boreal recover` and the status sent the reader to "A new life" in the runbook, which had moved to another page. The runbook's section on a halt offered only a new life, where a recovery keeps every order.
-A recovery had no rehearsal, so one was added, and run.
+A recovery had no rehearsal, so one was added, and run. `CONTRIBUTING.md` named two ranges of seeds, from 3000000 and 900000000000, that the simulator no longer has.
 
 **A cost.** `TestANodeServesEveryMetricThatIsNamed` checks the metrics that the alerts and the runbook name. The runbook now names fewer, so it checks fewer.
