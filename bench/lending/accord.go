@@ -147,7 +147,7 @@ func (a *accord) order(o *workload.Order) {
 		case answer.Borrowed:
 			class = "borrowed"
 		}
-		if sentMs > 0 { // a history is not timed
+		if sentMs > 0 && o.Nation != *starved { // a history is not timed
 			a.replies = append(a.replies, reply{o, class, answer.Reason, sentMs, a.nowMs - sentMs, held.Start != 0 && answer.Start >= held.Start, waited})
 		}
 		if answer.Start != 0 && !a.outcomes[o.Key()].Withdrawn {

@@ -27,6 +27,7 @@ var (
 	regions   = flag.Bool("regions", false, "put four nations in seven 24 ms apart, two at 96 ms from those, and one at 280")
 	ends      = flag.Float64("ends", 0, "send no order after this mission second")
 	computing = flag.Bool("computing", false, "have each leader's commits and planning take the processor time that they take here")
+	starved   = flag.Int("starved", -1, "have this nation's commits take half a second, and leave its own orders out of the waits")
 	profile   = flag.String("cpuprofile", "", "write a profile to this file")
 	shares    = flag.String("shares", "", "give the nations these shares, such as 1,1,2,2,3,5,8")
 )

@@ -16,7 +16,7 @@ import (
 	"accord.example/boreal/internal/world/msg"
 )
 
-const commitMs = 2
+const commitMs, starvedCommitMs = 2, 500
 
 // A nation drives a control node's controller, as its leader does.
 type nation struct {
@@ -105,7 +105,7 @@ func (n *nation) step(event control.Event) {
 		case control.Wake:
 			n.wake((a.At + time.Millisecond - 1).Milliseconds())
 		case control.Propose:
-			n.after(commitMs, func() {
+			n.after(n.commitMs(), func() {
 				n.inTurn(func() { n.step(control.Committed{ID: a.ID, Results: n.apply(a.Commands...)}) })
 			})
 		case control.Sight:
@@ -130,11 +130,18 @@ func (n *nation) step(event control.Event) {
 			}
 			n.after(n.oneWayMs(n.index, from.index), func() { from.step(answered) })
 		case control.Plead:
-			n.call(a.Witness, a.ID, a.Timeout, commitMs, func() { n.countersign(a) })
+			n.call(a.Witness, a.ID, a.Timeout, n.nations[a.Witness].commitMs(), func() { n.countersign(a) })
 		case control.Publish:
-			n.after(commitMs, func() { n.publish(a) })
+			n.after(n.commitMs(), func() { n.publish(a) })
 		}
 	}
+}
+
+func (n *nation) commitMs() int64 {
+	if n.index == *starved {
+		return starvedCommitMs
+	}
+	return commitMs
 }
 
 // countersign has a witness sign all of a plea.

@@ -18,7 +18,7 @@
 //   - promises.go waits for those deeds, and collector.go gathers their countersignatures from the witnesses.
 //   - settle.go proposes the deeds and the outcome, in one commit.
 //
-// Other files only save time: distance.go prefers near lenders, rush.go and surge.go ask for many orders at once,
+// Other files only save time: distance.go and tardiness.go prefer quick lenders, rush.go and surge.go ask for many orders at once,
 // and repeats.go shares a search among orders that are alike. dry_run.go plans orders that are only tried.
 // stages.go says what each order waits for, so that a driver can time it.
 // background.go has the work that no desk waits for.

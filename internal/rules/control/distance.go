@@ -1,7 +1,7 @@
 package control
 
 // A loan takes a round trip to its lender and to most of that lender's witnesses. So lenders are sorted into rings by that
-// distance, and an order turns to a farther ring only if the nearer ones can't cover it.
+// distance and their tardiness (tardiness.go), and an order turns to a farther ring only if the nearer ones can't cover it.
 
 import (
 	"slices"
@@ -42,7 +42,7 @@ type nearness struct {
 }
 
 // sort draws the rings again, once for each heartbeat.
-func (n *nearness) sort(s *step) {
+func (n *nearness) sort(s *step, asks *asks) {
 	if s.now < n.sortAt {
 		return
 	}
@@ -55,9 +55,10 @@ func (n *nearness) sort(s *step) {
 			outside.Add(nation)
 		}
 	}
-	slices.SortStableFunc(lenders, func(a, b int) int { return int(s.distance(a) - s.distance(b)) })
+	takes := asks.loanTimes(s)
+	slices.SortStableFunc(lenders, func(a, b int) int { return int(takes[a] - takes[b]) })
 	for n.beyond = nil; len(lenders) > 0; {
-		for edge := wellBeyond(s.distance(lenders[0])); len(lenders) > 0 && s.distance(lenders[0]) < edge; lenders = lenders[1:] {
+		for edge := wellBeyond(takes[lenders[0]]); len(lenders) > 0 && takes[lenders[0]] < edge; lenders = lenders[1:] {
 			outside.Remove(lenders[0])
 		}
 		if outside != (lending.Nations{}) {

@@ -80,3 +80,26 @@ func TestAnOrderThatOnlyASlowLenderCanHelpKeepsItsPlaceInTheLane(t *testing.T) {
 		t.Errorf("the first is granted: %t, and the second: %t", granted[first], granted[second])
 	}
 }
+
+// The nearer of two lenders answers once over a second late, though its heartbeats are on time. Then either could serve an order.
+func TestALenderThatAnsweredLateIsPassedOverUntilThatIsForgotten(t *testing.T) {
+	const near, far = 1, 2
+	for name, request := range lacks {
+		for later, want := range map[time.Duration]int{time.Second: far, time.Minute: near} {
+			a := newAccordOf(t, 7)
+			for lender := 3; lender < 7; lender++ {
+				a.bar(lender)
+			}
+			a.Partners[far].RoundTrip, a.leaders[near].lag = 3*roundTrip, 1200*time.Millisecond
+			if d := a.order(0, a.requestFor(a.freeTime(near)[9].Start, 5)); !d.granted() {
+				t.Fatalf("an order that needs the late lender is %v", d.Order)
+			}
+			a.leaders[near].lag = 0
+			a.run(later)
+			before := len(a.givers())
+			if d := a.order(0, request(a)); !d.granted() || a.givers()[before] != want { // later deeds answer guesses
+				t.Errorf("%s: %v later, nations %v lent, and not %d, for %v", name, later, a.givers()[before:], want, d.Order)
+			}
+		}
+	}
+}
