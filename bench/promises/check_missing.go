@@ -7,7 +7,7 @@ import (
 
 // The checks of refusals for want of an answer, and of the attempts that follow them.
 
-type Missing struct{ Stations, Partners, Holders, Unwitnessed, Timetables, Witnesses, Satellites []int }
+type Missing struct{ Stations, Partners, Unwitnessed, Timetables, Witnesses, Satellites []int }
 
 // checkNamesMissing: a reason, whom it names and retryable agree, and some fault explains each silence.
 func checkNamesMissing(f *Facts, v *Finding) {
@@ -36,7 +36,6 @@ func checkNamesMissing(f *Facts, v *Finding) {
 		for _, n := range m.Partners {
 			v.expect(f.apart(l.Nation, n, from, to) && !f.joinedByThird(l.Nation, n, from, to), "%v names nation %d, which could answer", l, n)
 		}
-		v.expect(m.Holders == nil, "%v blames the earmarks of %v", l, m.Holders)
 		for _, n := range m.Unwitnessed {
 			wouldSign := func(w int) bool {
 				return !f.apart(n, w, from, to) && !f.opposes(w, n, to) && !f.opposes(w, n, l.sent())
