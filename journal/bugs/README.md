@@ -36,6 +36,8 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 | [163](bug-163-a-freeze-without-a-signal.md) | An order was `executed` though its satellite was frozen |
 | [1500](bug-1500-grants-that-did-not-run.md) | Two simulator seeds ran few of their undisturbed grants |
+| [1530](bug-1530-found-in-recoveries.md#bug-1530) | Orders that are on board are missed after a change of key |
+| [1531](bug-1530-found-in-recoveries.md#bug-1531) | Lenders debit loans that a witness in a new life will not sign |
 
 ## Open, with no test
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/witness"
@@ -161,6 +162,27 @@ func TestANationMakesNoLoanWhileVotesLeaveItNoQuorum(t *testing.T) {
 	w.must(lend(1))
 	w.wait(w.now + dayS + hourS)
 	w.must(lend(0))
+	w.compareTwins()
+}
+
+// Among three nations a deed needs both witnesses, and one in a new life signs nothing for four days.
+func TestANationMakesNoLoanWhileANewLifeLeavesItNoQuorum(t *testing.T) {
+	if knownbug.Open(t, 1531, `a loan that one of its two witnesses won't sign: <nil>`) {
+		return
+	}
+	w := newWorld(t)
+	lend := func(hour int64) error { return w.give(2, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1}).Err }
+	farthest := (w.now+w.charter.HorizonS)/hourS + witness.SlackHours
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	if err := lend(w.now/hourS + 2); !errors.Is(err, ledger.ErrStalled) {
+		t.Fatalf("a loan that one of its two witnesses won't sign: %v", err)
+	}
+	w.wait(w.now + 2*dayS)
+	if err := lend(farthest); !errors.Is(err, ledger.ErrStalled) {
+		t.Errorf("a loan for the last hour that the witness can't sign: %v", err)
+	}
+	w.must(lend(farthest + 1))
 	w.compareTwins()
 }
 
