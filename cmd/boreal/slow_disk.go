@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"accord.example/boreal/internal/platform/store/disk"
+	"accord.example/boreal/internal/platform/durable"
 )
 
 // addSlowDisk gives a replica's or a station's command the flag by which a drill adds a workload's fsync_ms.
@@ -25,7 +25,7 @@ func addSlowDisk(cmd *cobra.Command) {
 			return errors.New("--flush-delay is only for trials, which have a --clock")
 		}
 		slog.Warn("every flush is slowed on purpose", "by", *delay)
-		disk.DelayFlushes(*delay)
+		durable.DelayFlushes(*delay)
 		return nil
 	}
 }

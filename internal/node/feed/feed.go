@@ -151,7 +151,7 @@ func Open(config Config) (*Feed, error) {
 	}
 	config.Voicing = cmp.Or(config.Voicing, noVoicing)
 	way := newRightOfWay()
-	keeper := &keeper{files: yieldingFS{cmp.Or(config.FS, vfs.Default), way}, dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
+	keeper := &keeper{files: yieldingFS{cmp.Or(config.FS, disk.System), way}, dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
 	if err := keeper.open(config.Distrust); err != nil {
 		return nil, err
 	}

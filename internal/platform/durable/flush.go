@@ -1,28 +1,40 @@
 package durable
 
 import (
-	"os"
+	"syscall"
 	"time"
 )
 
 // flushDelay is zero except in a trial.
 var flushDelay time.Duration
 
-// DelayFlushes makes every later Flush of this process take longer, as on a slower disk. None may be under way.
+// DelayFlushes makes every later flush of this process take longer, as on a slower disk. None may be under way.
 func DelayFlushes(by time.Duration) { flushDelay = by }
 
-// Delay takes the time that a trial adds to so many fsyncs. It is for those that a library makes out of Flush's reach.
-func Delay(fsyncs int) {
+// Delay takes the time that a trial adds to so many fsyncs that a library makes out of Sync's reach. Like those, it keeps its processor.
+func Delay(fsyncs int) { delay(fsyncs, false) }
+
+func delay(fsyncs int, yields bool) {
 	if flushDelay > 0 {
-		sleepExactly(time.Duration(fsyncs) * flushDelay)
+		sleepExactly(time.Duration(fsyncs)*flushDelay, yields)
 	}
 }
 
-// Flush runs one fsync of a replica or a station.
-func Flush(sync func() error) error {
-	Delay(1)
-	return sync()
+// A File is an *os.File, or has one's methods.
+type File interface {
+	syscall.Conn
+	Name() string
+	Sync() error
 }
 
-// Sync is file.Sync, by way of Flush.
-func Sync(file *os.File) error { return Flush(file.Sync) }
+// Sync is file.Sync, with a trial's delay. The process's other goroutines run meanwhile, however few threads it has.
+func Sync(file File) error {
+	delay(1, true)
+	return fsync(file, false)
+}
+
+// SyncData is Sync, but need not save the file's dates.
+func SyncData(file File) error {
+	delay(1, true)
+	return fsync(file, true)
+}

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"accord.example/boreal/client/backup"
+	storedisk "accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/world/release"
 )
 
@@ -35,7 +36,7 @@ func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
 // replicas with empty disks copy. If a majority is serving when it first starts, it copies theirs instead.
 // The marks change the state before the disk appears.
 func Restore(dir string, r io.Reader, marks ...func(*pebble.DB) error) error {
-	return restore(vfs.Default, dir, r, marks...)
+	return restore(storedisk.System, dir, r, marks...)
 }
 
 func restore(files vfs.FS, dir string, r io.Reader, marks ...func(*pebble.DB) error) error {
@@ -43,7 +44,7 @@ func restore(files vfs.FS, dir string, r io.Reader, marks ...func(*pebble.DB) er
 }
 
 // CheckNoDisk fails if Restore would refuse a folder for what it holds.
-func CheckNoDisk(dir string) error { return checkNoDisk(vfs.Default, dir) }
+func CheckNoDisk(dir string) error { return checkNoDisk(storedisk.System, dir) }
 
 func checkNoDisk(files vfs.FS, dir string) error {
 	existing := files.PathJoin(dir, diskFolder)

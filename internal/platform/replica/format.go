@@ -67,7 +67,7 @@ func (s stores) raiseFormat() error {
 // CheckDisk fails if a stopped replica's disk has a format that Open would refuse, or if check refuses its state.
 // It writes nothing. A disk that is missing or damaged passes, since Open has its own ways with those.
 func CheckDisk(dir string, check func(store.Reader) error) error {
-	d := readOnlyDisk(vfs.Default, dir)
+	d := readOnlyDisk(storedisk.System, dir)
 	defer d.closeStores()
 	if err := d.openStores(); errors.Is(err, ErrFormat) {
 		return err

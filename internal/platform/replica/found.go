@@ -12,11 +12,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	storedisk "accord.example/boreal/internal/platform/store/disk"
 )
 
 // Found makes the first disk of a new group in dir, and refuses to replace one that holds anything. Other replicas with
 // empty disks copy it. If the group exists already, this disk counts as a lost one.
-func Found(dir string) error { return foundDisk(vfs.Default, dir) }
+func Found(dir string) error { return foundDisk(storedisk.System, dir) }
 
 func foundDisk(files vfs.FS, dir string) error {
 	lock, err := lockDir(files, dir)

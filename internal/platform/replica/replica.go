@@ -27,6 +27,7 @@ import (
 	"google.golang.org/grpc"
 
 	"accord.example/boreal/internal/platform/bulk"
+	storedisk "accord.example/boreal/internal/platform/store/disk"
 )
 
 var (
@@ -168,7 +169,7 @@ func Open(config Config) (*Replica, error) {
 	if config.Roster == nil {
 		config.Roster = func() string { return "" }
 	}
-	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.FS = cmp.Or(config.FS, storedisk.System)
 	config.Log = cmp.Or(config.Log, slog.Default())
 
 	peers, err := dialPeers(config)

@@ -36,7 +36,7 @@ type Source struct {
 // The state is saved without a sync, so the last acknowledged entries may be only in the log. No disk records which
 // entries were committed, so all are applied. Some may be of proposals that were never answered.
 func Salvage(ctx context.Context, dir string, from Source, replay Replayer, marks ...func(*pebble.DB) error) error {
-	return salvage(ctx, vfs.Default, dir, from, replay, marks...)
+	return salvage(ctx, storedisk.System, dir, from, replay, marks...)
 }
 
 func salvage(ctx context.Context, files vfs.FS, dir string, from Source, replay Replayer, marks ...func(*pebble.DB) error) error {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+	"os"
 
 	"accord.example/boreal/internal/platform/durable"
 )
@@ -16,7 +17,7 @@ const headerBytes = 8
 
 // Tests replace these with calls that fail.
 var (
-	syncFile    = durable.Sync
+	syncFile    = func(file *os.File) error { return durable.Sync(file) }
 	syncFolders = durable.SyncFoldersAbove
 	readFile    = io.ReaderAt.ReadAt
 )
