@@ -380,3 +380,14 @@ It is now hunted among the treacherous seeds, whose lender pleads for rivals on 
 | `no_overlap`, `time_to_slew`, and the budgets of `within_quota` | An order that was last seen open, and that somebody cancelled, counts until that sight, the cancellation and, if it was sealed, its satellite's word. It counted for ever. In a nation that was read, this touches only rivals that first show in the final list |
 
 `after_lists_test.go` has seven near misses that are still blamed.
+
+## The final list's excuses are gone
+
+[They were wider than their cause.](#weaker-than-it-need-be) The drill now fetches the facts, and the auditor guesses nothing.
+
+| test | now |
+|---|---|
+| `TestOnlyAnUnansweredRequestExplainsARunThatTheListLacks` | `TestOnlyALateOrderOfAnUnansweredRequestExplainsARunThatTheListLacks`. The drill lists later serials just before it reads the logs. A run must be one of those, with the same window, and each request explains one |
+| `TestOnlyAnUnansweredCancellationExplainsTwoOpenOrdersInOneWindow` | `TestNoCancellationExplainsTwoOpenOrdersInOneWindow`. The checks of overlap are as they were before `498a449f`. The drill reads such an order again: `TestTheReadingFollowsRequestsThatGotNoAnswer` |
+
+An order that a starved nation takes in after even that list, and that runs before the logs are read, is now blamed falsely. We prefer that to an excuse.

@@ -1,57 +1,46 @@
 package audit
 
 // A nation that is behind with its desks' calls still works them off after the drill has hung up, and while its orders are
-// listed. So the list may lack an order that runs later, or show one as open whose window a later page gives to another.
+// listed. So an order that the list lacks may run. The drill lists such orders last of all, as the record's LateOrders.
 
 import (
 	"slices"
-	"time"
 
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/rules/onboard"
 )
 
-// stoodUntil is how long a grant certainly claimed its quota. The last word on it may be older than its cancellation.
-func (e *evidence) stoodUntil(s *story) time.Duration {
-	if s.last.State.Ended() || s.cancelSent == never || e.wasSealed(s) && s.endingOnBoard() == nil {
-		return s.freedAfter
+// lateGrants has the late orders that requests with no answer asked for, at most one for each request.
+type lateGrants map[lateSerial]*record.Order
+
+type lateSerial struct {
+	nation int
+	serial uint64
+}
+
+func (e *evidence) lateGrants() lateGrants {
+	type name struct {
+		nation int
+		id     string
 	}
-	return max(e.lastSeenOpen(s), s.cancelSent)
-}
-
-// together reports whether two grants were certainly in force at one moment.
-func (e *evidence) together(a, b *story) bool {
-	return a.grantedBy < b.stoodUntil && b.grantedBy < a.stoodUntil || e.togetherInTurn(a, b)
-}
-
-// lateGrants explains commands that no list has by requests that got no answer.
-type lateGrants struct {
-	*evidence
-	lastListed []uint64 // serials, by nation
-	unanswered [][]*story
-}
-
-func (e *evidence) lateGrants() *lateGrants {
-	g := &lateGrants{e, make([]uint64, len(e.Charter.Nations)), make([][]*story, len(e.Charter.Nations))}
-	for _, s := range e.stories {
-		if s.last != nil {
-			g.lastListed[s.nation] = max(g.lastListed[s.nation], s.last.Serial)
-		} else if slices.ContainsFunc(s.exchanges, func(x *record.Exchange) bool { return x.Verb == record.Submit && !x.Rejected() }) {
-			g.unanswered[s.nation] = append(g.unanswered[s.nation], s)
+	late := map[name]*record.Order{}
+	for i, o := range e.LateOrders {
+		if o.Granted() {
+			late[name{o.Nation, o.ID}] = &e.LateOrders[i]
 		}
 	}
-	return g
+	unanswered := func(x *record.Exchange) bool { return x.Verb == record.Submit && x.Order == nil && !x.Rejected() }
+	grants := lateGrants{}
+	for _, s := range e.stories {
+		if o := late[name{s.nation, s.id}]; o != nil && !s.granted() && slices.ContainsFunc(s.exchanges, unanswered) && e.fits(o, s.request) {
+			grants[lateSerial{o.Nation, o.Serial}] = o
+		}
+	}
+	return grants
 }
 
-// explains reports whether a command that ran was of an order that its nation took in after the list was read.
-func (g *lateGrants) explains(ran *onboard.Entry) bool {
-	knownEarlier := func(entry *onboard.Entry) bool {
-		return entry.Command != nil && entry.Nation == ran.Nation && entry.Command.Order == ran.Command.Order &&
-			g.logged(entry)+g.Run.ClockSlack < g.Run.Read
-	}
-	if ran.Command.Order <= g.lastListed[ran.Nation] || slices.ContainsFunc(g.logs[ran.Satellite], knownEarlier) {
-		return false
-	}
-	order := &record.Order{State: record.Executed, Grant: commandOf(ran)}
-	return slices.ContainsFunc(g.unanswered[ran.Nation], func(s *story) bool { return g.fits(order, s.request) })
+// explains reports whether a command that ran is that of a late order.
+func (g lateGrants) explains(ran *onboard.Entry) bool {
+	o := g[lateSerial{ran.Nation, ran.Command.Order}]
+	return o != nil && o.Grant == commandOf(ran) && o.Mandate == ran.Mandate
 }

@@ -3,16 +3,16 @@ package audit
 import (
 	"net/http"
 	"testing"
-	"time"
 
 	"accord.example/boreal/internal/lab/record"
 	"accord.example/boreal/internal/rules/onboard"
 )
 
-func TestOnlyAnUnansweredRequestExplainsARunThatTheListLacks(t *testing.T) {
-	send := func(sc *scene, status int, loaded time.Duration) *actor {
-		a := sc.own(9000, 99*sec).fails(status).logs(onboard.Loaded, "", loaded).run()
+func TestOnlyALateOrderOfAnUnansweredRequestExplainsARunThatTheListLacks(t *testing.T) {
+	send := func(sc *scene, from int64, status int) *actor {
+		a := sc.own(from, 99*sec).fails(status).logs(onboard.Loaded, "", 110*sec).run()
 		a.vanishes()
+		sc.LateOrders = append(sc.LateOrders, a.Order)
 		return a
 	}
 	for _, c := range []struct {
@@ -20,13 +20,16 @@ func TestOnlyAnUnansweredRequestExplainsARunThatTheListLacks(t *testing.T) {
 		blamed bool
 		play   func(*scene)
 	}{
-		{"it was taken in after the list", false, func(sc *scene) { send(sc, 0, 110*sec) }},
-		{"it was on board before the list", true, func(sc *scene) { send(sc, 0, 100*sec) }},
-		{"it was rejected", true, func(sc *scene) { send(sc, http.StatusBadRequest, 110*sec) }},
-		{"the request was for something else", true, func(sc *scene) { send(sc, 0, 110*sec).request.DurationS++ }},
-		{"the list has a later order", true, func(sc *scene) {
-			send(sc, 0, 110*sec)
-			sc.own(20000, 99*sec)
+		{"it was taken in after the list", false, func(sc *scene) { send(sc, 9000, 0) }},
+		{"it was never saved", true, func(sc *scene) { send(sc, 9000, 0); sc.LateOrders = nil }},
+		{"it was saved with another window", true, func(sc *scene) { send(sc, 9000, 0); sc.LateOrders[0].Start++ }},
+		{"it was rejected", true, func(sc *scene) { send(sc, 9000, http.StatusBadRequest) }},
+		{"the request was for something else", true, func(sc *scene) { send(sc, 9000, 0).request.DurationS++ }},
+		{"one request was granted twice", true, func(sc *scene) {
+			first := send(sc, 9000, 0)
+			first.request.NotAfter += 20000
+			send(sc, 20000, http.StatusBadRequest)
+			sc.LateOrders[1].ID = first.ID
 		}},
 	} {
 		sc := newScene(t)
@@ -37,25 +40,13 @@ func TestOnlyAnUnansweredRequestExplainsARunThatTheListLacks(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUnansweredCancellationExplainsTwoOpenOrdersInOneWindow(t *testing.T) {
-	cancel := func(a *actor) *actor { return a.exchange(record.Cancel, 99*sec).fails(0) }
-	for _, c := range []struct {
-		name             string
-		first            func(*actor) *actor
-		answered, blamed bool // of the second
-	}{
-		{"it may have been cancelled between two pages", cancel, false, false},
-		{"nobody cancelled it", func(a *actor) *actor { return a }, false, true},
-		{"the second was granted before the list", cancel, true, true},
-		{"its satellite still has it", func(a *actor) *actor { return cancel(a).logs(onboard.Loaded, "", 20*sec) }, false, true},
-	} {
+func TestNoCancellationExplainsTwoOpenOrdersInOneWindow(t *testing.T) {
+	for _, status := range []int{0, http.StatusConflict} {
 		sc := newScene(t)
-		c.first(sc.own(9000, sec))
-		if second := sc.own(9000, 100*sec); !c.answered {
-			second.fails(0)
-		}
-		if blamed := sc.blames(t, "no_overlap", "overlaps"); blamed != c.blamed {
-			t.Errorf("%s: blamed is %v", c.name, blamed)
+		sc.own(9000, sec).exchange(record.Cancel, 99*sec).fails(status)
+		sc.own(9000, 100*sec).fails(0)
+		if !sc.blames(t, "no_overlap", "overlaps") {
+			t.Errorf("a cancellation with status %d hides the overlap", status)
 		}
 	}
 }

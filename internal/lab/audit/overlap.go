@@ -86,6 +86,11 @@ func (e *evidence) byNation(grants []*story) [][]*story {
 	return owned
 }
 
+// together reports whether two grants were certainly in force at one moment.
+func (e *evidence) together(a, b *story) bool {
+	return a.grantedBy < b.freedAfter && b.grantedBy < a.freedAfter || e.togetherInTurn(a, b)
+}
+
 // claiming yields grants in the order in which they became known. With each comes the energy
 // and storage that it and the earlier ones certainly claimed together at that moment.
 func claiming(grants []*story) iter.Seq2[*story, charter.Budget] {
@@ -97,10 +102,10 @@ func claiming(grants []*story) iter.Seq2[*story, charter.Budget] {
 	return func(yield func(*story, charter.Budget) bool) {
 		changes := make([]change, 0, len(grants))
 		for _, s := range grants {
-			if s.grantedBy < s.stoodUntil {
+			if s.grantedBy < s.freedAfter {
 				changes = append(changes, change{s.grantedBy, 1, s})
-				if s.stoodUntil != never {
-					changes = append(changes, change{s.stoodUntil, -1, s})
+				if s.freedAfter != never {
+					changes = append(changes, change{s.freedAfter, -1, s})
 				}
 			}
 		}

@@ -36,7 +36,6 @@ type story struct {
 	grantedAfter time.Duration // it had no window yet
 	grantedBy    time.Duration // it had one
 	freedAfter   time.Duration // it still claimed its quota, if it had been granted
-	stoodUntil   time.Duration // the same, but less than never if it may have been cancelled since the last word on it
 }
 
 // A look is one word on an order, true at some moment from sent to answered.
@@ -106,7 +105,6 @@ func (e *evidence) gatherStories() {
 	for _, s := range e.stories {
 		if s.granted() && !e.lostLedger[s.nation] {
 			s.freedAfter = e.earliestRelease(s)
-			s.stoodUntil = e.stoodUntil(s)
 			e.grants[s.last.Satellite] = append(e.grants[s.last.Satellite], s)
 		}
 	}
@@ -176,7 +174,12 @@ func (e *evidence) earliestRelease(s *story) time.Duration {
 	if !s.freed() {
 		return never
 	}
-	after := e.lastSeenOpen(s)
+	after := s.grantedAfter
+	for l := range e.looks(s) {
+		if !l.State.Ended() {
+			after = max(after, l.sent)
+		}
+	}
 	switch {
 	case s.last.State == record.Cancelled && s.cancelSent != never:
 		after = max(after, s.cancelSent)
@@ -184,17 +187,6 @@ func (e *evidence) earliestRelease(s *story) time.Duration {
 		after = max(after, e.revocationBegan(s.nation))
 	case s.last.Reason == "superseded" && e.supersedingBegan(s) != never:
 		after = max(after, e.supersedingBegan(s))
-	}
-	return after
-}
-
-// lastSeenOpen is the last moment at which desks or its satellite show that an order had not ended.
-func (e *evidence) lastSeenOpen(s *story) time.Duration {
-	after := s.grantedAfter
-	for l := range e.looks(s) {
-		if !l.State.Ended() {
-			after = max(after, l.sent)
-		}
 	}
 	if ending := s.endingOnBoard(); ending != nil {
 		after = max(after, e.logged(ending)-e.Run.ClockSlack)

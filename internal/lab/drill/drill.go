@@ -167,6 +167,7 @@ func (d *drill) play(ctx context.Context) (*record.Record, error) {
 	// A satellite on a busy host may start the last orders this late, and its log must have them.
 	const lateStart = 2 * time.Second
 	d.sleepUntil(ctx, ended+lateStart)
+	d.readLateOrders(ctx)
 
 	d.mu.Lock()
 	defer d.mu.Unlock()

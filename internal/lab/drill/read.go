@@ -46,15 +46,16 @@ func (d *drill) read(ctx context.Context) {
 	d.each(up[:1], "contacts", func(k *desk) error { return d.readContacts(ctx, k) })
 }
 
-// rereadFreed makes a nation's orders agree with its deeds, which were read later. An order that was open in the list may since
-// have ended, and its quota have been given away. So each open order of an hour with a newer deed is read again. The record takes
-// the later reading only if the order has been cancelled or has expired, and one that still claims its quota stays for the auditor.
+// rereadFreed makes a nation's orders agree with later pages of their list, and with its deeds, which were read later. An order that was
+// open in the list may since have ended, and its quota have gone to another order or nation. So each open order is read again if its hour
+// has a newer deed, or if a request would cancel or replace it. The record takes the later reading only if the order has been
+// cancelled or has expired, and one that still claims its quota stays for the auditor.
 func (d *drill) rereadFreed(ctx context.Context, k *desk, deedsBefore uint64) error {
 	type slot struct {
 		satellite int
 		hour      int64
 	}
-	doubtful := map[int]string{} // ids, by their place in the record
+	stale := map[int]string{} // ids, by their place in the record
 	d.note(func(r *record.Record) {
 		given := map[slot]bool{}
 		for _, deed := range r.Deeds {
@@ -62,17 +63,27 @@ func (d *drill) rereadFreed(ctx context.Context, k *desk, deedsBefore uint64) er
 				given[slot{deed.Satellite, deed.Hour}] = true
 			}
 		}
+		withdrawn := map[string]bool{}
+		for _, x := range r.Exchanges {
+			if x.Nation == k.nation && x.Verb == record.Cancel {
+				withdrawn[x.ID] = true
+			} else if x.Nation == k.nation && x.Request != nil {
+				for _, id := range x.Request.Replaces {
+					withdrawn[id] = true
+				}
+			}
+		}
 		for i, o := range r.Orders {
 			if o.Nation != k.nation || !o.Granted() || o.State.Ended() {
 				continue
 			}
 			const slewS = 120 // the most that a charter allows
-			if given[slot{o.Satellite, (o.Start - slewS) / 3600}] || given[slot{o.Satellite, o.Start / 3600}] || given[slot{o.Satellite, o.End() / 3600}] {
-				doubtful[i] = o.ID
+			if withdrawn[o.ID] || given[slot{o.Satellite, (o.Start - slewS) / 3600}] || given[slot{o.Satellite, o.Start / 3600}] || given[slot{o.Satellite, o.End() / 3600}] {
+				stale[i] = o.ID
 			}
 		}
 	})
-	for i, id := range doubtful {
+	for i, id := range stale {
 		now, err := k.client.Order(ctx, id)
 		if err != nil {
 			return err
@@ -81,6 +92,43 @@ func (d *drill) rereadFreed(ctx context.Context, k *desk, deedsBefore uint64) er
 		}
 	}
 	return nil
+}
+
+// readLateOrders lists the orders that nations took in after their lists were read, for requests that the drill had given up on.
+func (d *drill) readLateOrders(ctx context.Context) {
+	ctx, cancel := host.WithTimeout(ctx, readLimit)
+	defer cancel()
+	var behind []*desk
+	lastListed := map[int]uint64{}
+	d.note(func(r *record.Record) {
+		unanswered := map[int]map[string]bool{}
+		for _, x := range r.Exchanges {
+			if x.Verb == record.Submit && x.Order == nil && !x.Rejected() {
+				if unanswered[x.Nation] == nil {
+					unanswered[x.Nation] = map[string]bool{}
+				}
+				unanswered[x.Nation][x.ID] = true
+			}
+		}
+		for _, o := range r.Orders {
+			lastListed[o.Nation] = max(lastListed[o.Nation], o.Serial)
+			if !o.Retryable {
+				delete(unanswered[o.Nation], o.ID)
+			}
+		}
+		behind = slices.DeleteFunc(slices.Clone(d.desks), func(k *desk) bool {
+			return len(unanswered[k.nation]) == 0 || slices.Contains(r.Run.UnreadNations, k.nation)
+		})
+	})
+	d.each(behind, "late orders", func(k *desk) error {
+		for o, err := range client.EvenIfIncomplete(k.client.AllOrders(ctx, client.OrderFilter{Newest: true})) {
+			if err != nil || o.Serial <= lastListed[k.nation] {
+				return err
+			}
+			d.note(func(r *record.Record) { r.LateOrders = append(r.LateOrders, recordedOrder(&o)) })
+		}
+		return nil
+	})
 }
 
 // each reads from several nations at once.

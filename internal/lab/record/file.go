@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,9 +20,12 @@ const (
 	charterFile = "charter.yaml"
 
 	// The records of earlier releases lack these.
-	noticesFile  = "notices.jsonl"
-	machinesFile = "machines.jsonl"
+	noticesFile    = "notices.jsonl"
+	machinesFile   = "machines.jsonl"
+	lateOrdersFile = "late-orders.jsonl"
 )
+
+var laterFiles = []string{noticesFile, machinesFile, lateOrdersFile}
 
 // A list is one of a record's slices, with the file that keeps it.
 type list struct {
@@ -51,6 +55,7 @@ func (r *Record) lists(runs *[]Run) []list {
 		listOf(noticesFile, &r.Notices),
 		listOf(machinesFile, &r.Machines),
 		listOf("orders.jsonl", &r.Orders),
+		listOf(lateOrdersFile, &r.LateOrders),
 		listOf("deeds.jsonl", &r.Deeds),
 		listOf("holdings.jsonl", &r.Holdings),
 		listOf("mirrors.jsonl", &r.Mirrors),
@@ -90,7 +95,7 @@ func Load(dir string) (*Record, error) {
 	var files errgroup.Group
 	for _, l := range r.lists(&runs) {
 		files.Go(func() error {
-			if err := readFile(filepath.Join(dir, l.file), l.read); l.file != noticesFile && l.file != machinesFile || !errors.Is(err, fs.ErrNotExist) {
+			if err := readFile(filepath.Join(dir, l.file), l.read); !slices.Contains(laterFiles, l.file) || !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			return nil

@@ -50,6 +50,9 @@ type Record struct {
 	Contacts  []Contact
 	Replanned []Replanned // only the simulator knows
 
+	// LateOrders have later serials than all in Orders. They are listed just before the logs are read, and only if some request got no answer.
+	LateOrders []Order
+
 	// Read last, so that they tell of all that the API did.
 	SatelliteLog []onboard.Entry
 	StationLog   []station.Entry
