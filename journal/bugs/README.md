@@ -28,7 +28,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [814](bug-810-what-the-fixes-of-blackouts-broke.md) | A moved station's old process flies on for a partner of ledger 42 |
 | [933](bug-933-newer-disks-take-an-ending-back.md) | The newer disks take back an ending that a halted nation has shown |
 | [981](bug-981-no-time-after-256-deeds.md) | A lender that has made 256 deeds for an hour lends no more of it |
-| [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
 | [983](bug-983-away-for-over-a-week.md) | After a week away, partners' old orders never come, and deeds stay in transit |
 | [984](bug-984-two-crashes-before-a-pair.md) | A sound majority answers nothing after two crashes close together |
 | [986](bug-986-own-quota-waits-for-a-loan.md) | An order that fits the nation's own quota waits for a loan |
@@ -38,6 +37,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [1500](bug-1500-grants-that-did-not-run.md) | Two simulator seeds ran few of their undisturbed grants |
 | [1530](bug-1530-found-in-recoveries.md#bug-1530) | Orders that are on board are missed after a change of key |
 | [1531](bug-1530-found-in-recoveries.md#bug-1531) | Lenders debit loans that a witness in a new life will not sign |
+| [1520](bug-955-a-backup-revives-a-lift.md#what-is-left-bug-1520) | A backup revives a change of the roster that was never confirmed |
 
 ## Open, with no test
 
@@ -250,6 +250,7 @@ No design can fix the rest, and each file has the proof.
 | [886](bug-886-forced-elements-come-back.md) | A returning pilot's forced elements replaced its stand-in's fresher ones |
 | [953](bug-953-after-a-change-of-stations.md) | After a station's removal, `boreal up` no longer starts |
 | [954](bug-953-after-a-change-of-stations.md) | One station of three confirms a change of stations, which is lost with it |
+| [955](bug-955-a-backup-revives-a-lift.md) | A second recovery, from a backup that was taken without stations, revives a lift that was never confirmed |
 | [956](bug-956-up-and-an-unsaved-roster.md) | `boreal up` fails after a replica's new key or a station's new address, unless the roster was saved |
 | [960](bug-960-a-final-refusal-for-safe-mode.md) | A final refusal blamed safe mode, and named nobody |
 | [821](bug-800-holes-in-the-quorum.md) | A nation whose start had read no quorum seemed up to its partners |

@@ -14,11 +14,34 @@ If it had read the whole copy, and the partners had voted another life since its
 But that [also undid confirmed settings](bug-1130-what-a-new-life-undoes.md), which is worse. A backup does not record exactly what was confirmed, and a whole copy may be one that a later life has refilled.
 A sound fix needs both of those facts, and must forget the ids of the writes that it undoes.
 
-The fix of [bug 1161](bug-1160-what-counts-as-a-loss.md#bug-1161) now tells a restored ledger whether most keepers kept all that its own life sent them, which is the second of those facts. We have not put the undoing back on top of it.
-A [recovery from the keepers' log](../a-recovery-needs-no-partner.md) uses no backup, so the bug needs a new life from an old one.
+## The fix
 
-**Designs that were dropped.**
-- A new life could date all that it inherits as its own. But if that life had lost a confirmed blackout, no backup could then bring it back.
-- A restore could set the backup's last settings aside, as it does a folder's last entries. But the daily copy of every setting may be among those, and every first recovery would change.
+Before a halted ledger reads its copy, it goes back to the closures, elements and policy that a leader had reported to be safe. It sets the later ones aside with the ids of their writes (`ledger/unproven_settings.go`).
+They are then like the end of a folder's log, and [the same rule](bug-1160-what-counts-as-a-loss.md) settles them. The copy brings back those that were confirmed, and a life that can't read it all, or follows one that could not, takes them all.
+It holds for backups, old disks and a folder's saved state, and after a recovery as after a life.
 
-**Expected to fail.** `TestABackupRevivesNoLiftThatALaterLifeBeganWithout` and `TestABackupRevivesNoElementsThatALaterLifeBeganWithout`.
+| what went wrong before | now |
+|---|---|
+| A whole copy may be one that a life refilled after a loss | The folder's rule knows that, by `loss_before` and `kept_own` |
+| The last report of the keepers trails the confirmations | It only has to be early. What was confirmed after it is in the copy |
+| An undone setting fell back on the default | The ledger's own log of changes has the earlier one, since all enter it daily. A partner's elements are in no such log, so a load now saves those that it replaces |
+| The id of an undone write stayed | It is set aside too |
+| Ledger 43 leaves no word of a loss, and 42 confirmed without stations | The migration counts all that they set as safe |
+
+The nation's own published log may hold what is dropped, so the new life publishes what stands in its place.
+
+**Cost.** If the copy is lost, a setting that was confirmed in the last second before the backup shows only once the life has begun, as with a folder. A halt with such a setting reads the week's log of changes once.
+
+**Tests.** `TestAThirdLifeRevivesNoSettingThatTheSecondBeganWithout`, `TestARestoredNationGoesBackToItsPilotsElements`, `TestABackupKeepsItsLastSettings`, and the two that were expected to fail. [Three cases changed](../replaced-tests-45.md#bug-955).
+The scripts of bugs 955, 1130 and 1131 held, in one run, five and one.
+
+## What is left: bug 1520
+
+**A change of the roster** is not set aside. The chain is signed, the replica's handshakes have passed it on before the ledger takes a step, and the replicas may need it to find each other. `TestABackupRevivesNoStationThatALaterLifeBeganWithout` is expected to fail.
+A backup could be cut from a snapshot of the store that was kept since the last safe report, with the rest set aside. That would cover the roster, but not old disks. We did not build it.
+
+An order from the backup's end never runs, and ends truly. If its id was granted again, lists have both, [as for two branches](../../docs/recovery.md#two-branches). A revocation from there stands.
+
+## A design that was dropped
+
+A new life could date all that it inherits as its own. But if that life had lost a confirmed blackout, no backup could then bring it back.

@@ -55,6 +55,10 @@ func MarkRestored(s store.Store) error {
 	life := loadLife(s)
 	life.Asked, life.CopyRead = 0, false // or one vote would wake every ledger that is made from this backup
 	life.save(s)
+	if aside, ok := s.Get(lastSettingsKey); ok { // the backup is of a halted ledger, whose settings may have changed since
+		s.Set(key(unprovenPrefix, l.totals.Revision, 0), aside)
+		s.Delete(lastSettingsKey)
+	}
 	access.RevokeAll(s)
 	l.note("", "restore", "from a backup of this time; every token is revoked")
 	s.Set(totalsKey, msg.Encode(l.totals))

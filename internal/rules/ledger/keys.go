@@ -46,9 +46,9 @@ const (
 	recorderPrefix    = 'Z' // satellite: the orders whose data is on board, as an index
 	copyPrefix        = 'C' // nothing: CopyProgress
 	unconfirmedPrefix = '+' // filed number: nothing, for an order that a halted ledger can't vouch for
-	unprovenPrefix    = ',' // revision, position in the log of changes: Records that a restore has set aside
+	unprovenPrefix    = ',' // revision, or 0 for the last settings: Records that a restore or a halt has set aside
 	lifePrefix        = 'X' // nothing: LifeState
-	formerPrefix      = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them
+	formerPrefix      = '(' // kind, satellite or station: the former lives' last Closures, once this life has changed them. Satellite alone: a partner's OrbitInUse
 	spoilagePrefix    = '@' // satellite: the start of the first contact that it has lost; some of its orders may be spoiled
 	newsPrefix        = '%' // version: the orders that its batch changed. Alone: nothing; some of those are forgotten
 	sealingPrefix     = 's' // start, satellite, station: Sealing

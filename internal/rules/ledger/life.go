@@ -172,6 +172,7 @@ func (l *Ledger) recover(r *Recover, by string) error {
 		// After a theft only a new life makes the old key's heads harmless, since it assumes whatever they could prove.
 		l.halt("it was revoked, and has asked for a new life")
 	}
+	setLastSettingsAside(l)
 	switch step := r.GetStep().(type) {
 	case *Recover_Records:
 		l.takeRecords(step.Records)

@@ -35,13 +35,10 @@ func TestNewerDisksTakeBackNoEndingThatAHaltedNationHasShown(t *testing.T) {
 }
 
 func TestABackupRevivesNoLiftThatALaterLifeBeganWithout(t *testing.T) {
-	if knownbug.Open(t, 955, `the blackout is gone`) {
-		return
-	}
-	w := acquainted(t)
+	w := keptAtAStation(t)
 	old := w.nations[0].store.Clone()
 	w.must(w.close(0, &flight.Close{Kind: msg.Closures_BLACKOUTS}))
-	copied := w.copyOf(0)
+	copied := w.confirm(new(kept))
 	w.must(w.reopen(0, &flight.Reopen{Kind: msg.Closures_BLACKOUTS})) // which no station takes
 	backup := w.nations[0].store.Clone()
 	w.restore(0, old)

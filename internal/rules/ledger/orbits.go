@@ -11,6 +11,7 @@ import (
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger/flight"
 	"accord.example/boreal/internal/rules/pilot"
+	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/imaging"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -33,7 +34,11 @@ func (l *Ledger) Orbit(satellite int) *flight.OrbitInUse {
 	if o := l.orbits.Fresh(satellite); o != nil {
 		return o
 	}
-	first := pilot.Pack(l.charter.Satellites[satellite].Orbit)
+	return chartersOrbit(l.charter, satellite)
+}
+
+func chartersOrbit(c *charter.Charter, satellite int) *flight.OrbitInUse {
+	first := pilot.Pack(c.Satellites[satellite].Orbit)
 	return &flight.OrbitInUse{Satellite: int32(satellite), Elements: first, NewestEpochUs: first.EpochUs}
 }
 
@@ -99,6 +104,9 @@ func (l *Ledger) loadElements(load *flight.LoadOrbits, by string) error {
 		}
 		if fresh.Corrects, fresh.CorrectedIn = had.Corrects, had.CorrectedIn; load.Force || epoch <= had.NewestEpochUs {
 			fresh.Corrects, fresh.CorrectedIn = true, l.pilotsTerm(int(o.Satellite))
+		}
+		if had.Publisher != nil {
+			l.store.Set(replacedOrbitKey(o.Satellite), msg.Encode(had))
 		}
 		published = l.useOwnOrbit(fresh, published)
 		loaded++

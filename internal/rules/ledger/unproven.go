@@ -40,6 +40,8 @@ func (l *Ledger) settleUnproven() {
 		lostSince := l.life.LossBefore > l.life.Mandate && (len(l.life.Removed) > 0 || !piece.Keepers.Quorum(l.charter, l.self).MetBy(keptOwn))
 		if !l.life.ReadWhole || lostSince || slices.ContainsFunc(l.life.Removed, unspared) {
 			l.takeRecords(piece)
+		} else {
+			republishOver(l, piece)
 		}
 	}
 	l.store.DeleteRange(key(unprovenPrefix), key(unprovenPrefix+1))

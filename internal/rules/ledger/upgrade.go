@@ -17,7 +17,7 @@ import (
 var migrations = map[uint32][]func(l *Ledger){
 	41: {doubtLaunches, beginCopy},
 	43: {dropPhantoms, copySettings, planRecopy},
-	44: {planRecopy},
+	44: {planRecopy, proveEarlierChanges},
 	45: {dropEarmarks},
 }
 

@@ -6,6 +6,7 @@ package access
 import (
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"accord.example/boreal/internal/platform/store"
@@ -53,6 +54,16 @@ func EndedBetween(r store.Reader, from, through uint64) iter.Seq2[uint64, []byte
 			if !yield(keyspace.Number(k, 0), slices.Clone(idIn(k))) {
 				return
 			}
+		}
+	}
+}
+
+// Reopen forgets those of some writes that ended at or after a settled time, so that each takes effect if it is sent again.
+func Reopen(s store.Store, ids map[string]bool, from int64) {
+	for ended, id := range EndedBetween(s, uint64(max(from, 1)), math.MaxInt64) {
+		if ids[string(id)] {
+			s.Delete(writtenKey(0, id))
+			s.Delete(writtenKey(int64(ended), id))
 		}
 	}
 }
