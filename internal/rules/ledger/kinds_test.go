@@ -24,11 +24,11 @@ var fates = map[string]string{
 		keeperset.set campaign.area campaign.campaign campaign.ended campaign.id campaign.last campaign.pending campaign.scene draw Summary
 		.lost_eras .orders .granted .scheduled_to`,
 	"heard again from partners, witnesses or stations": `ruling sequence.ruling sequence.assent fleet.vote nearMiss roster deed hearsay kept heard unseenDeed
-		sequence past late testimony doubted rival newVoice .forgers .records .last_deed .said_deed .unacknowledged_revocations`,
+		sequence past late testimony replaceable rival newVoice .forgers .records .last_deed .said_deed .unacknowledged_revocations`,
 	"heard again from satellites": `lane aboard hearing`,
 	"assumed at its worst, as life.go explains": `witnessed witnessedCount testified unsigned stalled awaited asked gift lapsed
 		.says_had .says_closed .leeway_s`,
-	"worked out again by the leader": `keeperset.survey floor replan spoilage unseen shelved .notice_s .unreachable .doubted .last_starts
+	"worked out again by the leader": `keeperset.survey floor replan spoilage unseen shelved .notice_s .unreachable .unknown_stations .last_starts
 		.behind .term .log_heard_at .keys .missing_keys .own_replans`,
 	"confirmed to nobody yet": `waiting lastTurn unconfirmed`,
 	"only about the ledger that is lost": `copy life news unproven former upgrade retried .version .charter .nation .now .revision .halted .restored .next_lane .next_queued
