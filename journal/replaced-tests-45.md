@@ -393,9 +393,4 @@ It is now hunted among the treacherous seeds, whose lender pleads for rivals on 
 An order that a starved nation takes in after even that list, and that runs before the logs are read, is now blamed falsely. We prefer that to an excuse.
 ## Bug 955
 
-These changed with [its fix](bugs/bug-955-a-backup-revives-a-lift.md). Nobody but their author has checked them yet.
-
-| test | change | why |
-|---|---|---|
-| `TestABackupKeepsItsLastSettings`, cases `since the last tick` and `no life between` | The life that finds the stations emptied is told so, as the real reader tells it. It was told that they were whole | With that word the first case was step for step the test of bug 955, which demands the opposite. The script of bug 1130 plays it on real processes, unchanged. Two cases are new |
-| `TestABackupRevivesNoLiftThatALaterLifeBeganWithout` | Its nation has a station, and the blackout is reported safe | A nation with no station confirms the lift at once, so it must stand, as the case `no station` demands |
+Three cases changed with its fix. [Its page](bugs/bug-955-a-backup-revives-a-lift.md#tests-that-changed) says how. Nobody but their author has checked them yet.

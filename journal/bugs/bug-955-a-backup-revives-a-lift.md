@@ -32,8 +32,15 @@ The nation's own published log may hold what is dropped, so the new life publish
 
 **Cost.** If the copy is lost, a setting that was confirmed in the last second before the backup shows only once the life has begun, as with a folder. A halt with such a setting reads the week's log of changes once.
 
-**Tests.** `TestAThirdLifeRevivesNoSettingThatTheSecondBeganWithout`, `TestARestoredNationGoesBackToItsPilotsElements`, `TestABackupKeepsItsLastSettings`, and the two that were expected to fail. [Three cases changed](../replaced-tests-45.md#bug-955).
+**Tests.** `TestAThirdLifeRevivesNoSettingThatTheSecondBeganWithout`, `TestARestoredNationGoesBackToItsPilotsElements`, `TestABackupKeepsItsLastSettings`, and the two that were expected to fail. [Three cases changed](#tests-that-changed).
 The scripts of bugs 955, 1130 and 1131 held, in one run, five and one.
+
+## Tests that changed
+
+| test | change | why |
+|---|---|---|
+| `TestABackupKeepsItsLastSettings`, cases `since the last tick` and `no life between` | The life that finds the stations emptied is told so, as the real reader tells it. It was told that they were whole | With that word the first case was step for step the test of bug 955, which demands the opposite. The script of bug 1130 plays it on real processes, unchanged. Two cases are new |
+| `TestABackupRevivesNoLiftThatALaterLifeBeganWithout` | Its nation has a station, and the blackout is reported safe | A nation with no station confirms the lift at once, so it must stand, as the case `no station` demands |
 
 ## What is left: bug 1520
 
