@@ -1,6 +1,6 @@
 # Every bug that has a file
 
-[The list of known bugs](README.md) sorts those since `a16cec8c` into open and fixed.
+[The list of known bugs](README.md) sorts those since `a16cec8c` into open and fixed. [Most scripts that these pages name](deleted-scripts.md) are now only in the history.
 
 - [Bug 1](bug-01-a-leader-that-is-elected-again.md): a leader that was elected again never resumed its duties.
 - [Bug 2](bug-02-clocks-wrong-in-turn.md): two clocks that were wrong one after the other made orders run twice.
