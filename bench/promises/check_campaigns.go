@@ -52,6 +52,14 @@ func (p CampaignRequest) round(i int) Window {
 	return Window{p.NotBefore + Stamp(i)*p.period(), p.NotBefore + Stamp(i+1)*p.period()}
 }
 
+// roundsPassed counts the rounds of a request that were over when the campaign was created. It has only the rest.
+func (p CampaignRequest) roundsPassed(created Stamp) int { return max(0, p.roundAt(created)) }
+
+// firstShown gives the first answer that had a campaign.
+func (f *Facts) firstShown(start *Call) *Call {
+	return first(f.Calls, func(c *Call) bool { return c.ok() && c.Nation == start.Nation && c.Campaign.ID == start.Plan.ID })
+}
+
 func (c Campaign) ended() bool { return c.State != "active" && c.State != "cancelling" }
 
 func (f *Facts) ordersOf(start *Call) []*Life {
@@ -75,8 +83,9 @@ func checkCampaigns(f *Facts, v *Finding) {
 		} else if !v.expect(c.ok(), "%v denies %s: %s", c, key.ID, c.Problem.Detail) {
 			continue
 		}
-		all := is.Scenes * is.Rounds
-		v.expect(is.Rounds == start.Plan.roundAt(start.Plan.NotAfter) && count.Covered+count.Planned+count.Pending+count.Missing == all &&
+		all, created := is.Scenes*is.Rounds, f.wall(is.Created)
+		v.expect(created > start.Sent-1 && created < c.Got+1, "%v shows %s as created at %.2f s, though it was first sent at %.2f s", c, key.ID, created, start.Sent)
+		v.expect(is.Rounds == start.Plan.roundAt(start.Plan.NotAfter)-start.Plan.roundsPassed(is.Created) && count.Covered+count.Planned+count.Pending+count.Missing == all &&
 			(!is.ended() || count.Planned+count.Pending == 0) && (is.State != "complete" || count.Covered == all) && (is.State != "incomplete" || count.Missing > 0),
 			"%v shows a campaign that doesn't add up: %+v", c, is)
 		cancelled := is.State == "cancelling" || is.State == "cancelled"
@@ -134,7 +143,7 @@ func checkScenes(f *Facts, v *Finding) {
 	sky := orbits(f.Charter)
 	for _, c := range f.ByOp["scenes"] {
 		start := started[idKey{c.Nation, c.pathPart(3)}]
-		round := start.Plan.round(c.Scenes.Round)
+		round := start.Plan.round(start.Plan.roundsPassed(f.firstShown(start).Campaign.Created) + c.Scenes.Round)
 		for i, scene := range c.Scenes.Features {
 			s, l := scene.Properties, f.ByID[idKey{c.Nation, scene.Properties.Order}]
 			name := fmt.Sprintf("scene %d of round %d of %s, which is %s %s in %v,", i, c.Scenes.Round, start.Plan.ID, s.Status, s.Reason, c)
@@ -235,6 +244,14 @@ var lostCampaignPlants = []Plant{
 var campaignPlants = []Plant{
 	{"campaigns", "a campaign is forgotten", func(f *Facts) { f.final("campaign").Status = 404 }},
 	{"campaigns", "a campaign that is sent again starts anew", func(f *Facts) { f.final("campaign").Campaign.Created++ }},
+	{"campaigns", "a campaign lacks a round, and blames a late creation", func(f *Facts) {
+		id := f.call("start_campaign", func(c *Call) bool { return c.Campaign.Rounds > 1 }).Campaign.ID
+		for _, c := range f.Calls {
+			if is := &c.Campaign; is.ID == id {
+				is.Created, is.Rounds, is.Coverage.Pending = is.Created+3*hour/2, is.Rounds-1, is.Coverage.Pending-is.Scenes
+			}
+		}
+	}},
 	{"campaigns", "an id is taken with other contents", func(f *Facts) {
 		f.call("start_campaign", func(c *Call) bool { return c.Tag != "" }).Status = 201
 	}},

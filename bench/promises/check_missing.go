@@ -26,19 +26,20 @@ func checkNamesMissing(f *Facts, v *Finding) {
 		waits := mustName || slices.Contains([]string{"search_incomplete", "cutoff_too_close", "no_key"}, o.Reason) || o.Reason == "uncleared" && (m.Witnesses != nil || m.Satellites != nil) ||
 			o.Reason == "blackout" && m.Satellites != nil || slices.Contains([]string{"blackout", "station_outage", "revoked"}, o.Reason) && m.Partners != nil
 		v.expect(mustName == (named != nil) && o.Retryable == (waits && o.State == "refused"), "%v has retryable %v, and names %+v", l, o.Retryable, m)
-		v.expect(o.Reason != "cutoff_too_close" || f.apart(l.Nation, l.Nation, from, to), "%v blames slow commits, with no fault or load", l)
+		v.expect(o.Reason != "cutoff_too_close" || f.apart(l.Nation, l.Nation, from, to) || f.keeperless(l.Nation, l.sent()-4, to) > 0, "%v blames slow commits, with no fault or load", l)
 		v.expect(o.Reason != "safe_mode" || slices.ContainsFunc(m.Satellites, func(s int) bool { return f.lastSeenInSafeMode(l.Nation, s, l.sent(), to) }),
 			"%v blames a safe mode that had not begun, or whose end its nation must have heard of", l)
 		for _, s := range m.Stations {
 			v.expect(f.fault(from, to, func(x *Fault) bool { return x.Proc == station(s) }) != nil || f.apart(l.Nation, owners[s], from, to),
 				"%v names station %d, which could answer", l, s)
 		}
+		mute := func(n int) bool { return f.keeperless(n, l.sent()-1, to) > 0 }
 		for _, n := range m.Partners {
-			v.expect(f.apart(l.Nation, n, from, to) && !f.joinedByThird(l.Nation, n, from, to), "%v names nation %d, which could answer", l, n)
+			v.expect(f.apart(l.Nation, n, from, to) && !f.joinedByThird(l.Nation, n, from, to) || mute(n), "%v names nation %d, which could answer", l, n)
 		}
 		for _, n := range m.Unwitnessed {
 			wouldSign := func(w int) bool {
-				return !f.apart(n, w, from, to) && !f.opposes(w, n, to) && !f.opposes(w, n, l.sent())
+				return !f.apart(n, w, from, to) && !mute(n) && !mute(w) && !f.opposes(w, n, to) && !f.opposes(w, n, l.sent())
 			}
 			v.expect(!f.hasQuorum(n, wouldSign) || f.uncleared(n, l.Request, from, to), "%v names the witnesses of nation %d, which could answer", l, n)
 		}
@@ -113,7 +114,8 @@ func checkFinalRefusals(f *Facts, v *Finding) {
 }
 
 // checkPromptNo: while no replica has a fault, an order that is refused for a silent lender or its witnesses is told so within
-// 2 s of its sending, or of the silence's beginning if that is later.
+// 2 s of its sending, or of the silence's beginning if that is later. The time in which its own nation could confirm nothing doesn't count.
+// A lender that has lost its keepers is heard and doesn't decide, and gets 5 s of the 10 that the documents allow it.
 func checkPromptNo(f *Facts, v *Finding) {
 	longest := 0.0
 	for _, l := range f.whole() {
@@ -128,8 +130,12 @@ func checkPromptNo(f *Facts, v *Finding) {
 				since = max(since, x.From)
 			}
 		}
-		longest = max(longest, t.Call.Got-since)
-		v.expect(t.Call.Got-since <= 2, "%v waited %.2f s for %v", l, t.Call.Got-since, t.Call)
+		wait, limit := t.Call.Got-since-f.keeperless(l.Nation, since, t.Call.Got), 2.0
+		if slices.ContainsFunc(t.Order.Missing.Partners, func(n int) bool { return f.keeperless(n, since, t.Call.Got) > 0 }) {
+			limit = 5
+		}
+		longest = max(longest, wait)
+		v.expect(wait <= limit, "%v waited %.2f s for %v", l, wait, t.Call)
 	}
 	if longest > 0 {
 		v.Figure = fmt.Sprintf("an order that needed a silent lender waited at most %.2f s", longest)
@@ -141,7 +147,7 @@ func checkAttempts(f *Facts, v *Finding) {
 	for _, l := range f.whole() {
 		for _, s := range l.Seen {
 			if l.Replaced {
-				v.expect(s.Retryable, "%v was replaced by a higher attempt, though %v showed it as %s", l, s.Call, s.State)
+				v.expect(s.Retryable || f.doubtedByOldDisks(l, s), "%v was replaced by a higher attempt, though %v showed it as %s", l, s.Call, s.State)
 				v.expect(s.Sent <= f.ByID[idKey{l.Nation, s.ID}].Saved, "%v was shown by %v, after its next attempt", l, s.Call)
 			}
 		}
@@ -196,6 +202,19 @@ var missingPlants = []Plant{
 		l := first(f.Lives, func(l *Life) bool { return plain(l) && l.Tries[0].Call.Op == "order" })
 		f.refuse(l, "partner_unreachable")
 		l.Tries[0].Call.Got += 3
+	}},
+	{"prompt_no", "a lender without keepers keeps a desk waiting for long", func(f *Facts) {
+		l := first(f.Lives, func(l *Life) bool { return plain(l) && l.Tries[0].Call.Op == "order" && l.Nation != 1 })
+		f.refuse(l, "partner_unreachable")
+		rewrite(l, func(o *Order) { o.Missing.Partners = []int{1} })
+		f.blame(Fault{Do: "kill", Proc: station(1), From: l.sent(), To: l.sent() + 9})
+		l.Tries[0].Call.Got += 6
+	}},
+	{"names_missing", "a refusal blames a partner whose keeper had long been back", func(f *Facts) {
+		l := first(f.Lives, func(l *Life) bool { return plain(l) && l.Nation != 1 })
+		f.refuse(l, "partner_unreachable")
+		rewrite(l, func(o *Order) { o.Retryable, o.Missing.Partners = true, []int{1} })
+		f.blame(Fault{Do: "kill", Proc: station(1), From: l.sent() - 9, To: l.sent() - 2.5})
 	}},
 	{"attempts", "a higher attempt replaces a grant", func(f *Facts) { f.plain().Final.Attempt++ }},
 }

@@ -61,7 +61,7 @@ func (f *Facts) fallSilent() {
 
 func drop[T any](all *[]T, is func(T) bool) { *all = slices.DeleteFunc(*all, is) }
 
-var crisisPlants = append(slices.Concat(loanPlants, imagePlants, fencingPlants, flightPlants, rosterPlants, recoveryPlants, pendingPlants, missingPlants, timingPlants, dataPlants, fleetPlants, urgentPlants, changePlants), []Plant{
+var crisisPlants = append(slices.Concat(loanPlants, imagePlants, fencingPlants, flightPlants, rosterPlants, recoveryPlants, keeperPlants, pendingPlants, missingPlants, timingPlants, dataPlants, fleetPlants, urgentPlants, changePlants), []Plant{
 	{"saved", "an answered order is missing at the end", func(f *Facts) {
 		drop(&f.final("orders").Orders, func(o *Order) bool { return o.Serial == 7 })
 	}},

@@ -68,10 +68,12 @@ func (r *Play) loseDisks(since float64, command ...string) {
 	}
 }
 
-func (r *Play) beginNewLife(voters ...int) {
+func (r *Play) beginNewLife(voters ...int) { r.grantNewLife(r.makeKey("life.key"), voters...) }
+
+func (r *Play) grantNewLife(key []byte, voters ...int) {
 	asked := as[Status](r.insist(post("recover", 0, "/v1/recover", nil), 0).Answer, nil).Life.Asked
 	r.note(Fault{Do: "new_life", Nations: []int{0}, From: r.now(), To: r.now()})
-	r.carry(map[string]any{"kind": "grant", "nation": 0, "mandate": 2, "key": r.makeKey("life.key"), "new_life": asked}, voters...)
+	r.carry(map[string]any{"kind": "grant", "nation": 0, "mandate": 2, "key": key, "new_life": asked}, voters...)
 }
 
 // heardOfNewLife gives the time at which a satellite logged a nation's new life, or forever.
@@ -84,6 +86,26 @@ func (f *Facts) heardOfNewLife(satellite, nation int) float64 {
 		}
 	}
 	return forever
+}
+
+// firstHeardByNewLife is for an order of a former life, whose nation was down when its satellite heard of the new one. It gives
+// the time at which that life first reached the satellite, and could not know that it had not just started. Otherwise it gives 0.
+func (f *Facts) firstHeardByNewLife(l *Life) float64 {
+	o := l.Final
+	if heard := f.heardOfNewLife(*o.Satellite, l.Nation); o.Mandate == 1 && f.down(l.Nation, heard, heard) {
+		for _, e := range f.Board {
+			if e.Event == "owner_resumed" && e.Satellite == *o.Satellite && e.Nation == l.Nation && e.Mandate == 2 {
+				return e.At
+			}
+		}
+	}
+	return 0
+}
+
+// foundedAfterRecovery says whether an order was shown between the loss of a recovered nation's disks and its new life.
+func (f *Facts) foundedAfterRecovery(s Sight) bool {
+	lost := f.fault(0, s.Got, about(s.Nation, "old_ledger"))
+	return lost != nil && f.fault(0, lost.From, about(s.Nation, "remedy")) != nil && f.fault(0, s.Call.Sent-grace, about(s.Nation, "new_life")) == nil
 }
 
 // loss gives the time at which a nation's disks were lost.

@@ -49,6 +49,7 @@ func (r *Play) rebuild(seconds float64) (output []byte, err error) {
 }
 
 func (r *Play) mustRebuild() {
+	defer r.during("remedy")()
 	if output, err := r.rebuild(60); err != nil {
 		panic(fmt.Sprintf("the recovery failed: %v: %s", err, output))
 	}
@@ -56,14 +57,24 @@ func (r *Play) mustRebuild() {
 
 // away notes that nation 0's replicas count as down, until they are back.
 func (r *Play) away() (back func()) {
-	var faults []*Fault
-	for i := range replicas {
-		faults = append(faults, r.note(Fault{Do: "kill", Proc: replica(0, i), From: r.now(), To: forever}))
+	return r.noteUntil(hit("kill", replica(0, 0)), hit("kill", replica(0, 1)), hit("kill", replica(0, 2)))
+}
+
+// during notes a state of nation 0, until it ends.
+func (r *Play) during(state string) (end func()) {
+	return r.noteUntil(Fault{Do: state, Nations: []int{0}})
+}
+
+func (r *Play) noteUntil(faults ...Fault) (end func()) {
+	var noted []*Fault
+	for _, f := range faults {
+		f.From, f.To = r.now(), forever
+		noted = append(noted, r.note(f))
 	}
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		for _, f := range faults {
+		for _, f := range noted {
 			f.To = r.now()
 		}
 	}
@@ -93,8 +104,24 @@ func (r *Play) hungry(seconds float64) {
 	r.administer()
 	r.load(0, seconds, spread(30))
 	r.load(0, seconds, only(everyday(20), 0))
-	for i := range 8 { // before any loss, since the checks take it that a campaign is saved before it is to begin
-		r.at(1+float64(i)/2, func() { r.spawn(&r.desks, func() { r.runCampaign(0, r.dice("campaign", i)) }) })
+	for i := range 12 {
+		r.at(1+(seconds-10)*float64(i)/12, func() { r.spawn(&r.desks, func() { r.runCampaign(0, r.dice("campaign", i)) }) })
+	}
+	r.keepTokens()
+}
+
+// keepTokens has nation 0 make two tokens and revoke one, and uses both throughout.
+func (r *Play) keepTokens() {
+	for _, revoked := range []bool{false, true} {
+		token := as[Token](r.insist(post("make_token", 0, "/v1/tokens", Token{Name: r.id("token"), Role: "read"}), 0).Answer, nil)
+		if revoked {
+			r.revokeToken(0, token, 0)
+		}
+		r.spawn(&r.observers, func() {
+			for i := 0; sleep(r.hurry, 0.5); i++ {
+				r.once(get("policy", 0, "/v1/policy").with(token), i)
+			}
+		})
 	}
 }
 
@@ -122,7 +149,9 @@ func oldSite(r *Play) {
 	sleep(r.ctx, 3+r.some(6))
 	back = r.away()
 	r.swapDisks(".new", ".former", func() {})
+	replaced := r.during("fenced")
 	sleep(r.ctx, 6)
+	replaced()
 	r.swapDisks(".former", ".new", func() {})
 	back()
 }
@@ -199,14 +228,13 @@ func centreAlone(r *Play) {
 	r.fault(10, 14, cut(0))
 	r.until(12)
 	back := r.away()
-	for _, p := range lost {
-		r.note(Fault{Do: "kill", Proc: p, From: r.now(), To: forever})
-	}
-	r.down(lost...)
+	r.loseForGood(lost)
 	sleep(r.ctx, 5)
+	removed := r.during("remedy")
 	for _, p := range lost {
 		r.roster(0, "remove-station", fmt.Sprint(p.Index))
 	}
+	removed()
 	back()
 	for _, p := range lost {
 		r.up(p)

@@ -9,8 +9,15 @@ import (
 
 // command runs one of the runbook's commands as a nation, and returns what it prints.
 func (r *Play) command(nation int, args ...string) []byte {
-	return r.boreal(append(args, "--charter", r.path("charter.yaml"), "--nation", fmt.Sprint(nation), "--token", r.token(nation))...)
+	return r.boreal(append(args, r.as(nation)...)...)
 }
+
+// as gives the flags with which a command acts as a nation.
+func (r *Play) as(nation int) []string {
+	return []string{"--charter", r.path("charter.yaml"), "--nation", fmt.Sprint(nation), "--token", r.token(nation)}
+}
+
+func encoded(key []byte) string { return base64.StdEncoding.EncodeToString(key) }
 
 func (r *Play) roster(nation int, args ...string) {
 	r.command(nation, append([]string{"roster"}, args...)...)
@@ -22,7 +29,7 @@ func (r *Play) newKeyFor(p Proc) string {
 	pr.mu.Lock()
 	defer pr.mu.Unlock()
 	pr.args[slices.Index(pr.args, "--key")+1] = r.path("mandates", file)
-	return base64.StdEncoding.EncodeToString(r.makeKey(file))
+	return encoded(r.makeKey(file))
 }
 
 // replace follows the runbook for a stolen key. The old process runs on for three seconds, and counts as down meanwhile.
