@@ -185,7 +185,7 @@ The rest of this page lists every entry by subject.
 - [limits-row-by-row](limits-row-by-row.md): which limits follow from physics or the brief, and which are bugs.
 - [why-each-limit-stays](why-each-limit-stays.md): the reason for each limit, and its finer print.
 - [replaced-tests](replaced-tests.md): each fault test that was replaced, and its review ([up to `164d889`](replaced-tests-earlier.md), [just after it](replaced-tests-since-164d889.md), and [for ledger 45](replaced-tests-45.md)).
-- [promises-at-ledger-42](promises-at-ledger-42.md): what the outside check found in earmarks and direct delivery, and how much of it did not run. [promises-at-ledger-44](promises-at-ledger-44.md): all 51 scenarios, and what each violation was. [promises-at-ledger-45](promises-at-ledger-45.md): the same with the new features, and each way of losing disks and keepers.
+- [promises-at-ledger-42](promises-at-ledger-42.md): what the outside check found in earmarks and direct delivery, and how much of it did not run. [promises-at-ledger-44](promises-at-ledger-44.md): all 51 scenarios, and what each violation was. [promises-at-ledger-45](promises-at-ledger-45.md): the same with the new features, and each way of losing disks and keepers. [replaced-tests-45-outside](replaced-tests-45-outside.md): what was changed in that check.
 - [promises-at-ledger-41](promises-at-ledger-41.md): what the outside check found in the controller, recovery and rosters, and what a disaster costs.
 - [earlier-checks-of-the-promises](earlier-checks-of-the-promises.md): what the outside check found before its latest results, and [how it changed for ledger 41](replaced-tests-promises.md).
 - [two-drills-at-once](two-drills-at-once.md): CI plays two full-size drills side by side.

@@ -36,7 +36,7 @@ The first runs of `recovery` and `hard-recovery` broke `campaigns` and `scenes`.
 The scenarios now start theirs before the loss. That [leaves a gap](replaced-tests-45.md#weaker-than-it-need-be), and the checker should be mended instead.
 
 With a new life among three nations, `prompt_no` broke with no recovery too: orders waited up to 10 s for deeds that the lost witness can't countersign. A founded disk shows open orders as `unknown` if the nation was ever recovered.
-And 42 orders ended `no_record` where the second recovery kept the new life from its satellites' first contacts, against none without it. That scenario and the one of old disks are not in the suite, since they don't pass.
+And 42 orders ended `no_record` where the second recovery kept the new life from its satellites' first contacts, against none without it. That scenario and the one of old disks were left out of the suite, since they didn't pass. [Both are in it now](promises-at-ledger-45.md), with each failure traced.
 
 ## What leaves without moving the log of changes
 

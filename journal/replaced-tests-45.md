@@ -1,6 +1,6 @@
 # Replaced tests: ledger 45
 
-There are four reviews: [the last changes](#the-last-changes), [since `b96ac982`](#since-b96ac982), [since `5fe0ea4c`](#since-5fe0ea4c) and [before it](#from-39a8fefa-to-cdb37b84). The authors' lists for the first two are at the end, and those for the third follow it.
+There are four reviews: [the last changes](#the-last-changes), [since `b96ac982`](#since-b96ac982), [since `5fe0ea4c`](#since-5fe0ea4c) and [before it](#from-39a8fefa-to-cdb37b84). The authors' lists for the first two are at the end, and those for the third follow it. [The changes to the outside check](replaced-tests-45-outside.md) have their own page.
 
 ## The last changes
 A model that wrote none of them read these commits, at `affdc5a6`. **Every verdict is from reading.** It ran nothing, saw none of the records, and changed no code, so the mends below are still to be made.
@@ -18,7 +18,7 @@ An order that any answer showed is still never excused for missing from the list
 **The recovery scenarios' campaigns (`af121d53`). The workload was changed after a failure, where the checker was wrong.** `Plan` drops the rounds that have passed when a campaign is saved, and `checkCampaigns` counts them from the request.
 All eight now start in the first 5 s, and no disks are lost before 8 s. They run across the first loss, and are sent again, but are all but over by the second.
 So no scenario starts a campaign during a loss, or repeats at the recovered site a start that got no answer. The two failed records were not judged again.
-The mend is to count rounds from the campaign's creation, and to spread the starts over the run again.
+The mend is to count rounds from the campaign's creation, and to spread the starts over the run again. [That is done](replaced-tests-45-outside.md).
 
 ### Weaker, and left so
 | test | verdict |
