@@ -40,7 +40,8 @@ type Mirror struct {
 	shelves []*shelf // by nation
 
 	following sync.Mutex
-	fleet     []charter.Satellite // with those that have been added. Guarded by following
+	edition   *charter.Charter // the last that was followed. Guarded by following
+	fleet     []model          // of its satellites. Guarded by following
 }
 
 // A shelf is what is in memory of one nation's claims.
@@ -78,7 +79,8 @@ func (c Counts) Total() (total int64) {
 // New returns the mirror that saved holds. The function save must apply its
 // argument's writes all or not at all; it is never asked to read.
 func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *Mirror {
-	m := &Mirror{charter: c, saved: saved, save: save, fleet: c.Satellites}
+	m := &Mirror{charter: c, saved: saved, save: save}
+	m.Follow(c)
 	for n := range nation(len(c.Nations)) {
 		m.shelves = append(m.shelves, &shelf{nation: n, summary: n.summary(saved), hours: map[int64]*hour{}})
 		if _, cutShort := saved.Get(n.key(partUnfinished)); cutShort {
@@ -92,7 +94,9 @@ func New(c *charter.Charter, saved store.Reader, save func(func(store.Store))) *
 func (m *Mirror) Follow(c *charter.Charter) {
 	m.following.Lock()
 	defer m.following.Unlock()
-	m.fleet = c.Satellites
+	if c != m.edition {
+		m.edition, m.fleet = c, modelsOf(c)
+	}
 }
 
 // Accept takes in a chunk of a nation's claims log. If err is set, nothing has

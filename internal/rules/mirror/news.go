@@ -58,7 +58,12 @@ func (c *change) satellites(hour int64) (satellites []int32) {
 
 // digest sets the claims' states in the shelf's pages, and returns all else that they do.
 func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
-	n := &news{hours: map[int64]*change{}}
+	const usualClaimBytes = 24
+	bytes := 0
+	for _, entry := range entries {
+		bytes += len(entry)
+	}
+	n := &news{hours: map[int64]*change{}, lacked: make([]glance, 0, bytes/usualClaimBytes)}
 	m.following.Lock()
 	fleet := m.fleet
 	m.following.Unlock()
@@ -77,7 +82,7 @@ func (m *Mirror) digest(sh *shelf, entries [][]byte) *news {
 			} else if why == "" && sh.summary.keeps(c.Order, c.Start, m.charter.HorizonS) {
 				was := sh.pages.set(m.saved, sh.nation, c.Order, standingOf(c))
 				sh.moveLane(c)
-				if n.add(c, was, model.SlewS); was == lacked {
+				if n.add(c, was, model.slewS); was == lacked {
 					n.lacked = append(n.lacked, glance{c.Order, c.Start, c.DurationS, int64(c.Satellite), c.EnergyJ, c.StorageMb})
 				}
 			}
@@ -110,11 +115,25 @@ func openEntry(claims []msg.Claim, entry []byte) ([]msg.Claim, error) {
 	return claims, nil
 }
 
+// A model is what a claim is judged by. A large fleet's fit the processor's cache, and its charter.Satellites don't.
+type model struct {
+	budget charter.Budget
+	slewS  int64
+}
+
+func modelsOf(c *charter.Charter) []model {
+	models := make([]model, len(c.Satellites))
+	for i := range models {
+		models[i] = model{c.Satellites[i].Budget, c.Satellites[i].SlewS}
+	}
+	return models
+}
+
 // unheardOf stands in for an added satellite whose claims have overtaken its ruling. They never come again, so they must not be left out.
-var unheardOf = charter.Satellite{Budget: charter.Budget{EnergyJ: 1 << 40, StorageMB: 1 << 40}}
+var unheardOf = model{budget: charter.Budget{EnergyJ: 1 << 40, StorageMB: 1 << 40}}
 
 // modelOf returns a claim's satellite, or nil.
-func modelOf(known []charter.Satellite, claim *msg.Claim) *charter.Satellite {
+func modelOf(known []model, claim *msg.Claim) *model {
 	const mostUnheardOf = 1000
 	switch i := int(claim.Satellite); {
 	case i >= 0 && i < len(known):
@@ -126,19 +145,19 @@ func modelOf(known []charter.Satellite, claim *msg.Claim) *charter.Satellite {
 }
 
 // fault says what is wrong with a claim, or is empty.
-func fault(model *charter.Satellite, claim *msg.Claim) string {
+func fault(model *model, claim *msg.Claim) string {
 	published := func(s msg.State) bool { return s >= msg.State_HELD && s <= msg.State_CANCELLED }
 	if model == nil {
 		return "is for no satellite of the charter"
 	}
-	switch budget := model.Budget; {
+	switch budget := model.budget; {
 	case claim.Order > lastSerial:
 		return "has an impossible serial"
 	case !published(claim.State), claim.Was != msg.State_STATE_UNKNOWN && !published(claim.Was):
 		return "is in no state that a granted order can have"
 	case claim.Doubt != msg.Doubt_NO_DOUBT && (claim.State != msg.State_EXPIRED || msg.Doubt_name[int32(claim.Doubt)] == ""):
 		return "has a doubt that no order in its state can have"
-	case claim.Start < model.SlewS || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
+	case claim.Start < model.slewS || claim.Start > lastSecond || claim.DurationS < 1 || claim.DurationS > hourS:
 		return "has an impossible window"
 	case claim.EnergyJ < 0 || claim.EnergyJ > budget.EnergyJ || claim.StorageMb < 0 || claim.StorageMb > budget.StorageMB:
 		return "claims less than nothing, or more than the satellite has"
@@ -205,28 +224,51 @@ func (n nation) addToLists(s store.Store, claims []glance) {
 	slices.SortFunc(claims, func(a, b glance) int { return cmp.Compare(a.serial, b.serial) })
 	n.all().add(s, claims)
 
-	byDay, lists := map[int64][]glance{}, int64(1<<31)
+	places := map[int64][]int32{} // by day. They are a twelfth the size of the claims
+	for i, g := range claims {
+		for day := g.start / dayS; day*dayS < g.start+g.durationS; day++ {
+			places[day] = append(places[day], int32(i))
+		}
+	}
+	scratch := make([]glance, len(claims))
+	for _, day := range slices.Sorted(maps.Keys(places)) {
+		for i, place := range places[day] {
+			scratch[i] = claims[place]
+		}
+		n.onDay(day).add(s, scratch[:len(places[day])])
+	}
+
+	lists := int64(1 << 31)
 	if len(claims) > sharedLists {
 		lists = sharedLists
 	}
-	// Each has a list above a claim's place, which makes them quick to sort.
-	places := make([]uint64, len(claims))
-	for i, g := range claims {
-		for day := g.start / dayS; day*dayS < g.start+g.durationS; day++ {
-			byDay[day] = append(byDay[day], g)
+	for claims = byList(claims, lists, scratch); len(claims) > 0; {
+		number, together := claims[0].satellite%lists, 1
+		for together < len(claims) && claims[together].satellite%lists == number {
+			together++
 		}
-		places[i] = uint64(g.satellite%lists)<<32 | uint64(i)
+		n.onSatellite(int32(number)).add(s, claims[:together])
+		claims = claims[together:]
 	}
-	for _, day := range slices.Sorted(maps.Keys(byDay)) {
-		n.onDay(day).add(s, byDay[day])
-	}
+}
 
-	slices.Sort(places)
-	var together []glance
-	for i, place := range places {
-		if together = append(together, claims[uint32(place)]); i+1 == len(places) || places[i+1]>>32 != place>>32 {
-			n.onSatellite(int32(place>>32)).add(s, together)
-			together = together[:0]
-		}
+// byList orders claims by their satellite's number modulo so many lists, and keeps their order within each.
+// It may use scratch, which must be as long, for the result.
+func byList(claims []glance, lists int64, scratch []glance) []glance {
+	if lists > sharedLists {
+		slices.SortStableFunc(claims, func(a, b glance) int { return cmp.Compare(a.satellite, b.satellite) })
+		return claims
 	}
+	var next [sharedLists + 1]int // a counting sort, since this is a long chunk
+	for _, g := range claims {
+		next[g.satellite%sharedLists+1]++
+	}
+	for list := range sharedLists {
+		next[list+1] += next[list]
+	}
+	for _, g := range claims {
+		scratch[next[g.satellite%sharedLists]] = g
+		next[g.satellite%sharedLists]++
+	}
+	return scratch
 }
