@@ -99,7 +99,9 @@ type Config struct {
 	// AwaitDue returns once a checked chunk of a partner's authority may be committed, or says why not. Default: at once.
 	AwaitDue func(ctx context.Context, nation int, chunk *msg.Chunk) error
 	// Room says why no more of a partner's authority should be committed for now, if so.
-	Room    func(nation int, diskBytes uint64) error
+	Room func(nation int, diskBytes uint64) error
+	// Hurry is called again and again while a backlog of claims comes in, and must not block. It may be nil.
+	Hurry   func()
 	Voicing *Voicing // Default: every nation has its charter key
 
 	Log *slog.Logger
@@ -151,6 +153,7 @@ func Open(config Config) (*Feed, error) {
 	}
 	config.Voicing = cmp.Or(config.Voicing, noVoicing)
 	way := newRightOfWay()
+	way.claiming = config.Hurry
 	keeper := &keeper{files: yieldingFS{cmp.Or(config.FS, disk.System), way}, dir: config.Dir, charter: config.Charter, log: config.Log, alarm: clock.NewBell()}
 	if err := keeper.open(config.Distrust); err != nil {
 		return nil, err

@@ -31,7 +31,8 @@ const (
 // are promised within 10 s. Their deeds cost several times as much, and a late one
 // costs only the use of what it brings. Votes and certificates can't wait, and overtake.
 type rightOfWay struct {
-	notices *rate.Limiter
+	notices  *rate.Limiter
+	claiming func() // may be nil
 
 	mu       sync.Mutex
 	until    time.Time
@@ -47,6 +48,9 @@ func newRightOfWay() *rightOfWay {
 
 // claim says that a backlog of claims is being taken in.
 func (w *rightOfWay) claim(now time.Time) {
+	if w.claiming != nil {
+		w.claiming()
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	until := now.Add(wayKeptFor)
