@@ -78,10 +78,10 @@ func (t *timekeeper) with(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 func (t *timekeeper) locked(use func(*timekeeping.Keeper, timekeeping.Moment)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	dated, steady := t.node.machine.dated.Load(), t.steady.Read()
+	dated, pace, steady := t.node.machine.dated.Load(), t.node.config.Clock.Pace(), t.steady.Read()
 	m := timekeeping.Moment{
 		UptimeMs: time.Since(t.started).Milliseconds(), ClockMs: t.node.config.Clock.NowMilli(), SteadyMs: steady.MissionMs - steady.SetMs,
-		Speed: t.node.Speed(), LedgerS: dated.now, Era: dated.era, CharterS: t.node.charter.Start.Unix(),
+		Speed: pace, LedgerS: dated.now, Era: dated.era, CharterS: t.node.charter.Start.Unix(),
 	}
 	held := t.keeper.AwaitsStations(m)
 	if use(t.keeper, m); !held && t.keeper.AwaitsStations(m) {

@@ -92,7 +92,7 @@ func (t *timekeeper) readStation(ctx context.Context, i int, station wire.Statio
 // waits until most stations have answered afresh. A client whose clock is wrong delays only its own requests.
 func (n *Node) CheckTime(ctx context.Context, sent time.Time) {
 	const tolerance, patience = 3 * time.Second, time.Second
-	if time.Until(sent) <= tolerance || n.Speed() == 0 {
+	if time.Until(sent) <= tolerance || n.config.Clock.Pace() == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

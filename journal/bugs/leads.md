@@ -44,9 +44,3 @@ The systemd units, a loss of power in an upgrade, and filling a real disk to tes
 - Seen once: `boreal up` doesn't start after `change-replica` with a key that is kept elsewhere, and gives up after 120 s if such a station is one of its nation's two.
 - Seen once: a queued order for a place keeps its first `satellite` when its reason changes, so it can show `behind_lane` beside a satellite on which the nation is only revoked.
 - Read: the fix of bug 1122 doesn't apply while the queue is full. That of 1104 gives no date for an offset such as `2h`.
-- Seen once, after a stall at a trial's start: one satellite ended all 25 loaded orders of one nation as `missed`, over four mission hours, and ran the others' 250. It began before any fault. That nation was the last to check it out, so its bounds on the time (`vouchedFor`) are the suspect. As the trial's clock began to run, all three of its replicas logged that the nation's time was 185 to 324 s ahead of their machines', at speed 240. It had twelve contacts meanwhile. We don't know whether ledger 44 does this.
-  - **A likely cause, from reading alone, and without that run's logs.** `bench/promises` holds the clock with a setting of speed 240 whose `Wall` is still to come. `Clock.Speed` says 240 meanwhile, so `heard.now` carries siblings' and stations' readings forward though no clock moves. After half a second they lead by the tolerance of 120 s, and `followStations` takes that for lost time. A kept clock never goes back behind its ledger, so the nation stays ahead, and its doubt is then at least 120 s.
-  - A satellite that is checked out after that gets lead and doubt as its first ceiling: 305 s or more, against a leeway of 260. Later reports carry the doubt too, and `hasKeptPace` drops it only for a time that is no lower than that ceiling. So `vouches` fails at every start, and `wantsTime` keeps asking, which fits the many reports. A satellite that was checked out earlier has a low ceiling, which `Written` raises only to the lead less a segment's delay.
-  - Not settled: `endDoubts` would lower that ceiling, unless the ledger was `AloneSinceGap`, or the lead and a report's delay put it over 260 s beyond the other owners'. The segments would show which. The stall is not needed.
-  - None of `1f23a3f2`, `74f9c34d`, `548bd543`, `9d1c5b42` and `86d12338` is needed either. The first two need a step of the satellite's clock, the third bears on all owners alike, and the last two change no reading. The rules of `timekeeping` and that way of holding the clock are as at `39a8fefa`. A clock in service never stands still, and the launcher's stands so for only 0.1 s and 1 ms a process.
-  - The smallest fix, untried: `timekeeper.locked` gives `Moment.Speed` as 0 until the setting's `Wall`. Its test: three replicas and four stations at speed 240, with `Wall` 10 s ahead. Each replica's `Now` must stay at the charter's start until then, and `ClockLeadS` be 0 afterwards.

@@ -88,8 +88,16 @@ func (c *Clock) Now() int64 { return c.Setting().At(time.Now()).Unix() }
 // NowMilli returns mission time in Unix milliseconds.
 func (c *Clock) NowMilli() int64 { return c.Setting().At(time.Now()).UnixMilli() }
 
-// Speed returns how many mission seconds pass in a wall second.
+// Speed returns how many mission seconds pass in a wall second, once the setting's Wall has come.
 func (c *Clock) Speed() float64 { return c.Setting().Speed }
+
+// Pace is Speed, or 0 while the clock has yet to start. Whoever carries a reading forward must go by this.
+func (c *Clock) Pace() float64 {
+	if s := c.Setting(); !time.Now().Before(s.Wall) {
+		return s.Speed
+	}
+	return 0
+}
 
 // SleepUntil returns once Now is at least mission, or with ctx's error.
 func (c *Clock) SleepUntil(ctx context.Context, mission int64) error {
