@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/lab/seeds"
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/chain"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -56,7 +55,7 @@ func TestAReturnArrivesAfterLinksThatFailedOneWay(t *testing.T) { play(t, 730051
 
 // Every seed that has ever failed is pinned here for good. A change of rules gives it another run, so an open bug needs a test of its own.
 func TestSeedsThatShowedBugs(t *testing.T) {
-	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1124": 7501835, "1240": 60007056, "1241": 60007665, "1375": 71002420, "1376": 71008666, "1485": 86000239} {
+	for bug, seed := range map[string]uint64{"1060": 6112255, "1061": 6113680, "1120": 2313295029, "1121": 7100400, "1124": 7501835, "1240": 60007056, "1241": 60007665, "1375": 71002420, "1376": 71008666, "1485": 86000239, "1500": 90006966, "1500 again": 90010732} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			play(t, seed, 1)
@@ -141,18 +140,4 @@ func TestAllBooksAgreeAndAddUpAfterARevocation(t *testing.T) {
 	if play(t, 0, 60)["deeds countersigned under a later mandate"] == 0 {
 		t.Error("no revocation caught a deed pending")
 	}
-}
-
-func TestMostUndisturbedGrantsRunInSeed90006966(t *testing.T) {
-	if knownbug.Open(t, 1500, `grants whose windows passed with no fault in their way`) {
-		return
-	}
-	play(t, 90006966, 1)
-}
-
-func TestMostUndisturbedGrantsRunInSeed90010732(t *testing.T) {
-	if knownbug.Open(t, 1500, `grants whose windows passed with no fault in their way`) {
-		return
-	}
-	play(t, 90010732, 1)
 }

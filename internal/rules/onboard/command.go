@@ -80,9 +80,11 @@ type lane struct {
 	// ifFrozen is the time by the clock as it was last set forward, until the owner has answered a later report. See time.go.
 	ifFrozen   ceiling
 	soundClock soundClock
+	dispute    dispute
 	heardS     int64 // the uptime at which its last segment came
 	answeredS  int64 // the uptime of the newest report that a segment has answered
-	// answeredWholeS is the same for reports that had every receipt. The owner takes that answer as a retry of them all.
+	answeredBy int64 // when the owner had that report
+	// answeredWholeS is answeredS for reports that had every receipt. The owner takes that answer as a retry of them all.
 	answeredWholeS int64
 }
 

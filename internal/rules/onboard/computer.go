@@ -9,7 +9,7 @@
 //   - A command runs at most once, whatever is replayed, and even if the disk
 //     comes back old or empty and the clock is wrong.
 //   - A command never starts more than its owner's leeway before or after its
-//     window opens, by that owner's clock.
+//     window opens, by a time that its owner has signed, counted forward.
 //   - A command that is reported executed ran to the end of its window.
 //   - A command that is reported expired or cancelled never ran and never will.
 //     The exceptions are no_record, which says only that it never will, and
@@ -24,8 +24,8 @@
 // A command's way through the files: segment.go opens it, authority.go takes the
 // deeds and certificates that came with it, command.go checks and loads it,
 // execute.go runs it once time.go agrees that it is due and safemode.go that no lost
-// certificate can have revoked it, and receipts.go reports it. recorder.go sends its data down. clock_error.go and steer.go
-// use what a majority of the owners say of the time.
+// certificate can have revoked it, and receipts.go reports it. recorder.go sends its data down. clock_error.go,
+// dispute.go and steer.go use what a majority of the owners say of the time.
 package onboard
 
 import (
@@ -98,6 +98,7 @@ type Computer struct {
 	correctionS int64
 	ownSetS     int64 // the last moment's SetS, before that correction
 	clockWasSet bool
+	hailedS     int64 // the uptime of the last hail
 	// busyToS is the uptime at which the last order to start will end. By the clock it can seem
 	// over sooner, if that is set forward.
 	busyToS int64
@@ -184,6 +185,7 @@ func (c *Computer) Issued() []uint64 {
 // If all output up to then is durable, these reports need not wait for any that is later.
 func (c *Computer) HailThrough(m Moment, saved []uint64) Output {
 	c.advance(m)
+	c.hailedS = c.watch.uptimeS
 	for nation := range c.owners {
 		owner := &c.owners[nation]
 		owner.hailedSinceHeard = owner.hailedSinceHeard || c.heard(nation)

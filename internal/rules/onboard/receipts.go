@@ -28,6 +28,7 @@ type owner struct {
 	testimonies map[int]*msg.RelayedTestimony
 	// wholeFromS is the uptime since which no report has left out a receipt that was not saved yet.
 	wholeFromS int64
+	reportedS  int64 // the uptime of the last report to it
 	// What the owner may believe of the satellite; see msg.Segment.
 	blackoutsSeen uint64
 	safeModeSeen  bool
@@ -162,7 +163,7 @@ func (c *Computer) reportFirst(nation, most int) {
 		DeedsHeld: c.book.DeedsHeld(c.config.Satellite, c.now/escrow.HourS), Blackouts: c.reportedBlackouts(), SafeMode: owner.keptInSafeMode(),
 		TestifyFor: c.testifyFor(nation), Testimonies: c.relayed(nation), Wire: release.Wire,
 	}
-	owner.safeModeSeen = owner.safeModeSeen || report.SafeMode
+	owner.safeModeSeen, owner.reportedS = owner.safeModeSeen || report.SafeMode, c.watch.uptimeS
 	if era := owner.lane(mandate).era; era > 0 {
 		report.Era, report.EraMandate = era, mandate
 	}

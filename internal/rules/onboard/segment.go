@@ -55,7 +55,7 @@ func (c *Computer) receive(signed *msg.Signed) error {
 		return fmt.Errorf("from nation %d: %w", nation, err)
 	}
 
-	lead := c.lead(nation)
+	lead, disputedS := c.lead(nation), c.currentLane(nation).dispute.fromS
 	c.listen(s) // first, since the time may go back, and with it the hours whose deeds matter
 
 	// Deeds are taken only under a live mandate. An ended mandate's commands won't run, and a
@@ -77,8 +77,9 @@ func (c *Computer) receive(signed *msg.Signed) error {
 		c.wantsTime(nation) || c.lead(nation) != lead || s.Era < c.currentLane(nation).era || c.misinformed(nation) {
 		c.report(nation)
 	}
+	disputed := c.currentLane(nation).dispute.fromS != disputedS
 	for other := range c.owners {
-		if c.wantsCommands(other) {
+		if c.wantsCommands(other) || disputed && other != nation && c.awaitedInDispute(other) {
 			c.report(other)
 		}
 	}
@@ -150,5 +151,6 @@ func (c *Computer) listen(s *msg.Segment) {
 	}
 	lane.heard, lane.earlierBootsTo, lane.openVotes = true, earlierBootsTo, s.OpenVotes
 	c.dropClockErrors()
+	c.settleDisputes()
 	c.resume()
 }

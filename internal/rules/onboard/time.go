@@ -25,7 +25,7 @@ import (
 // too. A segment says by when the owner had some report of this boot's, which was written before
 // it arrived. So it is at most that time, plus what has elapsed on board since the report. A delay
 // only makes this bound later. A command starts only if the bound is no more than the leeway
-// after its window opens.
+// after its window opens. dispute.go lowers a bound that a wrong clock of the owner's has raised.
 
 // driftDivisor allows for an oscillator that gains one part in so many.
 const driftDivisor = 10_000
@@ -127,7 +127,7 @@ func (c *Computer) takeCeiling(l *lane, s *msg.Segment) {
 	if s.ReportedWatchS < l.answeredS || s.ReportedWatchS > uptimeS {
 		return
 	}
-	l.answeredS, l.soundClock = s.ReportedWatchS, soundClockIn(s)
+	l.answeredS, l.answeredBy, l.soundClock = s.ReportedWatchS, min(max(s.ReportedBy, 0), lastTime), soundClockIn(s)
 	if s.ReportedWatchS >= c.owners[s.Nation].wholeFromS {
 		l.answeredWholeS = s.ReportedWatchS
 	}
@@ -144,6 +144,7 @@ func (c *Computer) takeCeiling(l *lane, s *msg.Segment) {
 	if reported.time > 0 && reported.at(uptimeS) < c.latest(l) {
 		l.ceiling, l.lowCeiling = reported, false
 	}
+	c.openDispute(l, min(s.Written, lastTime))
 	if latest := c.latest(l); s.Written > latest || latest == lastTime {
 		l.ceiling = ceiling{min(max(s.Written, 0), lastTime), uptimeS}
 		l.lowCeiling = l.lowCeiling || s.Written > latest+roundingS || latest == lastTime // rounding alone leaves it a true one
@@ -192,10 +193,17 @@ func (c *Computer) vouches(l *lane, o *order) bool {
 // It asks sooner if the floor is so far back that the owner would soon doubt the time of a run.
 func (c *Computer) wantsTime(nation int) bool {
 	l := c.currentLane(nation)
-	halfS := (msg.LeastLeewayS + l.leewayS) / 2
-	return c.watch.clockS > c.reached(l)+halfS || c.watch.clockS < c.latestIfFrozen(l)-halfS || c.lead(nation).seconds > halfS ||
-		l.leewayS > 0 && c.watch.clockS >= c.floor(l)+l.leewayS
+	halfS := l.halfLeewayS()
+	return c.watch.clockS > c.reached(l)+halfS || c.farAheadOfClock(l, c.latestIfFrozen(l)) && !c.insists(l) || c.lead(nation).seconds > halfS ||
+		l.leewayS > 0 && c.watch.clockS >= c.floor(l)+l.leewayS || c.awaitedInDispute(nation)
 }
+
+// farAheadOfClock reports whether a time is over half of an owner's leeway later than the clock.
+func (c *Computer) farAheadOfClock(l *lane, time int64) bool {
+	return time > c.watch.clockS+l.halfLeewayS()
+}
+
+func (l *lane) halfLeewayS() int64 { return (msg.LeastLeewayS + l.leewayS) / 2 }
 
 // notAfter is a time that has not passed, by the word of a majority of the owners. It is lastTime
 // until so many have given theirs.
