@@ -12,6 +12,9 @@ import (
 // the antenna busy for as long as its own share lasts. So a reply that is still waiting gives way to
 // its owner's next, and costs nothing. And the brief ones, which give just the time, go first
 // and have an allowance of their own, which longer ones can't use up.
+//
+// The certificates in a longer reply may take half of that allowance. No grant could count on them, and
+// they would otherwise push a small owner's commands out of its share.
 
 // briefBytes is enough for a segment that has no commands or certificates.
 const briefBytes = 512
@@ -21,6 +24,14 @@ type reply struct {
 	nation  int
 	brief   bool
 	segment *msg.Signed
+	// What a longer one has taken of its owner's share, and of its brief replies.
+	bytes  int64
+	briefs int
+}
+
+func certificateBytes(signed *msg.Signed) int {
+	segment, _ := msg.DecodeSegment(signed) // one that makes no sense has none
+	return (&msg.Segment{Certificates: segment.GetCertificates()}).SizeVT()
 }
 
 func isBrief(signed *msg.Signed) bool {
@@ -49,24 +60,27 @@ func (p *Planner) reply(now int64, contact *msg.Contact, nation int, segment *ms
 	if segment.WireBytes() == 0 {
 		return ErrMalformed
 	}
-	brief := isBrief(segment)
-	i := slices.IndexFunc(s.replies, func(r reply) bool { return r.nation == nation && r.brief == brief })
+	r := reply{nation: nation, brief: isBrief(segment), segment: segment.Bare()}
+	i := slices.IndexFunc(s.replies, func(other reply) bool { return other.nation == nation && other.brief == r.brief })
 	switch {
-	case !brief:
-		var unsent load
+	case !r.brief:
+		unsent, briefs := load{}, s.briefs[nation]
 		if i >= 0 {
-			unsent = load{1, int64(s.replies[i].segment.WireBytes())}
+			unsent, briefs = load{1, s.replies[i].bytes}, briefs-s.replies[i].briefs
 		}
-		if !p.squeezeIn(s, nation, int64(segment.WireBytes()), unsent) {
+		free := min(certificateBytes(segment), max(maxExtras/2-briefs, 0)*briefBytes)
+		r.bytes, r.briefs = int64(segment.WireBytes()-free), (free+briefBytes-1)/briefBytes
+		if !p.squeezeIn(s, nation, r.bytes, unsent) {
 			return ErrNoRoom
 		}
+		s.briefs[nation] = briefs + r.briefs
 	case i >= 0:
 	case s.briefs[nation] == maxExtras:
 		return ErrNoRoom
 	default:
 		s.briefs[nation]++
 	}
-	if r := (reply{nation, brief, segment.Bare()}); i >= 0 {
+	if i >= 0 {
 		s.replies[i] = r
 	} else {
 		s.replies = append(s.replies, r)

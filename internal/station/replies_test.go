@@ -40,3 +40,29 @@ func TestLongRepliesLeaveRoomForTheTime(t *testing.T) {
 	p.NextReply(contact)
 	expect(t, p.Reply(start, contact, 1, timeOnly(start)), ErrNoRoom)
 }
+
+// certified returns a reply with about so many bytes of certificates, and so many of the rest.
+func certified(certificateBytes, otherBytes int) *msg.Signed {
+	certificate := &msg.Certificate{Votes: []*msg.Signed{{Body: make([]byte, certificateBytes)}}}
+	return &msg.Signed{Body: msg.Encode(&msg.Segment{
+		Certificates: []*msg.Certificate{certificate}, Deeds: []*msg.Signed{{Body: make([]byte, otherBytes)}},
+	})}
+}
+
+func TestAReplysCertificatesTakeHalfOfItsOwnersBriefRepliesAndNoneOfItsShare(t *testing.T) {
+	const framing, half = 32, maxExtras / 2 * briefBytes
+	p, contact := scheduled(t), timetable.Contacts[0]
+	share := int(p.charter.Part(1, p.Seal(cutoff)[0].spareBytes))
+	expect(t, p.Reply(start, contact, 1, certified(half+framing, share-framing)), ErrNoRoom)
+	expect(t, p.Reply(start, contact, 1, certified(framing, share+framing)), ErrNoRoom)
+	for range maxExtras { // each takes the place of the last
+		expect(t, p.Reply(start, contact, 1, certified(half-framing, share-framing)), nil)
+	}
+	p.NextReply(contact)
+	expect(t, p.Reply(start, contact, 1, certified(2*briefBytes, 0)), ErrNoRoom)
+	for range maxExtras / 2 {
+		expect(t, p.Reply(start, contact, 1, timeOnly(start)), nil)
+		p.NextReply(contact)
+	}
+	expect(t, p.Reply(start, contact, 1, timeOnly(start)), ErrNoRoom)
+}

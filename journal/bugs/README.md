@@ -49,7 +49,6 @@ These have neither a whole fix nor a test that is expected to fail.
 | [550](bug-550-four-tests-that-failed-in-ci.md) | Four tests failed in CI; on a slow disk, an upgrade still holds an order for over 5 s |
 | [554](bug-550-four-tests-that-failed-in-ci.md) | Three tests failed once, for no known cause |
 | [665](bug-551-what-the-held-back-work-showed.md#bug-665) | One refusal called a lender silent that was within reach |
-| [1241](bug-1240-two-seeds.md) | The only undisturbed grant of one simulator seed did not run |
 
 ## Fixed down to a limit
 
@@ -339,6 +338,7 @@ No design can fix the rest, and each file has the proof.
 | [931](bug-931-a-short-stop-refuses-on-a-lifted-blackout.md) | After a stop of two seconds, a final refusal rests on a lifted blackout |
 | [1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) | A satellite that was once frozen runs orders late when its clock is set back by as much |
 | [1240](bug-1240-two-seeds.md) | The same, with no contact since the freeze |
+| [1241](bug-1240-two-seeds.md) | A certificate in a reply took the room of a small owner's order, in its last contact |
 | [1510](bug-1510-time-gained-before-the-start.md) | A nation gained time while a trial's clock had yet to start, and a satellite missed all its orders |
 | [1040](bug-1040-old-disks-show-an-order-as-unsent.md) | Old disks show an order that is on board as not yet sealed |
 | [1161](bug-1160-what-counts-as-a-loss.md#bug-1161) | Since the second fix of bug 1132, a restore from a folder can apply a write that was never committed, if a life between accepted a loss and lost nothing |

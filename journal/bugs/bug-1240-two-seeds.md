@@ -1,4 +1,4 @@
-# Bugs 1240 and 1241: two seeds of 20,000 (1241 is open)
+# Bugs 1240 and 1241: two seeds of 20,000
 
 The rules of `e99a9b08` were played on 18,000 ordinary seeds from 60000000 on, and 2,000 treacherous ones from 1000060000400 on. Two failed.
 These seeds mix in the desk's features, so ledger 44 can't play them. Whether it has either fault is not known.
@@ -34,4 +34,19 @@ The owner had no contact between the freeze and the run. So this is the first ca
 | 5004, 5015 | Its two replies, of 475 and 442 bytes, are partial. Each has a certificate, and neither has the order |
 
 The first guess was that the grant had counted on a contact that could not carry it. It fitted until the rulings came. That is the open part of [bug 515](bug-515-a-proof-outgrows-its-contact.md), and the limit on a change of key in `docs/limits.md`.
-The auditor's `deliverable` allows for neither, and was not widened. Why no third reply followed, in a contact that lasted until 5378, was not traced. No test has this case.
+The auditor's `deliverable` allows for neither, and was not widened.
+
+**Cause.** The nation's share was about 500 bytes, and a certificate took over 300 of them, though nearly all the contact's 25 kB went unused. A booking that is too small has a larger one beside it, but a reply had nothing of the kind.
+No third reply followed, because the satellite had then heard the nation under its new mandate, and asked no more.
+
+**Fix.** A reply has the share for its commands, and its certificates beside that (`Answer`). The station charges those to the owner's allowance of brief replies, of which they may take half, or 4 kB (`station/replies.go`).
+So no owner can send more than it could before, and none has less room. No message or rule of `Apply` changes. A station of the last release may refuse the longer reply, and then sends a shorter one, as it does with any that doesn't fit.
+With that change alone at `5fe0ea4c`, the seed plays as before until t=4994. The reply then has 806 bytes and all four commands, and order 41 runs.
+
+| not built | why |
+|---|---|
+| Reply again until the segment is whole | The first reply had used up the share, so the station would refuse the second |
+| Send the certificate first, in a brief reply | Only among three nations does a certificate fit one |
+| Let a reply borrow the contact's spare room, as a larger booking does | It would take room from owners whose replies come later, such as after a restart |
+
+**Tests.** `TestAReplysCertificatesTakeNoGrantedOrdersRoom` and `TestAReplysCertificatesTakeHalfOfItsOwnersBriefRepliesAndNoneOfItsShare`. Each fails without the fix. Over 4 kB of certificates still take the share, which is bug 515.

@@ -16,3 +16,6 @@ An order whose energy could be proved cheaply only by another order's deed gets 
 
 **Still open.** Any number of rulings can come between a grant and its last contact, and a contact is finite. So either a certificate waits, and the satellite may run a revoked nation's order, or a command does.
 No reserve ends that. `TestManyRulingsTakeNoGrantedOrdersRoomInTheLastContact` is expected to fail.
+
+A reply's first 4 kB of certificates [no longer take the share](bug-1240-two-seeds.md). We did not do that for a booked segment: a plan's shares add up to the whole contact, so it has no allowance to charge them to.
+Where the contact has room to spare, the larger booking already carries both. So what is left needs a contact that the other owners fill too, or over a fifth of one.

@@ -208,3 +208,22 @@ func TestANewKeyGivesTheTimeForWhatTheOldOneLoaded(t *testing.T) {
 		}
 	}
 }
+
+// The nation's share of the contact is full, and its key changes after the segment was booked, more often than the grant left room
+// for. The satellite has heard of the first change. It asks for one reply, which must bring the other certificates and the order.
+func TestAReplysCertificatesTakeNoGrantedOrdersRoom(t *testing.T) {
+	w := withAFullLastContact(t)
+	w.tick(0)
+	booked := w.sign(0, w.nations[0].Draft(0, w.contact()))
+	w.changeKey()
+	w.pass(1)
+	for range 2 {
+		w.changeKey()
+	}
+	report := w.uplink(0, booked)
+	if !w.downlink(0, report) {
+		t.Fatal("the nation doesn't reply")
+	}
+	w.downlink(0, w.uplink(0, w.sign(0, w.nations[0].Answer(report, w.contact()))))
+	w.expectStanding(w.orders(0)[0], msg.State_ON_BOARD, 0)
+}

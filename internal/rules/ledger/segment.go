@@ -130,7 +130,9 @@ func (l *Ledger) Answer(report *msg.Report, c Contact) Draft {
 	if report.Boot == ln.Boot && report.Heard {
 		return l.withTestimonies(l.blank(ln, held), report, l.roomBytes(c)/4)
 	}
-	return l.draft(ln, c, min(l.roomBytes(c), msg.MaxSegmentBytes/2), held) // the shorter ones share its message
+	// Stations don't charge a reply's first few certificates to the share.
+	room := l.roomBytes(c) + (&msg.Segment{Certificates: l.certificates(ln, held)}).SizeVT()
+	return l.draft(ln, c, min(room, msg.MaxSegmentBytes/2), held) // the shorter ones share its message
 }
 
 func (ln *lane) surelyHeld(report *msg.Report) [][]byte {
