@@ -13,8 +13,9 @@ const (
 	// ownersHeadStart keeps a relay from sending what the owner is about to. When a cut
 	// ends, both are reached at once, and the reader leaves the relay as it hears the owner.
 	ownersHeadStart = time.Second
-	// Fewer entries than this cost a relay too little to make its reader wait.
-	leastHeldBack = 1000
+	// Fewer entries than this cost a relay too little to make its reader wait. But an entry has all the claims
+	// of a desk's batch, so it also waits once a chunk turns out to have so many bytes.
+	leastHeldBack, leastHeldBackBytes = 1000, 64 << 10
 )
 
 // A backlog is what a stream's reader lacked when it called. Sent at once, the backlogs
@@ -24,6 +25,7 @@ const (
 // that is never held up, and nor is anything that the log gains meanwhile.
 type backlog struct {
 	from, to uint64 // positions
+	called   time.Time
 	begins   time.Time
 	spread   time.Duration
 }
@@ -38,7 +40,14 @@ func newBacklog(now time.Time, from, to uint64, relayed bool) backlog {
 	if relayed && to-from >= leastHeldBack {
 		wait += ownersHeadStart
 	}
-	return backlog{from, to, now.Add(wait), spread}
+	return backlog{from, to, now, now.Add(wait), spread}
+}
+
+// yieldToOwner gives the owner its head start, if a chunk that is about to be relayed is large.
+func (b *backlog) yieldToOwner(chunkBytes int) {
+	if earliest := b.called.Add(ownersHeadStart); chunkBytes >= leastHeldBackBytes && b.begins.Before(earliest) {
+		b.begins = earliest
+	}
 }
 
 // due is when to send what comes after a position.

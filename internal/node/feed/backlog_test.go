@@ -62,6 +62,35 @@ func TestARelayGivesTheOwnerAHeadStartAndThenSendsTheBacklog(t *testing.T) {
 	})
 }
 
+// A desk's batch is one entry, so a backlog of few entries can be large. The relay is reached first, as a near one is after a cut.
+func TestABacklogOfBatchesCrossesOnlyFromItsOwner(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const orders = 40 * leastHeldBack
+		r := newRig(t, charter.Size{Nations: 3, Replicas: 1, Satellites: 240}, links.Conditions{RTT: 10 * time.Millisecond})
+		_, err := r.network.Slow([]links.Way{{From: 0, To: 1}, {From: 1, To: 0}}, links.Conditions{RTT: 200 * time.Millisecond})
+		check(t, err)
+		var relayed atomic.Int64
+		relay := r.leader(2)
+		relay.lie.Store(new(func(cursor *wire.Cursor, stream chunkStream) error {
+			return relay.Feed.Follow(cursor, tampering{stream, func(chunk *msg.Chunk) {
+				if cursor.Nation == 1 {
+					relayed.Add(int64(len(chunk.Entries)))
+				}
+			}})
+		}))
+		heal, err := r.network.Cut(links.Around([]int{0}, 3), links.Silent)
+		check(t, err)
+		r.write(1, func(s store.Store) { bookings(s, r.charter, 1, orders) })
+		r.startAll().until("the relay has the claims", func() bool { return relay.Partner(1).Orders == orders })
+		time.Sleep(2 * time.Second)
+		heal()
+		r.until("the claims have come", func() bool { return r.leader(0).Partner(1).Orders == orders })
+		if relayed.Load() > 0 {
+			t.Errorf("the relay sent %d entries too", relayed.Load())
+		}
+	})
+}
+
 func TestManyPartnersBacklogsGoThroughRaftAFewChunksAtATime(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		const nations, notices = 7, 256

@@ -217,7 +217,10 @@ func (f *Feed) relay(ctx context.Context, reader wire.Identity, log chain.Log, o
 		case err != nil:
 			return status.Error(codes.OutOfRange, err.Error())
 		case chunk != nil:
-			err = out.send(chunk)
+			out.backlog.yieldToOwner(chunk.SizeVT())
+			if err = out.awaitTurn(ctx); err == nil {
+				err = out.send(chunk)
+			}
 		case !reachable && !f.config.Current():
 			return errNotCurrent
 		case !reachable:
