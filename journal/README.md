@@ -40,6 +40,8 @@ The rest of this page lists every entry by subject.
 - [figures-after-the-log](figures-after-the-log.md): the same again once keepers flush the log. Flat out rose, and so did each wait for keepers.
 - [the-world-after-the-six-causes](the-world-after-the-six-causes.md): `world` on 18 and on 27 machines, with its history and its faults, and the next bottleneck.
 - [the-world-a-third-time](the-world-a-third-time.md): `world` on 27 machines again, with bulk work and returns mended.
+- [a-return-on-crowded-cores](a-return-on-crowded-cores.md): a return's seconds go in the leader's processor, and relays sent backlogs twice.
+- [a-tardy-lender](a-tardy-lender.md): late answers count as distance, for a small gain.
 
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
