@@ -64,6 +64,60 @@ func TestAProposerThatStopsAnswersEveryone(t *testing.T) {
 	})
 }
 
+// paced sends a proposer whose commits take a while so many commands at a time, each millisecond for a second.
+// It returns how long each waited for its batch to leave, and the most commands that were in flight at once.
+func paced(t *testing.T, commit time.Duration, atOnce int) (waits []time.Duration, mostInFlight int) {
+	var mu sync.Mutex
+	inFlight := 0
+	count := func(commands int) {
+		mu.Lock()
+		defer mu.Unlock()
+		inFlight += commands
+		mostInFlight = max(mostInFlight, inFlight)
+	}
+	p := newProposer(func(_ context.Context, commands ...*ledger.Command) ([]ledger.Result, error) {
+		count(len(commands))
+		defer count(-len(commands))
+		<-time.After(commit)
+		return make([]ledger.Result, len(commands)), nil
+	})
+	p.most = func() int { return 128 }
+	go p.run(t.Context())
+	var desks sync.WaitGroup
+	waits = make([]time.Duration, 1000*atOnce)
+	for i := range waits {
+		c := p.start(t.Context(), new(ledger.Command))
+		desks.Go(func() {
+			c.await()
+			waits[i] = time.Since(c.began) - commit
+		})
+		if i%atOnce == 0 {
+			<-time.After(time.Millisecond)
+		}
+	}
+	desks.Wait()
+	return waits, mostInFlight
+}
+
+// That is a follower's commit, where replicas are 15 ms apart.
+func TestFarReplicasOrdersDoNotWaitForEarlierCommits(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		if waits, _ := paced(t, 38*time.Millisecond, 1); slices.Max(waits) > 2*batchTakes {
+			t.Errorf("an order waited %v for its batch to leave", slices.Max(waits))
+		}
+	})
+}
+
+func TestLightBatchesPutAtMostOneMoreInATicksWay(t *testing.T) {
+	for _, atOnce := range []int{1, 2, 4, 12} {
+		bubble.Test(t, func(t *testing.T) {
+			if _, most := paced(t, time.Second, atOnce); most > (batchesInFlight+1)*128 {
+				t.Errorf("at %d a millisecond, %d commands were in flight", atOnce, most)
+			}
+		})
+	}
+}
+
 // doubtful returns a proposer whose first proposal is committed, but loses its leader and doesn't
 // learn so. Another command is committed straight afterwards.
 func doubtful(t *testing.T, meanwhile *ledger.Command) (*proposer, *ledger.Ledger) {
