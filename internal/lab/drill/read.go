@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"accord.example/boreal/client"
 	"accord.example/boreal/internal/lab/host"
 	"accord.example/boreal/internal/lab/record"
@@ -83,15 +85,19 @@ func (d *drill) rereadFreed(ctx context.Context, k *desk, deedsBefore uint64) er
 			}
 		}
 	})
+	const atOnce = 64 // there may be thousands, and each answer waits for the keepers
+	var readers errgroup.Group
+	readers.SetLimit(atOnce)
 	for i, id := range stale {
-		now, err := k.client.Order(ctx, id)
-		if err != nil {
+		readers.Go(func() error {
+			now, err := k.client.Order(ctx, id)
+			if err == nil && (now.State == client.Cancelled || now.State == client.Expired) {
+				d.note(func(r *record.Record) { r.Orders[i] = recordedOrder(&now) })
+			}
 			return err
-		} else if now.State == client.Cancelled || now.State == client.Expired {
-			d.note(func(r *record.Record) { r.Orders[i] = recordedOrder(&now) })
-		}
+		})
 	}
-	return nil
+	return readers.Wait()
 }
 
 // readLateOrders lists the orders that nations took in after their lists were read, for requests that the drill had given up on.
