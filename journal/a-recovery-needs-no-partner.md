@@ -46,9 +46,25 @@ It read the design against the code before the recovery was built. The model's r
 | Fenced replicas that reach no keeper answer reads for ever | The loss of a quorum is itself a change, which shuts the gate. A recovery waits 7 s for that |
 | A head without its log | As above |
 
+## A second loss, just after a recovery
+
+A recovery's own first entry was in no replica's log, so the new leader began another run at each keeper, and sent a whole base. That took a second, or hours for a large ledger on a thin link.
+We lost the disks again in that time. Nothing confirmed was lost, and the refusal was true: `station 0 has changes that no keeper's log leads to`. But the nation needed a new life.
+
+| option | verdict |
+|---|---|
+| The recovery waits until the keepers have a base | The 30 s would grow with the ledger |
+| The leader makes the entry again from its site's number | Nothing tells a replica where that entry was, and it can't bring a keeper that lagged level |
+| **The recovery gives the keepers the entry,** with any that each lacks, during its wait of 7 s (`logship/join.go`) | The leader's log then goes on from theirs, as after any election. No base is sent, and no message changes |
+
+The entry is written only after the last test, and only under the recovery's own claim. So it leads to a ledger that the model already lets any later recovery rebuild.
+It now carries the new Raft term. A later recovery begins from the site that it names, and would otherwise choose the same term (bug 1462).
+
+The window stays for a keeper that did not answer, or lagged by over 512 kB. It is sent a base as before, and the status counts it so.
+`TestARecoveredNationCanBeRecoveredAgainAtOnce` and `TestTheKeepersFirstBaseLeadsThroughEveryRecovery` hold this, in virtual time.
+
 ## What is left
 
-- **A recovered nation can't be recovered again until a new base has crossed,** since its first entry is in no replica's log. The status says so.
 - A spare counts a second after it is courted, before it has a base. A recovery takes the base from one keeper and the log's end from another.
 - A keeper that has over 512 kB to catch up on counts meanwhile, since a wait for the log would stop orders for minutes on a thin link.
 - One chunk of a partner's backlog can still be ahead of an order on the keepers' links.

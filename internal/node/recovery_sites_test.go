@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -78,6 +79,61 @@ func TestARecoveredLedgerDoesNotSayThatItsKeepersHaveItsLog(t *testing.T) {
 		time.Sleep(100 * ms)
 		if n.Keepers().Survey.Find(d.keepers[0]).Rebuilds {
 			d.Error("it repeats the earlier replicas' survey")
+		}
+	})
+}
+
+// Each site is lost as soon as it has granted, before it could send a base. At first one keeper lacks the end of the log.
+// After the first recovery only that keeper and one other answer.
+func TestARecoveredNationCanBeRecoveredAgainAtOnce(t *testing.T) {
+	for _, lost := range []int{1, 2} {
+		t.Run(fmt.Sprint("without keeper ", lost), func(t *testing.T) {
+			inDisaster(t, func(d *disaster) {
+				n := d.nodes[0][0]
+				time.Sleep(3 * time.Second)
+				d.stopStations[d.keepers[0]]()
+				d.mustGrant(n)
+				d.stops[n]()
+				d.startStation(int(d.keepers[0]))
+				for site := range 3 {
+					n = d.recovered(d.elsewhere())
+					if d.stops[n](); site == 0 {
+						d.stopStations[d.keepers[lost]]()
+					}
+				}
+			})
+		})
+	}
+}
+
+// The other two replicas copy the recovered disk, and any of the three may lead first.
+func TestTheKeepersFirstBaseLeadsThroughEveryRecovery(t *testing.T) {
+	inVirtualTimeWith(t, 2, 3, 6, func(a *virtualAccord) {
+		d := &disaster{virtualAccord: a, granted: map[string]int64{}}
+		d.mustGrant(a.nodes[0][0])
+		time.Sleep(5 * time.Second)
+		entries := 0
+		for recovering := range a.nodes[0] {
+			var starts []func() *Node
+			for i, n := range a.nodes[0] {
+				starts = append(starts, a.stop(0, i))
+				n.config.Dir = t.TempDir()
+			}
+			result, err := Recover(a.Context(), a.nodes[0][recovering].config)
+			if a.must(err); result.Entries <= entries {
+				t.Errorf("it applied %d entries, after %d the last time", result.Entries, entries)
+			}
+			for _, start := range starts {
+				start()
+			}
+			d.mustGrant(a.nodes[0][0])
+			d.expectAll(a.nodes[0][0])
+			time.Sleep(5 * time.Second)
+			verified, err := a.nodes[0][0].VerifyKeepers(a.Context())
+			if a.must(err); int(verified.Entries) <= result.Entries {
+				t.Errorf("the keepers have had another base: %+v", verified)
+			}
+			entries = result.Entries
 		}
 	})
 }

@@ -4,7 +4,7 @@
 // (package offsite), and orders wait for it. Nothing waits for a base, which takes only a part of a link, and goes on from where it broke.
 //
 // tail.go cuts the log into pieces for one keeper, send.go sends it bases, base.go makes those, seal.go encrypts, and pace.go sizes
-// each message. rebuild.go reads it all back, and verify.go compares the result with the replica's ledger.
+// each message. rebuild.go reads it all back, and verify.go compares the result with the replica's ledger. recover.go and join.go serve a recovery.
 package logship
 
 import (

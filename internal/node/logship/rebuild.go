@@ -91,7 +91,7 @@ var errGap = errors.New("its log has nothing that follows entry")
 
 // replay gives apply the proposals that follow a mark, up to an index, and moves the mark on. It fails unless the keeper has every one of them.
 // It passes over what can't be opened or doesn't follow: the keeper may still have pieces of an earlier run.
-func (r *reading) replay(at *wire.LogMark, through uint64, apply func(proposals [][]byte) error) error {
+func (r *reading) replay(at *wire.LogMark, through uint64, apply func(indexes []uint64, proposals [][]byte) error) error {
 	var sealed []byte
 	var passed error // why the last entries were passed over
 	for cursor := uint64(0); at.Index < through; {
@@ -117,9 +117,9 @@ func (r *reading) replay(at *wire.LogMark, through uint64, apply func(proposals 
 			if passed = failure; passed != nil {
 				continue
 			}
-			if proposals := advance(at, entries, through); len(proposals) > 0 {
+			if indexes, proposals := advance(at, entries, through); len(proposals) > 0 {
 				r.believe(key)
-				if err := apply(proposals); err != nil {
+				if err := apply(indexes, proposals); err != nil {
 					return err
 				}
 			}
@@ -144,8 +144,8 @@ func (k Keys) openEntries(sealed []byte) (*wire.LogEntries, ed25519.PublicKey, e
 	return entries, opened.key, nil
 }
 
-// advance moves a mark over those of some entries that follow it, up to an index, and returns their proposals.
-func advance(at *wire.LogMark, entries *wire.LogEntries, through uint64) [][]byte {
+// advance moves a mark over those of some entries that follow it, up to an index, and returns those.
+func advance(at *wire.LogMark, entries *wire.LogEntries, through uint64) (indexes []uint64, proposals [][]byte) {
 	first, _ := slices.BinarySearch(entries.Indexes, at.Index+1)
 	end, _ := slices.BinarySearch(entries.Indexes, through+1)
 	digest := entries.After.GetDigest()
@@ -153,11 +153,11 @@ func advance(at *wire.LogMark, entries *wire.LogEntries, through uint64) [][]byt
 		digest = compat.Extend(digest, proposal)
 	}
 	if entries.After.GetIndex() > at.Index || entries.Through <= at.Index || !bytes.Equal(digest, at.Digest) {
-		return nil
+		return nil, nil
 	}
 	for _, proposal := range entries.Proposals[first:end] {
 		at.Digest = compat.Extend(at.Digest, proposal)
 	}
 	at.Index = min(entries.Through, through)
-	return entries.Proposals[first:end]
+	return entries.Indexes[first:end], entries.Proposals[first:end]
 }

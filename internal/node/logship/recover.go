@@ -28,6 +28,8 @@ type Rebuilt struct {
 	machine replica.Machine
 	db      *pebble.DB
 	at      *wire.LogMark
+	digest  []byte // of all that it has applied
+	recent  recentEntries
 	keys    Keys
 	free    headroom.Gauge
 	// believed has the public keys that sealed all this. Those of an earlier history, which keepers may still hold, are not among them.
@@ -40,7 +42,8 @@ func (b *Rebuilt) AllUnder(key ed25519.PublicKey) bool {
 }
 
 func load(machine replica.Machine, db *pebble.DB) (*Rebuilt, error) {
-	return &Rebuilt{machine: machine, db: db, at: markOf(disk.Reader(db))}, machine.Load(db)
+	at := markOf(disk.Reader(db))
+	return &Rebuilt{machine: machine, db: db, at: at, digest: at.Digest}, machine.Load(db)
 }
 
 // Rebuild loads a machine from a keeper's base, and has finish take it on from there. Only if that succeeds does dir get a replica's disk.
@@ -62,24 +65,15 @@ func Rebuild(ctx context.Context, dir string, keys Keys, from Source, machine re
 		if err != nil {
 			return err
 		}
-		return replica.SetApplied(db, term, rebuilt.at.Index+1)
+		return replica.SetApplied(db, term, rebuilt.ownIndex())
 	})
-}
-
-// Apply applies some entries.
-func (b *Rebuilt) Apply(proposals [][]byte) error {
-	batch := b.db.NewIndexedBatch()
-	defer batch.Close()
-	_, err := b.machine.Apply(batch, proposals)
-	b.Entries += len(proposals)
-	return err
 }
 
 // CatchUp applies as much of the log as some keepers have between them. It reads them in the order given, so one fills another's gaps.
 // It fails only if the ledger does, and missed says why any keeper was not read to its end.
 func (b *Rebuilt) CatchUp(ctx context.Context, sources []Source) (missed, err error) {
-	apply := func(proposals [][]byte) error {
-		err = b.Apply(proposals)
+	apply := func(indexes []uint64, proposals [][]byte) error {
+		err = b.apply(indexes, proposals)
 		return err
 	}
 	sources = slices.Clone(sources)

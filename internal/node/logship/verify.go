@@ -115,7 +115,7 @@ func (s *Shipper) verifyAt(ctx context.Context, station int32, own summary, mach
 			if err != nil {
 				return err
 			}
-			err = r.replay(rebuilt.at, own.at.Index, rebuilt.Apply)
+			err = r.replay(rebuilt.at, own.at.Index, rebuilt.apply)
 			if machine.Unload(); err != nil {
 				return err
 			}

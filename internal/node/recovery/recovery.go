@@ -154,13 +154,40 @@ func (a *attempt) finish(ctx context.Context) (term uint64, err error) {
 	if seen.lack != nil {
 		return 0, seen.lack
 	}
+	if !seen.ballot.Below(ballot) {
+		return 0, errors.New("another recovery has overtaken this one")
+	}
 	a.result.Claimed, a.result.Entries, a.result.Time = slices.Sorted(maps.Keys(claimed)), a.rebuilt.Entries, time.Unix(seen.now, 0).UTC()
-	opening := &ledger.Batch{Version: release.Ledger, Nonce: rand.Uint64(), Commands: []*ledger.Command{ledger.NewSite(ballot.Site)}}
-	if err := a.rebuilt.Apply([][]byte{msg.Encode(opening)}); err != nil {
+	term = seen.term + termsAhead*ledger.RecoveriesBetween(seen.ballot.Site, ballot.Site)
+	opening := &ledger.Batch{Version: release.Ledger, Term: term, Nonce: rand.Uint64(), Commands: []*ledger.Command{ledger.NewSite(ballot.Site)}}
+	if err := a.rebuilt.Append(msg.Encode(opening)); err != nil {
 		return 0, err
 	}
-	clock.Pause(ctx, a.NoticedWithin)
-	return seen.term + termsAhead*ledger.RecoveriesBetween(seen.ballot.Site, ballot.Site), ctx.Err()
+	noticed := time.Now().Add(a.NoticedWithin)
+	if err := a.joinLogs(ctx, seen); err != nil {
+		return 0, err
+	}
+	clock.Pause(ctx, time.Until(noticed))
+	return term, ctx.Err()
+}
+
+// joinLogs gives the claimed keepers the end of the rebuilt ledger's log. One that doesn't take it is later sent a base.
+func (a *attempt) joinLogs(ctx context.Context, seen standing) error {
+	newest, _ := a.voices(seen)
+	pieces := map[int32]*wire.LogPiece{}
+	for _, from := range seen.answers {
+		piece, err := a.rebuilt.Join(from.Log, append(newest, a.Key)[0])
+		if err != nil {
+			return err
+		} else if piece != nil && slices.Contains(a.result.Claimed, from.station) {
+			pieces[from.station] = piece
+		}
+	}
+	a.keepers.call(ctx, slices.Collect(maps.Keys(pieces)), func(station int32) *wire.KeepRequest {
+		// Partial leaves a keeper that is being refilled as it is.
+		return &wire.KeepRequest{Log: pieces[station], KnowsClaim: a.claim.Signature, FollowsAny: true, Partial: true}
+	})
+	return nil
 }
 
 // round asks the stations, applies what their logs add, and judges the ledger by their answers. Only those that were claimed count, if any are given.
@@ -168,7 +195,11 @@ func (a *attempt) round(ctx context.Context, claimed map[int32]bool) (seen stand
 	answers := a.keepers.ask(ctx)
 	var sources []logship.Source
 	for _, from := range answers {
-		sources = append(sources, a.keepers.source(from))
+		if from.station == a.result.Station { // it has the latest site's log, where another may have an earlier site's unconfirmed end
+			sources = slices.Insert(sources, 0, a.keepers.source(from))
+		} else {
+			sources = append(sources, a.keepers.source(from))
+		}
 	}
 	missed, err := a.rebuilt.CatchUp(ctx, sources)
 	for open := false; err == nil && !open; {
@@ -182,7 +213,7 @@ func (a *attempt) round(ctx context.Context, claimed map[int32]bool) (seen stand
 			}
 		})
 		if !open { // it is an earlier release's, or was being upgraded
-			err = a.rebuilt.Apply([][]byte{msg.Encode(step)})
+			err = a.rebuilt.Append(msg.Encode(step))
 		}
 	}
 	if seen.lack != nil && missed != nil {
@@ -191,10 +222,8 @@ func (a *attempt) round(ctx context.Context, claimed map[int32]bool) (seen stand
 	return seen, err
 }
 
-// sign makes a claim, which is a head that has a ballot and no position.
-func (a *attempt) sign(ballot chain.Ballot, seen standing) (*msg.Signed, error) {
-	var voices []ed25519.PrivateKey
-	var missing error
+// voices returns those of the nation's that the replica holds, the newest first, and why it lacks another.
+func (a *attempt) voices(seen standing) (voices []ed25519.PrivateKey, missing error) {
 	for _, public := range seen.voices {
 		if key, err := a.FindKey(public); err == nil {
 			voices = append(voices, key)
@@ -202,6 +231,12 @@ func (a *attempt) sign(ballot chain.Ballot, seen standing) (*msg.Signed, error) 
 			missing = cmp.Or(missing, err)
 		}
 	}
+	return voices, missing
+}
+
+// sign makes a claim, which is a head that has a ballot and no position.
+func (a *attempt) sign(ballot chain.Ballot, seen standing) (*msg.Signed, error) {
+	voices, missing := a.voices(seen)
 	log := ledger.ChangeLog(a.Endpoint.Self().Nation)
 	head := &msg.Head{Nation: int32(log.Nation), Log: log.Kind, Hash: make([]byte, sha256.Size), Life: ballot.Life, Site: ballot.Site}
 	claim := chain.SignHead(a.Charter.Fingerprint(), head, a.Key, voices...)
