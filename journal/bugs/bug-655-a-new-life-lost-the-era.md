@@ -13,6 +13,15 @@ We did not restore the era itself. Replicas take a change of that for an adminis
 
 `TestANewLifesVersionsAreAboveThoseOfAFormerLifeWhoseTimeWasSet` fails without the fix. It costs ten bytes a piece.
 
-## Left
-Records of ledger 42 name no life. If the setting of the time, the first recovery and the change were all under that release, a second recovery still takes the older list, until that list is changed again. `TestTheLaterOfTwoLivesOfLedger42CountsThoughItHadLostTheEra` is expected to fail.
+## Records of ledger 42
+Those name no life. If the setting of the time, the first recovery and the change were all under that release, a second recovery took the older list.
 Marking them in the migration [caused a likelier loss](bug-682-an-old-backup-outranked-the-copy.md). The key that sealed a piece would not tell a list's life, since a new life sends the former's lists again under its own key.
+
+But a holder has its pieces in the order in which they were made. So the reader moves a setting into the latest era in which that holder has shown it, unless the holder has shown that very version before (`ledger/ledger42.go`).
+`TestTheLaterOfTwoLivesOfLedger42CountsThoughItHadLostTheEra` now gives the pieces holder by holder, and passes. `TestAKeepersOrderSaysWhichOfLedger42sListsIsTheLater` reads them from a real keeper. No program of ledger 42 was run.
+
+**Cost.** Each piece that is read back is decoded once more. If a life of ledger 42 began from a backup from before the setting, and sent its stale list to a holder that had only the later one, the stale one can now win.
+
+## Left
+If no holder has both lives' versions, the older still wins: the first life's then comes from an old backup, or from a holder that has been away since.
+`TestTheLaterOfTwoLivesOfLedger42CountsThoughNoHolderHasBoth` is expected to fail.

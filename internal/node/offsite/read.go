@@ -169,6 +169,15 @@ type bookmark struct {
 	keptOwn  bool           // see reading
 	sawLater bool           // a piece of a later life than the ledger's
 	landmark *wire.Landmark // just before the cursor, if the keeper gave one
+	order    ledger.HoldersOrder
+}
+
+// mended returns the records of the keeper's next piece, as the ledger should take them.
+func (b *bookmark) mended(records []byte) []byte {
+	if piece := new(ledger.Records); piece.UnmarshalVT(records) == nil && b.order.Mend(piece) {
+		return msg.Encode(piece)
+	}
+	return records
 }
 
 func newBookmark(k *keeper) *bookmark {
@@ -288,7 +297,7 @@ func (r *reading) readOn(ctx context.Context, k *keeper, client wire.KeeperClien
 			}
 			records, err := r.open(piece)
 			if _, known := mark.unopened[string(piece.Key)]; err == nil {
-				opened = append(opened, records)
+				opened = append(opened, mark.mended(records))
 			} else if !known {
 				r.Log.Error("a part of the nation's copy can't be opened", "keeper", k.Identity, "error", err)
 				if mark.unopened[string(piece.Key)] = errors.Is(err, errNoKey); len(mark.unopened) == mostUnknownKeys {

@@ -14,6 +14,7 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
+	"accord.example/boreal/internal/rules/pilot"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/charter"
 	"accord.example/boreal/internal/world/msg"
@@ -91,6 +92,10 @@ func (r *rig) restoredFrom(backup *store.Memory) *store.Memory {
 // oldSiteSends gives the first station all that some disk holds.
 func (r *rig) oldSiteSends(c *Copy, disk *store.Memory) {
 	records, head := ledger.Archive{Reader: disk}.Piece(0, 0, math.MaxUint64, math.MaxInt)
+	r.sendFirstStation(c, records, head)
+}
+
+func (r *rig) sendFirstStation(c *Copy, records *ledger.Records, head *msg.Head) {
 	c.visit(c.keepers().all[0], func(client wire.KeeperClient) {
 		newest, err := askNewest(r.Context(), client, false)
 		r.must(err)
@@ -279,4 +284,24 @@ func TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A life of ledger 42 whose time had been set announced a blackout, and the next life lifted it.
+func TestAKeepersOrderSaysWhichOfLedger42sListsIsTheLater(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const secondEra = 1 << 51
+		_, head := ledger.Archive{Reader: r.loseDisks(1)}.Piece(0, 0, math.MaxUint64, math.MaxInt)
+		c, stop := r.start(r.restored())
+		defer stop()
+		blackout := &msg.Closures{Version: secondEra + 1, Closures: []*msg.Closure{{Start: 1, End: pilot.Forever}}}
+		for i, list := range []*msg.Closures{blackout, {Version: 2}} {
+			r.sendFirstStation(c, &ledger.Records{Closures: []*msg.Closures{list}}, head)
+			r.pass(time.Minute)
+			r.locked(func() {
+				if closed := len(r.ledger.Closed(0)) > 0; closed != (i == 0) {
+					t.Errorf("after list %d the satellite is closed: %v", i, closed)
+				}
+			})
+		}
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
@@ -206,7 +208,7 @@ func (w *world) migrateFrom42(disk *store.Memory) {
 	ledger.Migrate(w.charter, 0, disk)
 }
 
-// asOfLedger42 strips a copy's closures and elements of their lives and lineages.
+// asOfLedger42 strips a copy's closures and elements of their lives and lineages, and its pieces of their versions.
 func (k *kept) asOfLedger42() *kept {
 	for _, piece := range k.pieces {
 		for _, list := range piece.GetRecover().GetRecords().Closures {
@@ -215,6 +217,7 @@ func (k *kept) asOfLedger42() *kept {
 		for _, o := range piece.GetRecover().GetRecords().Orbits {
 			o.Life = 0
 		}
+		piece.GetRecover().GetRecords().Revision = 0
 	}
 	return k
 }
@@ -237,28 +240,64 @@ func TestASecondLifesBackupOfLedger42YieldsToItsCopy(t *testing.T) {
 	w.wantOrbit("after the restore", 0, 60)
 }
 
+// twoLivesOfLedger42 returns the pieces of a life whose time was set, and of the next, which changed its blackout and elements. It then empties the disk.
+func (w *world) twoLivesOfLedger42() (first, second *kept) {
+	const secondEra = 1 << 51
+	w.must(w.close(0, new(flight.Close)))
+	w.loadOrbit(0, 30, false)
+	first = w.copyOf(0).asOfLedger42()
+	for _, piece := range first.pieces {
+		for _, list := range piece.GetRecover().GetRecords().Closures {
+			list.Version += secondEra
+		}
+		for _, o := range piece.GetRecover().GetRecords().Orbits {
+			o.Version += secondEra
+		}
+	}
+	w.restoreMarked(0, w.nations[0].store)
+	w.newLife(0)
+	second = &kept{head: w.copyOf(0).head}
+	w.must(w.reopen(0, new(flight.Reopen)))
+	w.loadOrbit(0, 60, false)
+	second.catchUp(0, w.nations[0].store).asOfLedger42()
+	w.restore(0, store.NewMemory())
+	return first, second
+}
+
+func (w *world) wantSecondLifesSettings() {
+	if len(w.nations[0].Closed(0)) > 0 {
+		w.t.Fatalf("the lifted blackout is back")
+	}
+	w.wantOrbit("after the reading", 0, 60)
+}
+
+// One holder is sent the first life's pieces again at the end, and another has only the second life's.
 func TestTheLaterOfTwoLivesOfLedger42CountsThoughItHadLostTheEra(t *testing.T) {
+	w := acquainted(t)
+	first, second := w.twoLivesOfLedger42()
+	w.readBack(0, &kept{head: second.head, pieces: slices.Concat(asRead(first.pieces, second.pieces, first.pieces), asRead(second.pieces))})
+	w.wantSecondLifesSettings()
+}
+
+func TestTheLaterOfTwoLivesOfLedger42CountsThoughNoHolderHasBoth(t *testing.T) {
 	if knownbug.Open(t, 655, `the lifted blackout is back`) {
 		return
 	}
-	const secondEra = 1 << 51
 	w := acquainted(t)
-	w.must(w.close(0, new(flight.Close)))
-	w.restoreMarked(0, w.nations[0].store)
-	w.newLife(0)
-	w.must(w.reopen(0, new(flight.Reopen)))
-	elsewhere := w.copyOf(0).asOfLedger42()
-	for _, piece := range elsewhere.pieces {
-		for _, list := range piece.GetRecover().GetRecords().Closures {
-			if len(list.Closures) > 0 {
-				list.Version += secondEra
-			}
-		}
+	first, second := w.twoLivesOfLedger42()
+	w.readBack(0, &kept{head: second.head, pieces: slices.Concat(asRead(first.pieces), asRead(second.pieces))})
+	w.wantSecondLifesSettings()
+}
+
+// asRead returns some pieces as a ledger is given them by one holder, which has them in that order.
+func asRead(runs ...[]*ledger.Command) (read []*ledger.Command) {
+	var order ledger.HoldersOrder
+	for _, piece := range slices.Concat(runs...) {
+		piece = proto.CloneOf(piece)
+		order.Mend(piece.GetRecover().GetRecords())
+		read = append(read, piece)
 	}
-	w.restore(0, store.NewMemory())
-	if w.readBack(0, elsewhere); len(w.nations[0].Closed(0)) > 0 {
-		t.Error("the lifted blackout is back")
-	}
+	return read
 }
 
 func TestAPartThatTheNewLifeHasSetStandsThoughItDidNotChange(t *testing.T) {

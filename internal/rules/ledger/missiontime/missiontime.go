@@ -86,6 +86,12 @@ func (c Clock) LeastVersion(era uint64, now int64) uint64 {
 	return (min(c.Era+c.LostEras, mostEras)<<versionTimeBits | uint64(min(max(now, 0), 1<<versionTimeBits-1))) << versionCountBits
 }
 
+// InEraOf moves a version into another's era, if that is a later one.
+func InEraOf(other, version uint64) uint64 {
+	const eraShift = versionTimeBits + versionCountBits
+	return max(other>>eraShift, version>>eraShift)<<eraShift | version&(1<<eraShift-1)
+}
+
 // CountLostEras keeps the ledger's next versions above one that a former life had.
 func (c *Clock) CountLostEras(version uint64) {
 	if era := version >> (versionTimeBits + versionCountBits); era > c.Era+c.LostEras {
