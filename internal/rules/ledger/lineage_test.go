@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/flight"
@@ -75,15 +74,34 @@ func TestBothBranchesSettingsCount(t *testing.T) {
 }
 
 func TestBothBranchesClosuresCountThoughLedger42MadeThem(t *testing.T) {
-	if knownbug.Open(t, 683, `a blackout is lost`) {
-		return
-	}
 	w := acquainted(t)
-	closeAt := func(start int64) func() {
-		return func() { w.must(w.close(0, &flight.Close{Start: start, End: start + 600})) }
-	}
-	both := w.inBranches(closeAt(w.start+hourS), closeAt(w.start+2*hourS))
-	if w.takePieces(0, both.asOfLedger42()); len(w.nations[0].Closed(0)) < 2 {
+	old := w.nations[0].store.Clone()
+	var first *kept
+	both := w.inBranches(func() {
+		w.must(w.close(0, &flight.Close{Start: w.start + hourS, End: w.start + hourS + 600}))
+		first = w.copyOf(0)
+	}, func() { w.must(w.close(0, &flight.Close{Start: w.start + 2*hourS, End: w.start + 2*hourS + 600})) }).asOfLedger42()
+	w.restoreMarked(0, old)
+	split := len(first.pieces)
+	w.takePieces(0, &kept{pieces: slices.Concat(asRead(both.pieces[:split]), asRead(both.pieces[split:]))})
+	if len(w.nations[0].Closed(0)) < 2 {
 		t.Error("a blackout is lost")
+	}
+}
+
+// There is no rollback. One holder stopped before the lift, and the other has dropped its pieces up to there.
+func TestAListOfLedger42ReplacesOneThatItsHolderNeverHad(t *testing.T) {
+	w := acquainted(t)
+	old := w.nations[0].store.Clone()
+	w.must(w.close(0, &flight.Close{Start: w.start + hourS, End: w.start + hourS + 600}))
+	early := w.copyOf(0).asOfLedger42()
+	w.must(w.reopen(0, new(flight.Reopen)))
+	late := &kept{head: w.copyOf(0).head}
+	w.must(w.close(0, &flight.Close{Start: w.start + 2*hourS, End: w.start + 2*hourS + 600}))
+	late.catchUp(0, w.nations[0].store).asOfLedger42()
+	w.restoreMarked(0, old)
+	w.takePieces(0, &kept{pieces: slices.Concat(asRead(early.pieces), asRead(late.pieces))})
+	if len(w.nations[0].Closed(0)) != 1 {
+		t.Error("the lifted blackout is back")
 	}
 }
