@@ -13,3 +13,8 @@ Partners and satellites are sent none of this, so no protocol changes.
 **Still open.** Ledger 42's lists don't say where they came from, so an earlier one looks the same whether it was replaced or rolled back. The later then stands. So it does against a list that is over 128 changes older.
 
 **Tests.** `TestBothBranchesSettingsCount`. `TestBothBranchesClosuresCountThoughLedger42MadeThem` is expected to fail.
+
+**An attempt that failed** is the commit "Trace the lineage of ledger 42's lists by each holder's order", which the next one reverts. A holder has only one branch, so the reader gave each list the versions that its holder had shown before.
+Both blackouts then stood. But take one history with no rollback, where one holder stopped before a lift and another has dropped its pieces up to there. They show the same two lists, and the lifted blackout came back (`TestAListOfLedger42ReplacesOneThatItsHolderNeverHad`).
+Ledger 42's pieces don't say where they begin, and their hashes can't be checked without the entries. So no reader is right in both cases.
+That is no proof for the rest: a reader could compare all holders' heads, and join lists only where one holder's pieces span the other's change. We did not build that.

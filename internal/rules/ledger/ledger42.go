@@ -21,29 +21,6 @@ type settingName struct {
 type versions struct {
 	latest uint64
 	mended map[uint64]uint64 // by the version in the piece, which may be sent again at any time
-	lists  []*msg.Closures
-}
-
-// trace gives a list the lineage that its holder shows, since a holder has only one branch.
-func (v *versions) trace(list *msg.Closures) {
-	list.Earlier = []uint64{0}
-	for _, c := range list.Closures {
-		c.AddedIn = list.Version
-	}
-	for _, earlier := range v.lists {
-		if earlier.Version >= list.Version {
-			continue
-		}
-		list.Earlier = append(list.Earlier, earlier.Version)
-		for _, c := range list.Closures {
-			for _, was := range earlier.Closures {
-				if was.Start == c.Start && was.End == c.End && was.Reason == c.Reason {
-					c.AddedIn = min(c.AddedIn, was.AddedIn)
-				}
-			}
-		}
-	}
-	v.lists = append(v.lists, list)
 }
 
 // Mend gives each setting in a piece of ledger 42's the era that its life had lost. It reports whether it has changed any.
@@ -52,10 +29,7 @@ func (h *HoldersOrder) Mend(piece *Records) (changed bool) {
 		return false
 	}
 	for _, list := range piece.Closures {
-		name := settingName{kind: list.Kind, subject: list.Subject}
-		h.mend(name, &list.Version)
-		h.settings[name].trace(list)
-		changed = true
+		changed = h.mend(settingName{kind: list.Kind, subject: list.Subject}, &list.Version) || changed
 	}
 	for _, o := range piece.Orbits {
 		changed = h.mend(settingName{elements: true, subject: o.Satellite}, &o.Version) || changed
