@@ -100,6 +100,7 @@ The rest of this page lists every entry by subject.
 - [a-recovery-needs-no-partner](a-recovery-needs-no-partner.md): a nation goes on from that log under its own mandate, and the copy's heads prove that it may.
 - [a-recovery-reviewed](a-recovery-reviewed.md): what a second reader found in that design.
 - [a-recovery-tested](a-recovery-tested.md): what a tester broke in it, on real processes.
+- [which-copying-rules-stay](which-copying-rules-stay.md): a new life still reads only the copy, so nearly all of them.
 - [who-goes-on-alone](who-goes-on-alone.md): the centre or the keepers, and the other's appeal to the partners.
 - [long-transfers](long-transfers.md): snapshots, readings and backups that go on from where they broke.
 - [a-starved-leader](a-starved-leader.md): a follower's patience follows its leader's lateness.

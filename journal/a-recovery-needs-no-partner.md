@@ -11,7 +11,7 @@ and nothing stopped earlier replicas from going on beside a rebuilt ledger.
 | Two streams, and the gate waits for both | The furthest head of the copy may be ahead of every log, and a recovery can't tell whether it was confirmed. So it needs a flag for when the log began to count, and a way back when a disk fills. Not built |
 | **The copy's heads, with the log riding on the same stream** | A recovery goes on only if its ledger covers the heads of a quorum. So no right answer rests on the log or a base: a missing one costs only the chance. Nothing migrates |
 
-The price is that the copying rules stay, since new lives read the copy. We did not delete them.
+The price is that the copying rules stay, since [new lives read the copy](which-copying-rules-stay.md).
 
 ## One flush or two
 

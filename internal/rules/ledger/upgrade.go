@@ -16,7 +16,7 @@ import (
 // in one entry of the log and before Load, so the ledger that they get has only its charter, self, totals and store.
 var migrations = map[uint32][]func(l *Ledger){
 	41: {doubtLaunches, beginCopy},
-	43: {dropPhantoms, copySettings, planRecopy},
+	43: {dropPhantoms, copySettings},
 	44: {planRecopy, proveEarlierChanges},
 	45: {dropEarmarks},
 }
