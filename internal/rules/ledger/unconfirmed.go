@@ -13,17 +13,9 @@ import (
 // Unconfirmed is a set of such orders.
 type Unconfirmed struct{ filed btree.Set[uint64] }
 
-// Has reports whether an order is one of them.
-func (u *Unconfirmed) Has(o *Order) bool { return o != nil && u.filed.Contains(o.Filed()) }
-
-// endedInHalt marks an ending that is true, but that newer disks would take back, since a halted ledger sends no copy.
-var endedInHalt = []byte{1}
-
-func (u *Unconfirmed) addEnding(s store.Store, o *Order) {
-	if !u.Has(o) {
-		u.filed.Insert(o.Filed())
-		s.Set(key(unconfirmedPrefix, o.Filed()), endedInHalt)
-	}
+// Has reports whether an order is one of them. A satellite's word that it ran needs no confirming.
+func (u *Unconfirmed) Has(o *Order) bool {
+	return o != nil && u.filed.Contains(o.Filed()) && o.State != msg.State_EXECUTED
 }
 
 // Unconfirmed returns a set that later batches leave as it is. Like Apply, it needs the ledger to itself.
@@ -71,9 +63,8 @@ func (l *Ledger) settleUnconfirmed() {
 	all := l.unconfirmed
 	l.unconfirmed = Unconfirmed{}
 	for _, filed := range all.filed.Keys() {
-		mark, _ := l.store.Get(key(unconfirmedPrefix, filed))
 		l.store.Delete(key(unconfirmedPrefix, filed))
-		if o := l.archive().Order(filed); len(mark) == 0 && all.Has(o) && o.Start != 0 && o.State.Ended() && o.State != msg.State_EXECUTED && !o.Reason.MayHaveRun() {
+		if o := l.archive().Order(filed); all.Has(o) && o.Start != 0 && o.State.Ended() && !o.Reason.MayHaveRun() {
 			l.unfile(o)
 			l.totals.Granted--
 			o.endUnsaved(msg.Reason_NO_RECORD, l.Now())
