@@ -394,3 +394,4 @@ An order that a starved nation takes in after even that list, and that runs befo
 ## Bug 955
 
 Three cases changed with its fix. [Its page](bugs/bug-955-a-backup-revives-a-lift.md#tests-that-changed) says how. Nobody but their author has checked them yet.
+So it is with [bug 655](bugs/bug-655-a-new-life-lost-the-era.md)'s test, and with `keepBusy` in `offsite`. That failed 9 runs of 240 when the old site halted, as it must, just as an order was sent. It now lets that one error pass.

@@ -44,3 +44,4 @@ The systemd units, a loss of power in an upgrade, and filling a real disk to tes
 - Seen once: `boreal up` doesn't start after `change-replica` with a key that is kept elsewhere, and gives up after 120 s if such a station is one of its nation's two.
 - Seen once: a queued order for a place keeps its first `satellite` when its reason changes, so it can show `behind_lane` beside a satellite on which the nation is only revoked.
 - Read: the fix of bug 1122 doesn't apply while the queue is full. That of 1104 gives no date for an offset such as `2h`.
+- Seen once, in `stale-epoch`: `paging` blamed a sound nation's list for serial 1705 before 1693. That order was a second attempt, which keeps its first place, so the checker may not have known the first serial.

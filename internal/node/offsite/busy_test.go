@@ -3,6 +3,7 @@ package offsite
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -19,7 +20,9 @@ func (r *rig) keepBusy(c *Copy) (stop func()) {
 	var saving sync.WaitGroup
 	saving.Go(func() {
 		for clock.Pause(ctx, 50*time.Millisecond) && !c.Halted() {
-			r.save(1)
+			if err := r.trySaving(1); !errors.Is(err, ledger.ErrHalted) { // it may halt at this very instant
+				r.must(err)
+			}
 			r.tellGate(c)
 		}
 	})

@@ -171,15 +171,18 @@ func (r *rig) commit(commands ...*ledger.Command) (err error) {
 }
 
 // save has the nation save some more orders.
-func (r *rig) save(orders int) {
+func (r *rig) save(orders int) { r.must(r.trySaving(orders)) }
+
+func (r *rig) trySaving(orders int) (err error) {
 	for hour := range int64(3) {
-		r.must(r.commit(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: r.charter.Start.Unix()/3600 + hour}}}))
+		err = cmp.Or(err, r.commit(&ledger.Command{Does: &ledger.Command_Timetable{Timetable: &msg.Timetable{Hour: r.charter.Start.Unix()/3600 + hour}}}))
 	}
 	first := r.saved()
 	for i := range orders {
 		request := &ledger.Request{Id: fmt.Sprint("order-", first+i), DurationS: 1, NotAfter: r.charter.Start.Unix() + 3600}
-		r.must(r.commit(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}))
+		err = cmp.Or(err, r.commit(&ledger.Command{Does: &ledger.Command_Submit{Submit: &ledger.Submit{Request: request}}}))
 	}
+	return err
 }
 
 func (r *rig) saved() (orders int) {
