@@ -11,7 +11,7 @@ The rules of `affdc5a6` were played on 20,000 seeds from 90000000 on, and 1,000 
 A segment that is dated later than its owner's ceiling raises the ceiling, since that is how a satellite learns that it was frozen. Only the same owner could lower it again.
 So an owner whose time was ahead by more than the leeway lost every order on board until a contact after its time was right, although the satellite's clock and all the other owners agreed.
 
-That is far commoner than two seeds in 20,000. The auditor leaves such a grant out (`missedByOwnersTime`) if its desk is told `missed`. In these two seeds the satellite lost its disk before it could report, so the desk was told `no_record`.
+That costs about one order in ten seeds. The auditor leaves such a grant out (`missedByOwnersTime`) if its desk is told `missed`. In these two seeds the satellite lost its disk before it could report, so the desk was told `no_record`.
 
 Our first guess was the fix of bug 1124, which makes a satellite distrust its clock. Both seeds fail without that too. The second was a shared cause with [bug 1510](bug-1510-time-gained-before-the-start.md). That is one way for a nation to get ahead, and the simulator doesn't have it.
 
@@ -30,7 +30,10 @@ Once a majority of all the nations has answered, the ceiling falls to their time
 **Tests.** `onboard/dispute_test.go`. We took out six clauses of the rule in turn, and each time at least one of those failed.
 The story `a-window-past-for-its-owner` gained the reports to the other owners, and no outcome in it changed. There is no Spin model: the rule compares times and sends no new kind of message.
 
-**Cost.** A few brief replies from each nation in such a contact. If a satellite was truly frozen, and a majority of the nations then signs a time that hides the freeze, the owner's contact no longer stops its orders from running late. The receipt still dates the run by the owner's time.
+**Gain.** We counted the orders that a disputed ceiling stopped on a satellite whose clock was right. In 600 seeds from 93000000 they fell from 70 to 54. Another 500, with frozen satellites counted too, went from 62 to 49.
+That is only a fifth, and the totals of `missed`, about 2,400, move more by chance. At a later commit the first 600 seeds had 33 left: 12 among two nations, 10 with no partner's answer and 11 with too few. None had a majority's.
+
+**Cost.** A few brief replies from each nation in such a contact. If a satellite was truly frozen, and a majority of the nations then signs a time that hides the freeze, the owner's contact no longer stops its orders from running late.
 
 ## The limit
 Seed 90006966 now runs its three orders. **Seed 90010732 still misses its two,** since only one partner's answer went up before the contact ended. It passes only because its later faults fall elsewhere.

@@ -43,3 +43,5 @@ Looking more often lowers the bound, at the cost of processor time, but never to
 ## The rest is still open
 A model that wrote none of this checked the proof. It holds for a freeze between two looks, and that is a limit. A freeze of 250 to 499 ms always makes a look late, so the satellite has seen it, and passes over it only to spare orders on a busy host.
 An ending that gave the gap would be true in both cases, and a new field is a cost, not a proof. `TestAFreezeThatMakesALookLateDoesNotGoUnreported` is expected to fail.
+
+We looked again at wire 14. `Run` has no field that could carry the gap, and `cut_short` for it would cost orders on a busy host, whose gaps reach 313 ms. So it waits for the next wire.

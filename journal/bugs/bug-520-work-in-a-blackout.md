@@ -35,3 +35,4 @@ A nation that has read the blackout in the pilot's log, and has had no contact s
 The pilot would have to sign each list by itself. A ledger holds no key, so that takes a duty of the leader's, and a second notice. It would also let partners carry new blackouts and lifts. It was not built.
 
 `TestANationThatHasABlackoutOnlyFromItsPilotHandsItBack` is expected to fail.
+A list that the pilot signs by itself is a new signed message, so it waits for the wire after 14.
