@@ -34,7 +34,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [989](bug-989-four-round-trips.md) | On a slow link, a new connection takes longer than the 10 s |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 | [163](bug-163-a-freeze-without-a-signal.md) | An order was `executed` though its satellite was frozen |
-| [1530](bug-1530-found-in-recoveries.md#bug-1530) | Orders that are on board are missed after a change of key |
 | [1531](bug-1530-found-in-recoveries.md#bug-1531) | Lenders debit loans that a witness in a new life will not sign |
 | [1520](bug-955-a-backup-revives-a-lift.md#what-is-left-bug-1520) | A backup revives a change of the roster that was never confirmed |
 
@@ -339,6 +338,8 @@ No design can fix the rest, and each file has the proof.
 | [1124](bug-1124-an-old-freeze-hides-a-slow-clock.md) | A satellite that was once frozen runs orders late when its clock is set back by as much |
 | [1240](bug-1240-two-seeds.md) | The same, with no contact since the freeze |
 | [1241](bug-1240-two-seeds.md) | A certificate in a reply took the room of a small owner's order, in its last contact |
+| [1530](bug-1530-found-in-recoveries.md#bug-1530) | Orders that are on board are missed after a change of key |
+| [1511](bug-1511-a-freeze-and-a-change-of-key.md) | After a change of key, a satellite that was frozen ran orders late though it had heard their owner |
 | [1510](bug-1510-time-gained-before-the-start.md) | A nation gained time while a trial's clock had yet to start, and a satellite missed all its orders |
 | [1040](bug-1040-old-disks-show-an-order-as-unsent.md) | Old disks show an order that is on board as not yet sealed |
 | [1161](bug-1160-what-counts-as-a-loss.md#bug-1161) | Since the second fix of bug 1132, a restore from a folder can apply a write that was never committed, if a life between accepted a loss and lost nothing |

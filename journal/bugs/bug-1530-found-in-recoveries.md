@@ -14,9 +14,15 @@ On the four satellites that we traced, 153 had been loaded in time, by the first
 
 It needs no recovery. A cut between the owner and that station does the same, until the next contact at which the owner answers.
 
-**Left to try.** Let every order of an adopting key go by the former key's word, until the new key has answered a report. A thief of the old key could then make an order start early, but only on a satellite whose clock is ahead. That risk is already taken for the orders that were on board.
+**Fix.** An order that its own key's word puts too early may go by the keys that the present one has adopted (`reachedByFormerKeys`). That word counts only as far as a majority of the owners has got, and with the leeway of the order's own key.
+So a thief of an old key can't make an order start early without partners that lie too. Such a run can end `time_unsure`.
 
-**Expected to fail.** `TestAnOrderRunsThoughItsNewKeysOnlySegmentIsOld`. `TestAnOrderRunsThoughItsSegmentIsOld` is its control.
+| tried | result |
+|---|---|
+| Go by the former key's word alone | A thief's word starts the new key's order 300 s early on a clock that is ahead, so it could run twice (`TestAThiefOfTheOldKeyMakesNoOrderOfTheNewOneRunEarly`) |
+| Copy that time into the new key's lane at its first segment | The satellite no longer asked the new key for the time, and preferred the copy to a fresh word, so `TestANewKeyGivesTheTimeForWhatTheOldOneLoaded` ended `time_unsure`. The pinned seed of bug 1376 also played another run, which granted nothing in its faults. The fix keeps no state |
+
+**Tests.** `TestAnOrderRunsThoughItsNewKeysOnlySegmentIsOld` passes unchanged, and `TestAnOrderRunsThoughItsSegmentIsOld` is its control. We did not play `amid-changes` again.
 
 ## Bug 1531
 

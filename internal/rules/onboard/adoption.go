@@ -43,6 +43,24 @@ func (c *Computer) senderLane(o *order) *lane {
 	return own
 }
 
+// reachedByFormerKeys is a time that an owner's clock has reached, by the keys whose orders its present one has adopted. That one's
+// only segment may have waited long at a station. A thief may have the former keys, so their word counts only as far as a
+// majority of the owners, with this one, has got.
+func (c *Computer) reachedByFormerKeys(nation int, era uint64) (reached int64) {
+	for mandate, l := range c.owners[nation].lanes {
+		if l.era == era && c.adopted(nation, mandate) {
+			reached = max(reached, c.reached(l))
+		}
+	}
+	own := c.currentLane(nation)
+	return min(reached, c.reachedByMajority(func(l *lane) int64 {
+		if l == own {
+			return reached
+		}
+		return c.reached(l)
+	}))
+}
+
 // adopted reports whether a mandate's orders have passed to the live one.
 func (c *Computer) adopted(nation int, mandate uint32) bool {
 	return c.mandates.Adopted(nation, c.config.Satellite, mandate)

@@ -81,7 +81,7 @@ func (c *Computer) latest(l *lane) int64 { return l.ceiling.at(c.watch.uptimeS) 
 //
 // The time counts only up to what our own clock shows. Otherwise an owner whose clock was once
 // ahead would have vouched for the future. Both count only for the segment's own mandate,
-// because a later mandate can't know what a thief of this one's key has allowed.
+// because a later mandate can't know what a thief of this one's key has allowed. See reachedByFormerKeys for the exception.
 func (c *Computer) takeTime(s *msg.Segment) {
 	l := c.owners[s.Nation].lane(s.Mandate)
 	if s.Era > l.era { // the owner has taken back the times that it gave before
@@ -181,11 +181,24 @@ func (c *Computer) hasKeptPace(l *lane, next ceiling) bool {
 
 // vouchedFor reports whether, by its owner's word, an order's window opens within the leeway of now.
 // The clock too can show that it is later, since a freeze leaves the ceiling too low.
-func (c *Computer) vouchedFor(o *order) bool { return c.vouches(c.timeLane(o), o) }
-
-func (c *Computer) vouches(l *lane, o *order) bool {
+// So can the owner's present key, if the order goes by an earlier one's word.
+func (c *Computer) vouchedFor(o *order) bool {
+	l := c.timeLane(o)
 	leewayS := msg.LeastLeewayS + l.leewayS
-	return max(c.latestIfFrozen(l), c.watch.clockS)-leewayS <= o.Start && o.Start <= c.reached(l)+leewayS
+	if c.tooLate(l, o) || c.floor(c.currentLane(o.Nation)) > o.Start+leewayS {
+		return false
+	}
+	return !c.tooEarly(l, o) || o.Start <= c.reachedByFormerKeys(o.Nation, l.era)+leewayS
+}
+
+func (c *Computer) vouches(l *lane, o *order) bool { return !c.tooLate(l, o) && !c.tooEarly(l, o) }
+
+func (c *Computer) tooEarly(l *lane, o *order) bool {
+	return o.Start > c.reached(l)+msg.LeastLeewayS+l.leewayS
+}
+
+func (c *Computer) tooLate(l *lane, o *order) bool {
+	return max(c.latestIfFrozen(l), c.watch.clockS) > o.Start+msg.LeastLeewayS+l.leewayS
 }
 
 // wantsTime reports whether to ask an owner for a fresh segment. It does so once our clock is
