@@ -98,6 +98,8 @@ func draftCharter(size charter.Size, names []string) (*charter.Charter, error) {
 	return c, nil
 }
 
+// --centre-alone lets a nation that has lost most keepers go on with no vote. It is off because a nation that loses its replicas' disks
+// then needs that vote. Turn it on where keepers are likelier to be lost than the centre. See journal/who-goes-on-alone.md.
 const centreAloneUsage = "have each nation choose that its centre, and not its keepers, may go on alone"
 
 const keepersUsage = "how many stations with no antenna each nation has besides, as keepers of its copy; two are advised"
