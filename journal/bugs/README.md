@@ -34,7 +34,6 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [989](bug-989-four-round-trips.md) | On a slow link, a new connection takes longer than the 10 s |
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 | [163](bug-163-a-freeze-without-a-signal.md) | An order was `executed` though its satellite was frozen |
-| [1531](bug-1530-found-in-recoveries.md#bug-1531) | Lenders debit loans that a witness in a new life will not sign |
 | [1520](bug-955-a-backup-revives-a-lift.md#what-is-left-bug-1520) | A backup revives a change of the roster that was never confirmed |
 
 ## Open, with no test
@@ -331,6 +330,7 @@ No design can fix the rest, and each file has the proof.
 | [1464](../a-recovery-tested.md#what-broke) | The status said too soon that the keepers had the log |
 | [1375](bug-1375-two-more-seeds.md) | A log that lagged for ever kept an order in a blackout |
 | [1376](bug-1375-two-more-seeds.md) | One simulator seed had no order that could be granted |
+| [1531](bug-1530-found-in-recoveries.md#bug-1531) | Lenders debit loans that a witness in a new life will not sign |
 | [1485](bug-1485-elections-put-off-a-refusal.md) | Elections put off a refusal that waited for news |
 | [985](bug-985-a-whole-copy-needs-partners.md) | A nation whose stations have its whole copy still needs its partners' vote |
 | [885](bug-885-a-former-stand-in-closes.md) | A former stand-in that lies can close a satellite |

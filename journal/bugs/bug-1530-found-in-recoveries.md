@@ -33,4 +33,6 @@ So a thief of an old key can't make an order start early without partners that l
 **Cause.** A nation in a new life signs no deed for four days' hours, and among three a deed needs both witnesses. The ruling says that it is a new life, but a lender counts only the witnesses that have voted against it (`VotedOut`) or are silent.
 So it learns of each hour of each satellite by debiting a loan there, and waiting until that stalls.
 
-**Expected to fail.** `TestANationMakesNoLoanWhileANewLifeLeavesItNoQuorum`.
+**Fix.** A lender counts such a witness out too (`LacksWitnesses`), up to the hour that the earliest of the ruling's votes allows. `TestANationMakesNoLoanWhileANewLifeLeavesItNoQuorum` shows it.
+With it, seed 45103 had 6 such deeds, of 160 s, and a longest wait of 0.8 s. An administrator's gift for such an hour is refused too.
+A ruling among four nations or more carries no date. There it takes two new lives to leave no quorum, and a lender still finds that out by a loan.

@@ -23,6 +23,16 @@ func (r *Ruling) include(vote *msg.Vote, signed *msg.Signed) {
 	}
 }
 
+// EarliestLastHour is the least LastHour of the ruling's votes. It is 0 for a ruling of the sequence, which has none.
+func (r *Ruling) EarliestLastHour() (hour int64) {
+	for i, vote := range r.votes {
+		if i == 0 || vote.LastHour < hour {
+			hour = vote.LastHour
+		}
+	}
+	return hour
+}
+
 // stoodWith counts the voters that voted from the date of one vote until it lapsed. It goes by the
 // votes' own dates, since a true certificate may be heard of any time later.
 func (r *Ruling) stoodWith(first *msg.Vote) (stood int) {

@@ -99,7 +99,11 @@ func (l *Ledger) UnsignedIn(slot escrow.Slot, last uint64) (unsigned []Unsigned)
 
 // Stalled reports whether a slot has a stalled deed, or any new one would stall. The nation then makes no loans there.
 func (l *Ledger) Stalled(slot escrow.Slot) bool {
-	return l.Governance().VotedOut(slot.Satellite) || len(l.stalled) > 0 && slices.ContainsFunc(l.pendingIn(slot), l.isStalled)
+	return l.lacksWitnesses(slot) || len(l.stalled) > 0 && slices.ContainsFunc(l.pendingIn(slot), l.isStalled)
+}
+
+func (l *Ledger) lacksWitnesses(slot escrow.Slot) bool {
+	return l.Governance().LacksWitnesses(slot, witness.SlackHours)
 }
 
 func (l *Ledger) isStalled(d *escrow.Deed) bool { return l.stalled[d.ID.Number] }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"accord.example/boreal/internal/platform/knownbug"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/witness"
@@ -167,9 +166,6 @@ func TestANationMakesNoLoanWhileVotesLeaveItNoQuorum(t *testing.T) {
 
 // Among three nations a deed needs both witnesses, and one in a new life signs nothing for four days.
 func TestANationMakesNoLoanWhileANewLifeLeavesItNoQuorum(t *testing.T) {
-	if knownbug.Open(t, 1531, `a loan that one of its two witnesses won't sign: <nil>`) {
-		return
-	}
 	w := newWorld(t)
 	lend := func(hour int64) error { return w.give(2, &ledger.Give{Receiver: 1, Hour: hour, EnergyJ: 1}).Err }
 	farthest := (w.now+w.charter.HorizonS)/hourS + witness.SlackHours

@@ -1,10 +1,12 @@
 package governance
 
 // A vote to revoke a nation bears on loans before it has carried: its voter stops countersigning for that nation.
+// A nation in a new life stops for all.
 
 import (
 	"slices"
 
+	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger/keyspace"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -51,16 +53,22 @@ func (g *State) noteOpposed(voteKey []byte, vote *msg.Vote) {
 	}
 }
 
-// VotedOut reports whether so many of the nation's witnesses have voted to revoke it that the rest are no quorum.
-func (g Council) VotedOut(satellite int) bool {
-	if len(g.opposed) == 0 {
-		return false
-	}
-	willing := g.charter.Witnesses(g.self)
+// LacksWitnesses reports whether so many of the nation's witnesses will sign nothing in a slot that the rest are no quorum.
+// Such a witness has voted to revoke the nation, or is in a new life. slackHours is how far beyond its horizon a witness signs.
+func (g Council) LacksWitnesses(slot escrow.Slot, slackHours int64) bool {
+	willing := slices.DeleteFunc(g.charter.Witnesses(g.self), func(nation int) bool { return g.hasForgotten(nation, slot.Hour-slackHours) })
 	for _, vote := range g.opposed {
-		if i := slices.Index(willing, int(vote.Voter)); i >= 0 && g.bars(vote, g.self, satellite) {
+		if i := slices.Index(willing, int(vote.Voter)); i >= 0 && g.bars(vote, g.self, slot.Satellite) {
 			willing = slices.Delete(willing, i, i+1)
 		}
 	}
 	return len(willing) < g.charter.Quorum()
+}
+
+// hasForgotten reports whether a witness is in a new life, and an hour was surely within its former life's horizon.
+// A vote's LastHour is its voter's horizon, and the life began after its votes were cast, so the earliest gives no hour too many.
+func (g Council) hasForgotten(nation int, hour int64) bool {
+	return slices.ContainsFunc(g.mandates.Concerning(nation), func(r *escrow.Ruling) bool {
+		return r.Motion.Life != 0 && hour <= r.EarliestLastHour()
+	})
 }
