@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/threads"
 	"accord.example/boreal/internal/rules/control"
-	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
@@ -31,6 +31,9 @@ type driver struct {
 	events  mailbox[control.Event]
 	signing mailbox[control.Action] // the actions that need the nation's keys
 	workers sync.WaitGroup
+	// sky has room for half of the threads. A burst has hundreds of searches, and Go polls the network
+	// only every 10 ms while no thread is idle, so with more of them every commit would wait.
+	sky turns
 
 	terms, term atomic.Uint64 // how often the replica has led, and the same while it does
 	asksSent    atomic.Uint64
@@ -40,7 +43,7 @@ type driver struct {
 }
 
 func newDriver(n *Node) *driver {
-	d := &driver{node: n}
+	d := &driver{node: n, sky: make(turns, max(runtime.GOMAXPROCS(0)/2, 1))}
 	d.events.bell, d.signing.bell = clock.NewBell(), clock.NewBell()
 	return d
 }
@@ -55,6 +58,7 @@ func (d *driver) run(ctx context.Context) {
 	controller, began := control.New(), time.Now()
 	for rest := time.Duration(0); d.events.await(ctx, rest); {
 		var actions []control.Action
+		due := map[control.ID]inspections{}
 		round := timing.Round{Zero: began, Woke: time.Now()}
 		rest = tickInterval // if a snapshot is replacing the ledger
 		d.node.look(func(l *ledger.Ledger) {
@@ -66,6 +70,11 @@ func (d *driver) run(ctx context.Context) {
 				actions = append(actions, controller.Step(now, event, view)...)
 			}
 			round.Term, round.Stages = view.Term, controller.Stages(view)
+			for _, action := range actions {
+				if a, ok := action.(control.Propose); ok { // now, or it would wait for the ledger once more
+					due[a.ID] = inspector{d.node}.drawUp(l, a.Commands)
+				}
+			}
 		})
 		d.node.timings.Note(round)
 		for _, action := range actions {
@@ -77,12 +86,15 @@ func (d *driver) run(ctx context.Context) {
 					caller.(chan control.Answer) <- a
 				}
 			case control.Propose:
-				d.work(func() control.Event { return d.propose(ctx, a.ID, a.Commands...) })
+				d.work(func() control.Event {
+					due[a.ID].complete()
+					return d.propose(ctx, a.ID, a.Commands...)
+				})
 			case control.Ask:
 				d.work(func() control.Event { return d.ask(ctx, a) })
 				d.workers.Go(func() { inspector{d.node}.foresee(ctx, a.Ask) })
 			case control.Sight:
-				d.work(func() control.Event { return a.Find(d.node.Fleet()) })
+				d.workers.Go(func() { _ = d.sky.take(ctx, func() { d.events.put(a.Find(d.node.Fleet())) }) }) // or the node is stopping
 			case control.Plead, control.Publish:
 				d.signing.put(a)
 			}
@@ -163,11 +175,6 @@ func (d *driver) lead(ctx context.Context) {
 func (d *driver) propose(ctx context.Context, id control.ID, commands ...*ledger.Command) control.Event {
 	ctx, cancel := context.WithTimeout(ctx, submitWithin)
 	defer cancel()
-	for _, command := range commands {
-		if fetched := command.GetFetched(); fetched != nil {
-			inspector{d.node}.complete(fetched)
-		}
-	}
 	results, err := d.node.propose(ctx, commands...)
 	if err != nil {
 		return control.Failed{ID: id}
@@ -184,8 +191,8 @@ func (d *driver) ask(ctx context.Context, a control.Ask) control.Event {
 	}
 	taken, err := wire.NewPartnerClient(n.peers.Leader(a.Lender)).Borrow(ctx, a.Ask)
 	n.timings.Heard(control.ForLender, a.Lender)
-	var mandates *escrow.Mandates
-	if n.look(func(l *ledger.Ledger) { mandates = l.Mandates().Clone() }); err != nil || mandates == nil {
+	mandates := n.machine.mandates.Load()
+	if err != nil || mandates == nil {
 		return control.Failed{ID: a.ID}
 	}
 	return a.Open(n.Edition(), mandates, taken.Answer)
@@ -201,12 +208,13 @@ func (d *driver) plead(ctx context.Context, a control.Plead, plea *msg.Signed, a
 	return a.OpenBy(answer.GetSignatures(), answers.admit)
 }
 
-// answer has the controller answer a partner's ask.
-func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask) (control.Answer, error) {
+// answer has the controller answer a partner's ask, and does some other work meanwhile.
+func (d *driver) answer(ctx context.Context, borrower int, ask *msg.Ask, meanwhile func()) (control.Answer, error) {
 	call, answered := d.calls.Add(1), make(chan control.Answer, 1)
 	d.answers.Store(call, answered)
 	defer d.answers.Delete(call)
 	d.events.put(control.Asked{Call: call, Borrower: borrower, Ask: ask})
+	meanwhile()
 	select {
 	case answer := <-answered:
 		return answer, nil

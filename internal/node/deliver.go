@@ -10,7 +10,6 @@ import (
 	"accord.example/boreal/internal/rules/control"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/health"
-	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 	"accord.example/boreal/internal/world/msg"
 )
@@ -49,9 +48,8 @@ func (s *partnerService) Deliver(ctx context.Context, delivery *msg.Delivery) (*
 		return nil, status.Error(codes.InvalidArgument, "the giver is no nation of the charter")
 	}
 	n.timings.Heard(control.ForWitnesses, int(delivery.Giver))
-	var panel *escrow.Panel
-	if n.look(func(l *ledger.Ledger) { panel = l.Mandates().Panel(int(delivery.Giver)) }); panel != nil {
-		n.driver.events.put(control.OpenDelivery(panel, caller.Nation, delivery))
+	if mandates := n.machine.mandates.Load(); mandates != nil {
+		n.driver.events.put(control.OpenDelivery(mandates.Panel(int(delivery.Giver)), caller.Nation, delivery))
 	}
 	return new(wire.Delivered), nil
 }

@@ -36,6 +36,27 @@ func (in inspector) complete(fetched *ledger.Fetched) {
 	})
 }
 
+// inspections are those of some commands that bring deeds.
+type inspections map[*ledger.Fetched]*ledger.Inspection
+
+// drawUp is the first half of complete, for a caller that has the ledger.
+func (in inspector) drawUp(l *ledger.Ledger, commands []*ledger.Command) inspections {
+	all := inspections{}
+	for _, command := range commands {
+		if fetched := command.GetFetched(); fetched != nil {
+			all[fetched] = ledger.InspectDeeds(l, disk.Reader(in.node.machine.db), fetched.Deeds)
+		}
+	}
+	return all
+}
+
+// complete is the second half, and needs no ledger.
+func (all inspections) complete() {
+	for fetched, inspection := range all {
+		fetched.Inspected = inspection.Hearsay()
+	}
+}
+
 func (in inspector) commit(ctx context.Context, found []*ledger.Inspected) {
 	in.node.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: &ledger.Fetched{Inspected: found}}})
 }

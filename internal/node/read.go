@@ -45,7 +45,7 @@ func (n *Node) look(read func(*ledger.Ledger)) {
 func (n *Node) Browse(ctx context.Context, read func(ledger.Archive) error) error {
 	err := n.Barrier(ctx)
 	if err == nil {
-		err = fmt.Errorf("%w: it is catching up", ErrUnavailable)
+		err = errCatchingUp
 		n.machine.view(func(r store.Reader) { err = read(ledger.Archive{Reader: r}) })
 	}
 	return err

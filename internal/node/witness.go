@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"accord.example/boreal/internal/platform/store/disk"
-	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/witness"
 	"accord.example/boreal/internal/wire"
@@ -44,9 +43,9 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err := s.spend(ctx, deedsPerCall+paid); err != nil {
 		return nil, err
 	}
-	mandates, err := n.mandates()
-	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
+	mandates := n.machine.mandates.Load()
+	if mandates == nil {
+		return nil, status.Error(codes.Unavailable, errCatchingUp.Error())
 	}
 	pleaded, bodies, err := witness.OpenPlea(n.Edition(), mandates, plea)
 	if err != nil {
@@ -112,10 +111,4 @@ func (s *partnerService) fetched(ctx context.Context, request *wire.DeedsRequest
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return fetched, s.spend(ctx, max(len(fetched.Deeds), fetched.SizeVT()/deedBytes))
-}
-
-// mandates returns a copy of the ledger's, for checking signatures without it.
-func (n *Node) mandates() (mandates *escrow.Mandates, err error) {
-	err = n.Peek(func(l *ledger.Ledger) error { mandates = l.Mandates().Clone(); return nil })
-	return mandates, err
 }

@@ -57,6 +57,11 @@ func (m *Mandates) Clone() *Mandates {
 	return &clone
 }
 
+// Equal reports whether a Clone still has all that the mandates have.
+func (m *Mandates) Equal(clone *Mandates) bool {
+	return clone != nil && m.charter == clone.charter && slices.EqualFunc(m.rulings, clone.rulings, slices.Equal)
+}
+
 // Add checks a certificate and takes it in. The first for a motion is its ruling; for any other, or one that is Void, the ruling is nil.
 func (m *Mandates) Add(certificate *msg.Certificate) (*Ruling, error) {
 	if m.holds(certificate) {
