@@ -24,13 +24,6 @@ import (
 // signatures would keep the controller from its turn, and commits wait while that holds the ledger.
 const manyWaiting = 8
 
-// hurryFor has the replica take all its threads if so many orders wait for it, or so many of a partner's loans.
-func hurryFor(waiting int) {
-	if waiting >= manyWaiting {
-		threads.Hurry()
-	}
-}
-
 // A driver runs the replica's controller. One goroutine passes it the events, and each action is carried out by a worker,
 // whose result is another event. It decides nothing itself.
 type driver struct {
@@ -69,8 +62,8 @@ func (d *driver) run(ctx context.Context) {
 		round := timing.Round{Zero: began, Woke: time.Now()}
 		rest = tickInterval // if a snapshot is replacing the ledger
 		d.node.look(func(l *ledger.Ledger) {
-			if d.term.Load() != 0 {
-				hurryFor(l.Waitlist().Len())
+			if d.term.Load() != 0 && l.Waitlist().Len() >= manyWaiting {
+				threads.Hurry()
 			}
 			now, view := time.Since(began), d.view(l)
 			for _, event := range append(d.events.take(), control.Tick{}) {

@@ -57,7 +57,6 @@ func (s *partnerService) Countersign(ctx context.Context, plea *msg.Signed) (*wi
 	if err := s.spend(ctx, max(len(bodies)-paid, 0)); err != nil {
 		return nil, err
 	}
-	hurryFor(len(bodies))
 	panel := mandates.Panel(int(pleaded.Giver))
 	key, err := n.keys.findAny(panel.Keys(n.Nation()))
 	if err != nil { // a sibling may have it
