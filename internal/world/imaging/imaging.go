@@ -10,7 +10,6 @@ package imaging
 import (
 	"cmp"
 	"iter"
-	"math"
 	"slices"
 
 	"accord.example/boreal/internal/world/charter"
@@ -123,7 +122,7 @@ func Compare(a, b orbit.Opportunity) int {
 // cones says how far each imager may look, and whether it is worth trying at a time.
 func (s Search) cones() func(satellite int, t int64) (orbit.Cone, bool) {
 	whole, inner := orbit.NewCone(s.MaxOffNadirDeg), orbit.NewCone(s.MaxOffNadirDeg-MarginDeg)
-	askedAt, mayBeLit := int64(math.MinInt64), false
+	mayBeLit := orbit.SunAbove(s.LonDeg, s.LatDeg, s.MinSunDeg-duskDeg)
 	return func(satellite int, t int64) (orbit.Cone, bool) {
 		switch sensor := s.Charter.Satellites[satellite].Sensor; {
 		case s.Worth != nil && !s.Worth(satellite, t), !s.Suits(satellite):
@@ -132,10 +131,8 @@ func (s Search) cones() func(satellite int, t int64) (orbit.Cone, bool) {
 			return whole, true
 		case sensor == charter.Radar:
 			return inner, true
-		case t != askedAt:
-			askedAt, mayBeLit = t, orbit.SunElevationDeg(s.LonDeg, s.LatDeg, t) > s.MinSunDeg-duskDeg
 		}
-		return inner, mayBeLit
+		return inner, mayBeLit(t)
 	}
 }
 

@@ -77,7 +77,7 @@ func (s *Sky) Widen(part Opportunity, lonDeg, latDeg float64, cone Cone) Opportu
 func (s *Sky) trackOf(satellite int) track {
 	tr := track{propagator: s.satellites[satellite]}
 	if i, found := slices.BinarySearch(s.imagers, satellite); found {
-		tr.shared = s.knots[i*sharedKnots:][:sharedKnots]
+		tr.shared = s.knots[i]()
 	}
 	return tr
 }

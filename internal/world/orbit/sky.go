@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -17,12 +18,12 @@ const OffNadirDeg = 45
 // skySteps is how many steps a Sky remembers: 80 hours, for orders that reach 72.
 const skySteps = 80 * 3600 / stepS
 
-// sharedKnots is how many of each imager's knots a Sky remembers: over four hours' worth. The
-// orders of a crisis need the same ones again and again.
-const sharedKnots = 128
+// The orders of a crisis need the same knots again and again. So a Sky remembers fleetKnots, which is 19 MB, shared out among its imagers.
+// That is 43 hours of each in the founding fleet. In a fleet of any size each gets leastKnots, which is over four hours.
+const fleetKnots, leastKnots = 1 << 18, 128
 
-// A Sky answers questions about a whole fleet. It is safe for concurrent use,
-// takes no locks, and keeps at most 38 kB an imager.
+// A Sky answers questions about a whole fleet. It is safe for concurrent use.
+// It keeps at most 29 kB of snapshots an imager, and its knots.
 type Sky struct {
 	fleet      []Elements
 	digest     uint64
@@ -32,7 +33,15 @@ type Sky struct {
 
 	// A ring, by step. Two callers may both fill a slot, with the same values.
 	snapshots [skySteps]atomic.Pointer[snapshot]
-	knots     []atomic.Pointer[knot] // such a ring for each imager
+	knots     []knotRing // by imager
+}
+
+// A knotRing returns such a ring for one imager's knots. It is made when it is first needed.
+type knotRing func() []atomic.Pointer[knot]
+
+func (s *Sky) newKnotRing() knotRing {
+	steps := min(max(fleetKnots/len(s.imagers), leastKnots), skySteps)
+	return sync.OnceValue(func() []atomic.Pointer[knot] { return make([]atomic.Pointer[knot], steps) })
 }
 
 // A snapshot is the direction of every imager from the Earth's centre, in the
@@ -52,13 +61,14 @@ type Opportunity struct {
 
 // NewSky flies a fleet, of which the listed satellites can image.
 func NewSky(fleet []Elements, imagers []int) *Sky {
-	s := &Sky{fleet: slices.Clone(fleet), imagers: slices.Clone(imagers), knots: make([]atomic.Pointer[knot], len(imagers)*sharedKnots)}
+	s := &Sky{fleet: slices.Clone(fleet), imagers: slices.Clone(imagers)}
 	for _, elements := range fleet {
 		s.satellites = append(s.satellites, NewPropagator(elements))
 	}
 	camera := cameraView(0, 0)
 	for _, satellite := range imagers {
 		s.near = append(s.near, float32(s.satellites[satellite].nearCos(&camera)))
+		s.knots = append(s.knots, s.newKnotRing())
 	}
 	s.digest = digestOf(s.fleet)
 	return s
@@ -69,7 +79,7 @@ func NewSky(fleet []Elements, imagers []int) *Sky {
 func (s *Sky) With(fresh map[int]Elements) *Sky {
 	next := &Sky{
 		fleet: slices.Clone(s.fleet), satellites: slices.Clone(s.satellites), imagers: s.imagers, near: slices.Clone(s.near),
-		knots: make([]atomic.Pointer[knot], len(s.knots)),
+		knots: slices.Clone(s.knots),
 	}
 	for satellite, elements := range fresh {
 		next.fleet[satellite], next.satellites[satellite] = elements, NewPropagator(elements)
@@ -77,11 +87,7 @@ func (s *Sky) With(fresh map[int]Elements) *Sky {
 	camera := cameraView(0, 0)
 	for i, satellite := range s.imagers {
 		if next.satellites[satellite] != s.satellites[satellite] {
-			next.near[i] = float32(next.satellites[satellite].nearCos(&camera))
-			continue
-		}
-		for k := i * sharedKnots; k < (i+1)*sharedKnots; k++ {
-			next.knots[k].Store(s.knots[k].Load())
+			next.near[i], next.knots[i] = float32(next.satellites[satellite].nearCos(&camera)), s.newKnotRing()
 		}
 	}
 	for i := range s.snapshots {
@@ -189,7 +195,7 @@ func (s *Sky) appendStep(found []Opportunity, wanted func(int, int64) (Cone, boo
 		if !ok || passesBy(directions[i], s.snapshot(step + 1).directions[i], s.satellites[s.imagers[i]].greatestHeight(), camera.place, cone) {
 			continue
 		}
-		tr := track{propagator: s.satellites[s.imagers[i]], shared: s.knots[i*sharedKnots:][:sharedKnots]}
+		tr := track{propagator: s.satellites[s.imagers[i]], shared: s.knots[i]()}
 		if camera.cosCone = cone.cos; !tr.mayReach(camera.place, cone, step) {
 			continue
 		}

@@ -2,11 +2,27 @@ package orbit
 
 import "math"
 
+// The sun takes at least fastestSDeg seconds to climb or sink a degree.
+const fastestSDeg = 239
+
 // SunElevationDeg is how high the sun's centre stands above the horizon of a place, without
 // refraction. It is good to about 0.02 degree from 1950 to 2100.
 func SunElevationDeg(lonDeg, latDeg float64, t int64) float64 {
 	_, up := ground(lonDeg, latDeg)
 	return asinDeg(up.dot(sunward(t)))
+}
+
+// SunAbove returns a function that reports whether the sun stands higher than some elevation over a place. It
+// works that out again only once the sun could have got there, so it is not safe for concurrent use.
+func SunAbove(lonDeg, latDeg, elevationDeg float64) func(t int64) bool {
+	above, at, holdsS := false, int64(0), int64(-1)
+	return func(t int64) bool {
+		if max(t-at, at-t) > holdsS {
+			overDeg := SunElevationDeg(lonDeg, latDeg, t) - elevationDeg
+			above, at, holdsS = overDeg > 0, t, int64(math.Abs(overDeg)*fastestSDeg)
+		}
+		return above
+	}
 }
 
 // sunward is the direction of the sun in the frame that turns with the Earth, by the
@@ -38,8 +54,7 @@ func Sunlit(o Opportunity, lonDeg, latDeg, minSunDeg float64) Opportunity {
 // SunReaches finds, to a minute, the first time from now on at which the sun stands so high over
 // a place. It fails if that doesn't happen in a year, and so never does.
 func SunReaches(lonDeg, latDeg, elevationDeg float64, now int64) (t int64, ok bool) {
-	// The sun takes at least so many seconds to climb a degree, and its height at noon to change by one.
-	const fastestSDeg, noonFastestSDeg = 239, 210_000
+	const noonFastestSDeg = 210_000 // the least that the sun's height at noon takes to change by a degree
 	_, up := ground(lonDeg, latDeg)
 	for t = now; t < now+366*86400; {
 		sun := sunward(t)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -48,6 +49,19 @@ func TestTheSunReachesAHeightWhenAPlainSearchSays(t *testing.T) {
 		}
 		if got, ok := SunReaches(19, c.latDeg, c.elevationDeg, newYear); ok != (want != 0) || max(got-want, want-got) > 60 {
 			t.Errorf("%+v: at %d, want %d", c, got, want)
+		}
+	}
+}
+
+func TestSunAboveAgreesWithAFreshLookAtEveryTime(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 200 {
+		lonDeg, latDeg, elevationDeg := 360*random.Float64()-180, 180*random.Float64()-90, 60*random.Float64()-10
+		above, at := SunAbove(lonDeg, latDeg, elevationDeg), start+random.Int64N(366*86400)
+		for range 2000 {
+			if at += random.Int64N(200) - 40; above(at) != (SunElevationDeg(lonDeg, latDeg, at) > elevationDeg) {
+				t.Fatalf("it is wrong about %.1f degrees over %.1f, %.1f at %d", elevationDeg, lonDeg, latDeg, at)
+			}
 		}
 	}
 }
