@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,9 +30,6 @@ type driver struct {
 	events  mailbox[control.Event]
 	signing mailbox[control.Action] // the actions that need the nation's keys
 	workers sync.WaitGroup
-	// sky has room for half of the threads. A burst has hundreds of searches, and Go polls the network
-	// only every 10 ms while no thread is idle, so with more of them every commit would wait.
-	sky turns
 
 	terms, term atomic.Uint64 // how often the replica has led, and the same while it does
 	asksSent    atomic.Uint64
@@ -43,7 +39,7 @@ type driver struct {
 }
 
 func newDriver(n *Node) *driver {
-	d := &driver{node: n, sky: make(turns, max(runtime.GOMAXPROCS(0)/2, 1))}
+	d := &driver{node: n}
 	d.events.bell, d.signing.bell = clock.NewBell(), clock.NewBell()
 	return d
 }
@@ -72,7 +68,7 @@ func (d *driver) run(ctx context.Context) {
 			round.Term, round.Stages = view.Term, controller.Stages(view)
 			for _, action := range actions {
 				if a, ok := action.(control.Propose); ok { // now, or it would wait for the ledger once more
-					due[a.ID] = inspector{d.node}.drawUp(l, a.Commands)
+					due[a.ID] = inspector{d.node}.drawUp(l, a.Commands...)
 				}
 			}
 		})
@@ -94,7 +90,7 @@ func (d *driver) run(ctx context.Context) {
 				d.work(func() control.Event { return d.ask(ctx, a) })
 				d.workers.Go(func() { inspector{d.node}.foresee(ctx, a.Ask) })
 			case control.Sight:
-				d.workers.Go(func() { _ = d.sky.take(ctx, func() { d.events.put(a.Find(d.node.Fleet())) }) }) // or the node is stopping
+				d.work(func() control.Event { return a.Find(d.node.Fleet()) })
 			case control.Plead, control.Publish:
 				d.signing.put(a)
 			}

@@ -114,8 +114,10 @@ func (n *Node) fetchRound(ctx context.Context, partner int, slots []escrow.Slot)
 			break
 		}
 	}
-	inspector{n}.complete(fetched)
-	fruitful := len(fetched.Deeds) > 0 && n.duties.do(ctx, &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}).Applied > 0
+	command, due := &ledger.Command{Does: &ledger.Command_Fetched{Fetched: fetched}}, inspections{}
+	n.look(func(l *ledger.Ledger) { due = inspector{n}.drawUp(l, command) })
+	due.complete()
+	fruitful := len(fetched.Deeds) > 0 && n.duties.do(ctx, command).Applied > 0
 	if answered && !fruitful {
 		clock.Pause(ctx, fruitlessRest)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"accord.example/boreal/internal/platform/clock"
-	"accord.example/boreal/internal/platform/store"
 	"accord.example/boreal/internal/platform/store/disk"
 	"accord.example/boreal/internal/rules/escrow"
 	"accord.example/boreal/internal/rules/ledger"
@@ -19,28 +18,17 @@ const slotsCheckedAtOnce = 32
 // An inspector checks the signatures of a ledger's hearsay, away from its lock.
 type inspector struct{ node *Node }
 
-func (in inspector) inspect(drawUp func(*ledger.Ledger, store.Reader) *ledger.Inspection) []*ledger.Inspected {
-	inspection := new(ledger.Inspection)
-	in.node.look(func(l *ledger.Ledger) { inspection = drawUp(l, disk.Reader(in.node.machine.db)) })
-	return inspection.Hearsay()
-}
-
 func (in inspector) slots(slots []escrow.Slot) []*ledger.Inspected {
-	return in.inspect(func(l *ledger.Ledger, r store.Reader) *ledger.Inspection { return ledger.Inspect(l, r, slots...) })
-}
-
-// complete adds to a command that brings deeds what is found of their slots.
-func (in inspector) complete(fetched *ledger.Fetched) {
-	fetched.Inspected = in.inspect(func(l *ledger.Ledger, r store.Reader) *ledger.Inspection {
-		return ledger.InspectDeeds(l, r, fetched.Deeds)
-	})
+	inspection := new(ledger.Inspection)
+	in.node.look(func(l *ledger.Ledger) { inspection = ledger.Inspect(l, disk.Reader(in.node.machine.db), slots...) })
+	return inspection.Hearsay()
 }
 
 // inspections are those of some commands that bring deeds.
 type inspections map[*ledger.Fetched]*ledger.Inspection
 
-// drawUp is the first half of complete, for a caller that has the ledger.
-func (in inspector) drawUp(l *ledger.Ledger, commands []*ledger.Command) inspections {
+// drawUp reads what must be checked of the slots to which some commands bring deeds.
+func (in inspector) drawUp(l *ledger.Ledger, commands ...*ledger.Command) inspections {
 	all := inspections{}
 	for _, command := range commands {
 		if fetched := command.GetFetched(); fetched != nil {
@@ -50,7 +38,7 @@ func (in inspector) drawUp(l *ledger.Ledger, commands []*ledger.Command) inspect
 	return all
 }
 
-// complete is the second half, and needs no ledger.
+// complete adds to each command what is found of its slots. It needs no ledger.
 func (all inspections) complete() {
 	for fetched, inspection := range all {
 		fetched.Inspected = inspection.Hearsay()
